@@ -4,8 +4,8 @@
 
 **Cause.** The [check for unmarked imports](unmarked-journal-import.md) took every name that parses as a request id for the id of a journal.
 
-**Fix.** A journal's id has the time of its run, so an id more than a year ahead is an ordinary name.
+**Fix.** The check uses the payer's statement, and not the name. Testing the time in the id had still misread 0.7% of random names, and every UUIDv7.
 
-**Limit.** A random name has a possible time with a probability of 0.7%. Its unpaid rows are still reported and not sent.
+**Cost.** The run needs an index.
 
-**Test.** `hexadecimal_name_is_a_journal_id_only_with_a_possible_time`.
+**Test.** `unfinished_batch_of_protocol_3_continues_under_a_name_that_is_a_request_id`.

@@ -30,6 +30,7 @@ mod account;
 mod audit;
 mod funds;
 mod gateway;
+mod index_wait;
 mod indexer;
 mod request;
 mod statement;

@@ -1,18 +1,17 @@
 //! `mojave statement`.
 
 use std::io::{BufWriter, Write};
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use mojave_indexer::{Cursor, EntryPage, IndexReader, IndexedEntry, TimeRange, list_entry_tickets};
 use mojave_types::{Answer, MAX_PAGE_SIZE, Query, Status, Step};
 use serde_json::{Value, json};
 
+use super::index_wait::wait_for_block;
 use super::indexer::DatabaseArgument;
 use crate::session::NetworkArguments;
 use crate::standard_output::ignore_closed_pipe;
 
-const INDEX_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const HEADER: &str =
     "ledger_time_ms,sender,request_id,kind,status,rejection,balance_change,balance,gross,fee,royalty,tickets";
 
@@ -109,16 +108,7 @@ pub fn run(Arguments { account, since_ms, until_ms, database, network }: Argumen
         IndexReader::open(location, session.client.network()).context("a statement comes from the index")?;
     let read = session.client.read(Query::Account(account)).wait()?;
     ensure!(read.answer != Answer::Account(None), "account {account} does not exist");
-    let deadline = Instant::now() + Duration::from_micros(session.client.get_timeout());
-    while index.get_status()?.shards[read.shard.index()].height < read.height {
-        ensure!(
-            Instant::now() < deadline,
-            "the index lacks block {} of shard {}; check the indexer",
-            read.height,
-            read.shard
-        );
-        std::thread::sleep(INDEX_POLL_INTERVAL);
-    }
+    wait_for_block(&session.client, &index, read.shard, read.height)?;
     let range = TimeRange { since_ms, until_ms };
     let read_page = |cursor| Ok(index.list_statement(account, range, cursor, MAX_PAGE_SIZE.into())?);
     write_rows(session.options.prints_json(), read_page)

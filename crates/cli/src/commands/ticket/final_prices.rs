@@ -1,25 +1,13 @@
 //! Waits until the index has every resale of a cancelled event. A refund at an outdated price could not be corrected.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use mojave_client::Client;
 use mojave_indexer::{FeedFilter, IndexError, IndexReader};
 use mojave_types::{EventId, MAX_PAGE_SIZE, Operation, Query, ReceiptBody, SeatRange, Status, Step};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
-
-/// Calls `is_done` until it holds. Returns false if it does not within `timeout`.
-fn poll_until(timeout: Duration, mut is_done: impl FnMut() -> Result<bool>) -> Result<bool> {
-    let started_at = Instant::now();
-    while !is_done()? {
-        if started_at.elapsed() >= timeout {
-            return Ok(false);
-        }
-        std::thread::sleep(POLL_INTERVAL);
-    }
-    Ok(true)
-}
+use crate::commands::index_wait::{poll_until, wait_for_block};
 
 /// Waits while the indexer migrates the holdings of an older release.
 pub fn wait_for_holdings(client: &Client, index: &IndexReader, event: EventId) -> Result<()> {
@@ -66,11 +54,8 @@ pub fn wait_for_final_prices(
     );
     for shard in client.network().shards() {
         let height = client.read_shard(shard, Query::Header).wait()?.height;
-        ensure!(
-            poll_until(timeout, || Ok(index.get_status()?.shards[shard.index()].height >= height))?,
-            "the index lacks block {height} of shard {shard} after {timeout:?}, so it may lack resales; nothing was \
-             refunded. Check the indexer, and repeat the command"
-        );
+        wait_for_block(client, index, shard, height)
+            .context("resales may be missing; nothing was refunded")?;
     }
     let complete_from_ms = index.get_status()?.complete_from_ms;
     // A ticket's history is complete if its seat was issued after the last gap. The events of genesis have no issue.

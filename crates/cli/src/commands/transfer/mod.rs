@@ -7,6 +7,7 @@ mod manifest;
 mod named_batch;
 mod old_journal;
 mod payout_file;
+mod plain_transfers;
 mod report;
 mod restored_credits;
 mod schedule;
@@ -21,6 +22,7 @@ use named_batch::NamedBatch;
 use payout_file::read_payouts;
 use schedule::RowAction;
 
+use super::indexer::DatabaseArgument;
 use crate::amount_text::AmountFormat;
 use crate::session::{NetworkArguments, SignerArguments};
 
@@ -57,6 +59,8 @@ pub struct Arguments {
     /// Print what a run would pay and skip, and send nothing. Without --batch it needs no network
     #[arg(long, conflicts_with = "to")]
     preview: bool,
+    #[command(flatten)]
+    database: DatabaseArgument,
     #[command(flatten)]
     signer: SignerArguments,
     #[command(flatten)]
@@ -100,6 +104,7 @@ fn run_file(arguments: &Arguments, path: &Path) -> Result<()> {
             .clone()
             .unwrap_or_else(|| network.get_directory().join("payouts")),
         must_exist: *amend,
+        database: &arguments.database,
     };
     if *preview { batch.print_preview() } else { batch.pay_rows() }
 }

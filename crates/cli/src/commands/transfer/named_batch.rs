@@ -2,23 +2,23 @@
 
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, bail, ensure};
 use mojave_client::ClientError;
-use mojave_types::{PayoutSlot, ProtocolVersion, RequestId};
+use mojave_types::{PayoutSlot, ProtocolVersion};
 
 use super::batch_checks::{BatchChecks, IMPORT_CHECK_INDEX};
 use super::journal_import::ImportState;
 use super::ledger_batch::{LedgerBatch, derive_batch_id, require_payout_protocol};
-use super::manifest::Manifest;
 use super::old_journal::{OldJournals, RecordReader};
 use super::payout_file::PayoutRow;
+use super::plain_transfers::count_plain_transfers;
 use super::report::{Summary, print_preview};
 use super::restored_credits::wait_for_returns;
 use super::schedule::{RowAction, Schedule, Unconfirmed};
 use super::sender::Sender;
 use crate::commands::funds::read_available_balance;
+use crate::commands::indexer::DatabaseArgument;
 use crate::logging::print_notice;
 use crate::session::Session;
 
@@ -33,6 +33,8 @@ pub struct NamedBatch<'a> {
     pub journal_directory: PathBuf,
     /// The value of `--amend`.
     pub must_exist: bool,
+    /// It is read only for a batch that may be an unmarked import.
+    pub database: &'a DatabaseArgument,
 }
 
 /// What a run has read, and what it will do.
@@ -42,16 +44,10 @@ struct RunPlan {
     schedule: Schedule,
     /// Identifies the journal that the run must import before it pays.
     journal_hash: Option<u64>,
+    /// Whether the run must record rows as unresolved although it imports no journal.
+    has_new_holds: bool,
     /// The checks that the run records before it pays.
     check_slots: Vec<PayoutSlot>,
-}
-
-/// Returns whether `name` may be the request id by which an older release named a batch. Such an id has that run's time.
-fn is_journal_id(name: &str) -> bool {
-    const MAX_CLOCK_ERROR: Duration = Duration::from_secs(365 * 24 * 3600);
-    name.parse::<RequestId>().is_ok_and(|id| {
-        UNIX_EPOCH + Duration::from_millis(id.timestamp_ms()) <= SystemTime::now() + MAX_CLOCK_ERROR
-    })
 }
 
 impl NamedBatch<'_> {
@@ -101,7 +97,14 @@ impl NamedBatch<'_> {
         let describe_file = || format!("cannot pay {} as batch {:?}", self.path.display(), self.name);
         let schedule =
             Schedule::new(self.rows, &batch, &import.unresolved, &directory).with_context(describe_file)?;
-        let mut plan = RunPlan { batch, import, schedule, journal_hash: None, check_slots: Vec::new() };
+        let mut plan = RunPlan {
+            batch,
+            import,
+            schedule,
+            journal_hash: None,
+            has_new_holds: false,
+            check_slots: Vec::new(),
+        };
         if plan.schedule.list_rows(RowAction::Pay).next().is_none() && !plan.import.is_unfinished() {
             return Ok(plan);
         }
@@ -136,16 +139,27 @@ impl NamedBatch<'_> {
             && !plan.import.has_started()
             && !checks.has_passed_import_check()
         {
-            // A machine that ran the batch would have its journal. A request id names a batch only in a journal.
-            let has_run_batch = !is_journal_id(self.name)
-                && Manifest::load(&directory, plan.batch.totals.manifest_hash).is_some();
-            if is_new || has_run_batch {
+            if is_new {
                 plan.check_slots.push(checks.build_slot(IMPORT_CHECK_INDEX));
             } else {
-                plan.schedule.report_rows(RowAction::Pay, Unconfirmed::UnmarkedImport, |_| true);
+                self.check_unmarked_import(payer, &mut plan);
             }
         }
         Ok(plan)
+    }
+
+    /// Holds the unpaid rows that a journal may have paid. Only the payer's history tells them from rejected rows.
+    fn check_unmarked_import(&self, payer: mojave_types::AccountId, plan: &mut RunPlan) {
+        let Session { client, options, .. } = self.session;
+        let transfer_counts = (self.database.locate_database(&options.network))
+            .and_then(|location| count_plain_transfers(client, location, payer, self.rows));
+        match transfer_counts {
+            Ok(counts) => plan.has_new_holds = plan.schedule.hold_rows(self.rows, counts),
+            Err(error) => {
+                print_notice(format_args!("warning: cannot read the payer's statement: {error:#}"));
+                plan.schedule.report_rows(RowAction::Pay, Unconfirmed::UnmarkedImport, |_| true);
+            }
+        }
     }
 
     pub fn print_preview(&self) -> Result<()> {
@@ -158,12 +172,12 @@ impl NamedBatch<'_> {
         let Session { client, names, options } = self.session;
         let (payer, ref secret_key) = names.load_signer(self.signer)?;
         self.session.synchronize_id_clock(payer);
-        let RunPlan { batch, import, schedule, journal_hash, check_slots } =
+        let RunPlan { batch, import, schedule, journal_hash, has_new_holds, check_slots } =
             self.build_plan(&RecordReader { client, payer, secret_key: Some(secret_key) })?;
         if schedule.list_rows(RowAction::Pay).count() == self.rows.len() {
             self.check_funds(payer)?;
         }
-        if (journal_hash.is_some() || schedule.actions.contains(&RowAction::Pay))
+        if (journal_hash.is_some() || has_new_holds || schedule.actions.contains(&RowAction::Pay))
             && let Err(error) = schedule.manifest.save(&self.journal_directory.join(payer.to_string()))
         {
             print_notice(format_args!(
@@ -184,6 +198,8 @@ impl NamedBatch<'_> {
         };
         if let Some(journal_hash) = journal_hash {
             sender.import_journal(&import, journal_hash)?;
+        } else if has_new_holds {
+            sender.record_old_rows(&import).context("cannot record the unresolved rows; nothing was paid")?;
         }
         // Without the record, later runs only report more rows.
         if let Err(error) = check_slots.into_iter().try_for_each(|slot| sender.send_marker(slot)) {
@@ -216,10 +232,4 @@ impl NamedBatch<'_> {
         );
         Ok(())
     }
-}
-
-#[test]
-fn hexadecimal_name_is_a_journal_id_only_with_a_possible_time() {
-    let names = ["019a1f2c37b007abc8def0123456789a", "9dd4e461268c8034f5c8564e155c67a6", "march"];
-    assert_eq!(names.map(is_journal_id), [true, false, false]);
 }

@@ -35,7 +35,7 @@ impl fmt::Display for RowAction {
             }
             Self::Report(Unconfirmed::UnmarkedImport) => {
                 "not sent: an older release began the batch, and a journal may have this row as sent; run the command \
-                 on the machine that began it, or, unless the payer's statement shows the payment, make it in a new batch"
+                 on the machine that has the journal, or with an index of all blocks in --database"
             }
         })
     }
@@ -65,6 +65,9 @@ pub fn print_preview(rows: &[PayoutRow], actions: &[RowAction], options: &Networ
             if *action == RowAction::Pay {
                 (payment_count, total_amount) = (payment_count + 1, total_amount + u128::from(*amount));
                 writeln!(formatter, "{to} {amount:>20}")?;
+            } else if *action == RowAction::Hold {
+                // A payment in a new batch is safe only after a run has recorded the row as unresolved.
+                writeln!(formatter, "{to} {amount:>20}  unresolved: an older release may have paid it")?;
             } else {
                 writeln!(formatter, "{to} {amount:>20}  {action}")?;
             }

@@ -3,6 +3,7 @@
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use anyhow::{Result, bail};
@@ -35,7 +36,8 @@ pub enum Unconfirmed {
     Returned,
     /// The index is paid, and the returns after a restore are unknown.
     UnknownReturns,
-    /// The index is unpaid, as the release with protocol 3 left that of a journal's row without an outcome.
+    /// The index is unpaid, as the release with protocol 3 left that of a journal's row without an outcome, and
+    /// the payer's history is unknown.
     UnmarkedImport,
 }
 
@@ -154,6 +156,22 @@ impl Schedule {
         let unresolved_rows = match_rows(rows, candidates, attach_unit(old.unresolved))?;
         self.replace_actions(unresolved_rows, RowAction::Hold);
         Ok(())
+    }
+
+    /// Holds one row per transfer in `transfer_counts`, preferring rows that are held already. Returns whether it has
+    /// changed an action.
+    pub fn hold_rows(&mut self, rows: &[PayoutRow], mut transfer_counts: BTreeMap<Payment, usize>) -> bool {
+        let candidates: Vec<_> =
+            self.list_rows(RowAction::Hold).chain(self.list_rows(RowAction::Pay)).collect();
+        let mut has_changed = false;
+        for row_index in candidates {
+            if let Some(count @ 1..) = transfer_counts.get_mut(&rows[row_index].payment) {
+                *count -= 1;
+                has_changed |=
+                    std::mem::replace(&mut self.actions[row_index], RowAction::Hold) == RowAction::Pay;
+            }
+        }
+        has_changed
     }
 
     /// Reports the rows with `action` for whose indexes in the file `is_selected` holds. Returns whether there is one.

@@ -91,6 +91,14 @@ impl Sender<'_> {
             "cannot start the import of the journal; nothing was paid. Run the batch on no other machine until this \
              command has succeeded",
         )?;
+        self.record_old_rows(import).and_then(|()| self.send_marker(end_slot)).context(
+            "cannot finish the import of the journal; nothing was paid. Other machines refuse the batch until this \
+             command has succeeded",
+        )
+    }
+
+    /// Marks the indexes of the rows to import and to hold as paid, so that no run pays them.
+    pub fn record_old_rows(&self, import: &ImportState) -> Result<()> {
         // A row is unresolved first, so that it never looks paid.
         let unresolved = Self {
             batch_id: import.unresolved_batch_id,
@@ -104,11 +112,6 @@ impl Sender<'_> {
                 sender.send_rows(action, &mut summary);
                 summary.require_no_failure()
             })
-            .and_then(|()| self.send_marker(end_slot))
-            .context(
-                "cannot finish the import of the journal; nothing was paid. Other machines refuse the batch until this \
-                 command has succeeded",
-            )
     }
 
     pub fn send_marker(&self, slot: PayoutSlot) -> Result<()> {

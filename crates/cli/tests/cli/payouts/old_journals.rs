@@ -232,42 +232,70 @@ fn paid_row_whose_recipient_is_missing_after_a_restore_is_reported() {
     shell.expect_error(&command, "line 2: an earlier run sent it, but a restore has lost its recipient");
 }
 
-#[test]
-fn batch_that_protocol_3_may_have_imported_is_not_continued_by_another_machine() {
-    use mojave_types::{PayoutBatchId, PayoutSlot, ProtocolVersion, Status};
-    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
-    let shell = Shell(directory.path());
+/// Starts a network of protocol 2, on which an older release has run `rows` as batch `march`, and upgrades it.
+fn start_upgraded_network(shell: &Shell, rows: &[Progress]) -> Background {
     create_network_from_spec(shell.0, |spec| {
-        spec.hosts.protocol_version = Some(ProtocolVersion::V2);
+        spec.hosts.protocol_version = Some(mojave_types::ProtocolVersion::V2);
         spec.hosts.parameters.record_retention_ms = 4000;
     });
-    let _localnet = start_network(&shell);
-    write_journal(&shell, Some("march"), &[Progress::Confirmed, Progress::Sent]);
-    shell.run("protocol activate 4");
-    wait_until_records_expire(&shell);
-
-    // The release with protocol 3 marked the confirmed row as paid, and recorded nothing else of an import.
-    let network = mojave_node::load_network(shell.0.join("mojave-network/genesis.json")).unwrap();
-    let client = Client::connect(network, ClientConfig::default(), None).unwrap();
-    let [treasury, recipient] = ["treasury", "a"].map(|name| {
-        mojave_client::KeyFile::load(shell.0.join(format!("mojave-network/keys/{name}.key"))).unwrap()
-    });
-    let payment_digest = hash_value("mojave/payout-payment:", &(recipient.account.unwrap(), 1_u64));
-    let slot = PayoutSlot {
-        batch: PayoutBatchId(hash_value("mojave/payout-batch:", &"march").0[..16].try_into().unwrap()),
-        index: 0,
-        manifest_hash: 1,
-        base_checksum: 0,
-        payment_hash: u64::from_le_bytes(payment_digest.0[..8].try_into().unwrap()),
-    };
-    let payer = treasury.account.unwrap();
-    let import = client.sign(payer, &treasury.secret_key, Operation::Payout { to: payer, amount: 0, slot });
-    assert_eq!(client.submit(import).wait().unwrap().status(), Status::Settled);
-
+    let localnet = start_network(shell);
+    write_journal(shell, Some("march"), rows);
     shell.write("copy.csv", &shell.read("pay.csv"));
+    shell.run("protocol activate 4");
+    wait_until_records_expire(shell);
+    localnet
+}
+
+fn connect_client(shell: &Shell) -> Client {
+    let network = mojave_node::load_network(shell.0.join("mojave-network/genesis.json")).unwrap();
+    Client::connect(network, ClientConfig::default(), None).unwrap()
+}
+
+fn start_indexer(shell: &Shell) -> mojave_indexer::Indexer {
+    let client = connect_client(shell);
+    let location = mojave_indexer::DatabaseLocation::Sqlite(shell.0.join("mojave-network/index.sqlite"));
+    let writer = mojave_indexer::IndexWriter::open(&location, client.network()).unwrap();
+    mojave_indexer::Indexer::start(std::sync::Arc::new(client), writer, Default::default())
+}
+
+/// Saves the manifest of `payments` and marks the first as paid. The release with protocol 3 recorded nothing else of a
+/// batch, whether or not it imported a journal.
+fn begin_unmarked_batch(shell: &Shell, name: &str, payments: &[(&str, u64)]) {
+    use mojave_types::{PayoutBatchId, PayoutSlot, Status};
+    let load_key =
+        |name| mojave_client::KeyFile::load(shell.0.join(format!("mojave-network/keys/{name}.key"))).unwrap();
+    let truncate_digest =
+        |digest: mojave_crypto::Digest| u64::from_le_bytes(digest.0[..8].try_into().unwrap());
+    let payments: Vec<_> =
+        payments.iter().map(|(name, amount)| (load_key(*name).account.unwrap(), *amount)).collect();
+    let slot = PayoutSlot {
+        batch: PayoutBatchId(hash_value("mojave/payout-batch:", &name).0[..16].try_into().unwrap()),
+        index: 0,
+        manifest_hash: truncate_digest(hash_value("mojave/payout-manifest:", &payments)),
+        base_checksum: 0,
+        payment_hash: truncate_digest(hash_value("mojave/payout-payment:", &payments[0])),
+    };
+    let (treasury, client) = (load_key("treasury"), connect_client(shell));
+    let payer = treasury.account.unwrap();
+    let directory = shell.0.join(format!("mojave-network/payouts/{payer}"));
+    std::fs::create_dir_all(&directory).unwrap();
+    let manifest_path = directory.join(format!("{:016x}.manifest", slot.manifest_hash));
+    std::fs::write(manifest_path, mojave_types::encode(&payments)).unwrap();
+    let payout = client.sign(payer, &treasury.secret_key, Operation::Payout { to: payer, amount: 0, slot });
+    assert_eq!(client.submit(payout).wait().unwrap().status(), Status::Settled);
+}
+
+#[test]
+fn batch_that_protocol_3_may_have_imported_is_not_continued_by_another_machine() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = start_upgraded_network(&shell, &[Progress::Confirmed, Progress::Sent]);
+    begin_unmarked_batch(&shell, "march", &[("a", 1), ("a", 10), ("b", 5)]);
+
     let other_command = format!("{PAY_FILE} copy.csv --amend --journal-directory other --batch");
-    for _ in 0..2 {
-        shell.expect_error(&format!("{other_command} march"), "line 3: not sent: an older release began");
+    // The second has the manifest, but not the journal.
+    for command in [format!("{other_command} march"), format!("{PAY_FILE} copy.csv --batch march")] {
+        shell.expect_error(&command, "line 3: not sent: an older release began");
     }
     assert_eq!(get_balances(&shell), [11, 0, 0]);
     shell.expect_error(&format!("{PAY_FILE} pay.csv --batch march"), "line 3: an older release may have");
@@ -280,4 +308,53 @@ fn batch_that_protocol_3_may_have_imported_is_not_continued_by_another_machine()
     shell.run(&format!("{PAY_FILE} april.csv --batch april"));
     shell.write("copy.csv", "to,amount\na,1\nb,1\n");
     assert_eq!(shell.run(&format!("{other_command} april"))["paid_count"], 1);
+}
+
+#[test]
+fn row_that_is_to_be_paid_in_a_new_batch_is_not_paid_by_the_machine_with_the_journal() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = start_upgraded_network(&shell, &[Progress::Confirmed, Progress::Sent]);
+    // The journal lacks the row `b,5`, which equals this unrelated transfer.
+    shell.run("transfer --from treasury --to b --amount 5");
+    begin_unmarked_batch(&shell, "march", &[("a", 1), ("a", 10), ("b", 5)]);
+    let _indexer = start_indexer(&shell);
+    shell.write("copy.csv", &(shell.read("pay.csv") + "c,7\n"));
+    let other_command = format!("{PAY_FILE} copy.csv --batch march --journal-directory other");
+    shell.expect_error(&other_command, "line 3: an older release may have");
+    shell.expect_error(&other_command, "line 4: an older release may have");
+    assert_eq!(get_balances(&shell), [11, 5, 7]);
+
+    shell.write("rest.csv", "to,amount\nb,5\n");
+    shell.run(&format!("{PAY_FILE} rest.csv --batch march-rest"));
+    shell.write("pay.csv", &(shell.read("copy.csv") + "c,1\n"));
+    shell.expect_error(&format!("{PAY_FILE} pay.csv --batch march"), "line 4: an older release may have");
+    assert_eq!(get_balances(&shell), [11, 10, 8]);
+}
+
+#[test]
+fn unfinished_batch_of_protocol_3_continues_under_a_name_that_is_a_request_id() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = start_upgraded_network(&shell, &[Progress::Confirmed]);
+    let name = RequestId::new(mojave_network::read_wall_clock() / 1000, 9).to_string();
+    begin_unmarked_batch(&shell, &name, &[("b", 2), ("c", 3)]);
+    let _indexer = start_indexer(&shell);
+    shell.write("april.csv", "to,amount\nb,2\nc,3\n");
+    assert_eq!(shell.run(&format!("{PAY_FILE} april.csv --batch {name}"))["paid_count"], 1);
+    assert_eq!(shell.get_balance("c"), 3);
+}
+
+/// The bug is open: `journal/unmarked-journal-import.md`.
+#[test]
+#[should_panic(expected = "a row of the journal was paid again")]
+fn batch_that_only_a_journal_knows_is_not_paid_again_by_another_machine() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    // The release with protocol 3 sent nothing for an import whose rows all lacked an outcome.
+    let _localnet = start_upgraded_network(&shell, &[Progress::Sent]);
+    let _indexer = start_indexer(&shell);
+    let command = format!("{PAY_FILE} copy.csv --batch march --journal-directory other");
+    create_command(shell.0, &split_words(&command)).output().unwrap();
+    assert_eq!(shell.get_balance("a"), 1, "a row of the journal was paid again");
 }
