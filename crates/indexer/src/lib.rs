@@ -9,6 +9,7 @@ mod chain;
 mod database;
 mod entries;
 mod error;
+mod event_gaps;
 mod fetcher;
 mod follower;
 mod holdings;

@@ -9,6 +9,7 @@ use crate::books::require_current_books;
 use crate::chain::Cursor;
 use crate::database::Connection;
 use crate::entries::{IndexedEntry, read_entry_range};
+use crate::event_gaps::has_complete_history;
 use crate::holdings::{Holding, read_holdings, read_listings, read_sold_events};
 use crate::key_search::KeySearch;
 use crate::postings::{PostingKey, is_in_ticket_history};
@@ -58,8 +59,6 @@ pub struct IndexStatus {
     /// Indexed by shard.
     pub shards: Vec<ShardProgress>,
     pub gaps: Vec<Gap>,
-    /// Every block in `gaps` has an earlier ledger time. It is 0 without gaps.
-    pub complete_from_ms: u64,
 }
 
 /// Holds one connection per concurrent caller, so callers bound their concurrency.
@@ -131,10 +130,16 @@ impl IndexReader {
     pub fn get_status(&self) -> Result<IndexStatus, IndexError> {
         self.read_snapshot(|connection, progress| {
             let end_cursor = progress.build_cursor(connection, progress.cut.entry_count)?;
-            let LogCut { shards, gaps, ordered_from_ms, .. } = progress.cut;
-            let complete_from_ms =
-                ordered_from_ms.saturating_sub(self.network.genesis.parameters.max_id_lead_ms);
-            Ok(IndexStatus { end_cursor, shards, gaps, complete_from_ms })
+            let LogCut { shards, gaps, .. } = progress.cut;
+            Ok(IndexStatus { end_cursor, shards, gaps })
+        })
+    }
+
+    /// Returns whether no gap can have an entry about a ticket of `event`, which has `seat_count` seats in the ledger.
+    pub fn has_complete_history(&self, event: EventId, seat_count: u64) -> Result<bool, IndexError> {
+        self.read_snapshot(|connection, progress| {
+            require_current_books(connection, &progress)?;
+            has_complete_history(connection, &progress, event, seat_count)
         })
     }
 

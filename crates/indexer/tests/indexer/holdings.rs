@@ -145,3 +145,62 @@ fn database_of_an_older_indexer_has_no_listings_until_it_has_caught_up() {
     wait_until(|| reader.list_listings(event, None, 9).is_ok());
     check_market(&reader);
 }
+
+/// Shard 0 has the issuer and a clock that is an hour ahead, and the index skips the first two blocks of shard 1.
+/// `append_blocks` gets the issue of one seat. Returns whether the history of its event counts as complete.
+fn check_history_after_gap(
+    append_blocks: impl FnOnce(&dyn Fn(u16, Vec<ShardEvent>, Vec<Entry>), Entry),
+) -> bool {
+    let (harness, heights) = (Harness::new(2), std::cell::RefCell::new([0, 0]));
+    let append_block = |shard: u16, events, entries| {
+        heights.borrow_mut()[usize::from(shard)] += 1;
+        harness.ledger_time_ms.set(if shard == 0 { 3_600_000 } else { 1000 });
+        harness.append_block(shard, events, entries);
+    };
+    let range = SeatRange { first_seat: 0, seat_count: 1, terms: DERIVED_TICKET_TERMS, opens_at_ms: 0 };
+    append_blocks(
+        &append_block,
+        build_request(1, ISSUER, Operation::IssueTickets { event_number: 1, range }, Settled),
+    );
+    append_block(1, vec![], vec![]);
+    harness.prune_blocks(1, 2);
+    let _indexer = harness.start_indexer(FollowerOptions { skip_gaps: true });
+    harness.wait_for_heights(&*heights.borrow());
+    harness.open_reader().has_complete_history(build_ticket(1, 0).event, 1).unwrap()
+}
+
+#[test]
+fn gap_with_an_earlier_time_than_the_issue_hides_a_delivery() {
+    for (skipped_block_count, is_complete) in [(0, false), (2, true)] {
+        let result = check_history_after_gap(|append_block, issue| {
+            let [purchase, order, delivery] =
+                build_sale(2, build_ticket(1, 0), ISSUER, 1).try_into().unwrap();
+            (0..skipped_block_count).for_each(|_| append_block(1, vec![], vec![]));
+            append_block(1, vec![], vec![purchase]);
+            append_block(0, vec![], vec![issue, order]);
+            append_block(1, vec![], vec![delivery]);
+        });
+        assert_eq!(result, is_complete);
+    }
+}
+
+#[test]
+fn gap_after_a_move_is_harmless_only_if_a_receipt_orders_it_before_the_issue() {
+    for has_receipt in [false, true] {
+        let is_complete = check_history_after_gap(|append_block, issue| {
+            let build_events = || vec![ShardEvent::EpochStarted { moves: Vec::new() }];
+            append_block(1, build_events(), vec![]);
+            append_block(1, vec![], vec![]);
+            if has_receipt {
+                // Its id is later than the gap, so the sequencer orders its hops.
+                let transfer = Operation::Transfer { to: build_account(ISSUER), amount: 1 };
+                let credit = Step::Receipt(ReceiptBody::Credit { amount: 1 });
+                append_block(1, vec![], vec![build_request(1 << 40, 0, transfer, Saved)]);
+                append_block(0, vec![], vec![build_entry(1 << 40, ISSUER, credit, Settled)]);
+            }
+            append_block(0, vec![], [vec![issue], build_sale(2, build_ticket(1, 0), ISSUER, 1)].concat());
+            append_block(0, build_events(), vec![]);
+        });
+        assert_eq!(is_complete, has_receipt);
+    }
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use mojave_client::Client;
 use mojave_indexer::{FeedFilter, IndexError, IndexReader};
-use mojave_types::{EventId, MAX_PAGE_SIZE, Operation, Query, ReceiptBody, SeatRange, Status, Step};
+use mojave_types::{EventId, MAX_PAGE_SIZE, Query, ReceiptBody, SeatRange, Step};
 
 use crate::commands::index_wait::{poll_until, wait_for_block};
 
@@ -25,21 +25,13 @@ pub fn wait_for_final_prices(
     ranges: &[SeatRange],
 ) -> Result<()> {
     let timeout = Duration::from_micros(client.get_timeout());
-    // The ledger time and the number of seats of each indexed issue.
-    let (mut cursor, mut issues) = (None, Vec::new());
+    let (mut cursor, cancellation) = (None, Step::Receipt(ReceiptBody::Cancellation { event }));
     // A shard may resell until the cancellation has settled, which the ledger's row of the event does not show.
     let has_settled = poll_until(timeout, || {
         loop {
             let page = index.list_filtered_changes(FeedFilter::Event(event), cursor, MAX_PAGE_SIZE.into())?;
-            for indexed in &page.entries {
-                if let Step::Request { operation: Operation::IssueTickets { range, .. }, .. } =
-                    &indexed.entry.step
-                    && indexed.entry.status == Status::Settled
-                {
-                    issues.push((indexed.ledger_time_ms, u64::from(range.seat_count)));
-                } else if indexed.entry.step == Step::Receipt(ReceiptBody::Cancellation { event }) {
-                    return Ok(true);
-                }
+            if page.entries.iter().any(|indexed| indexed.entry.step == cancellation) {
+                return Ok(true);
             }
             cursor = page.next_cursor;
             if page.entries.is_empty() {
@@ -57,15 +49,10 @@ pub fn wait_for_final_prices(
         wait_for_block(client, index, shard, height)
             .context("resales may be missing; nothing was refunded")?;
     }
-    let complete_from_ms = index.get_status()?.complete_from_ms;
-    // A ticket's history is complete if its seat was issued after the last gap. The events of genesis have no issue.
-    let complete_count: u64 =
-        issues.iter().filter(|(time_ms, _)| *time_ms >= complete_from_ms).map(|(_, count)| count).sum();
     ensure!(
-        complete_from_ms == 0
-            || complete_count == ranges.iter().map(|range| u64::from(range.seat_count)).sum::<u64>(),
-        "the index has skipped blocks before the ledger time {complete_from_ms}, so it may lack resales; nothing was \
-         refunded. Pass a --database without gaps, or use `mojave ticket recall`"
+        index.has_complete_history(event, ranges.iter().map(|range| u64::from(range.seat_count)).sum())?,
+        "the index has skipped blocks that may have resales of the event; nothing was refunded. Pass a --database \
+         without gaps, or use `mojave ticket recall`"
     );
     Ok(())
 }
