@@ -30,8 +30,22 @@ use self::window::{INITIAL_ORDER_SIZE, INITIAL_SIZE, MIN_SIZE, WindowSize};
 use crate::access::CallerId;
 use crate::error::{ApiError, Code};
 
-/// The shards of a request's sender and of its counterparty. An outage or overload affects only the routes through it.
-pub type Route = (ShardId, ShardId);
+/// The shards that must work for a hop on an account to execute.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct RouteEnd {
+    pub owner: ShardId,
+    /// The source of a move of the account's bucket that has switched. `owner` parks the hop until its handoff.
+    pub handoff_source: Option<ShardId>,
+}
+
+impl RouteEnd {
+    pub const fn new(owner: ShardId) -> Self {
+        Self { owner, handoff_source: None }
+    }
+}
+
+/// The ends of a request's sender and of its counterparty. An outage or overload affects only the routes through it.
+pub type Route = (RouteEnd, RouteEnd);
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 enum RequestKind {

@@ -76,10 +76,14 @@ mod tests {
     use mojave_types::ShardId;
 
     use super::*;
+    use crate::admission::RouteEnd;
 
     #[test]
     fn route_is_idle_only_while_late_requests_wait_and_none_ends() {
-        let key = ProgressKey { route: (ShardId(0), ShardId(1)), is_round_trip: false };
+        let key = ProgressKey {
+            route: (RouteEnd::new(ShardId(0)), RouteEnd::new(ShardId(1))),
+            is_round_trip: false,
+        };
         let (progress, started_at) = (RouteProgress::default(), Instant::now());
         let get_time = |seconds| started_at + Duration::from_secs(seconds);
         let get_idle_seconds = || progress.get_idle_duration(key, get_time(10)).as_secs();

@@ -6,7 +6,7 @@ use mojave_types::{AccountId, EventId, Operation, RejectCode, Request, RequestId
 
 use super::*;
 
-const ROUTE: Route = (ShardId(0), ShardId(1));
+const ROUTE: Route = (RouteEnd::new(ShardId(0)), RouteEnd::new(ShardId(1)));
 /// The first request of an account is light.
 const UNQUEUED_REQUEST_COUNT: usize = 1;
 const FIRST_QUEUED_INDEX: usize = UNQUEUED_REQUEST_COUNT + INITIAL_SIZE;
@@ -65,7 +65,7 @@ fn flood_delays_neither_a_light_account_nor_another_route() {
     assert_eq!(count_decided(&mut other), (UNQUEUED_REQUEST_COUNT, 0));
     assert_eq!(count_decided(&mut bot), (FIRST_QUEUED_INDEX, 150));
     assert_eq!(count_decided(&mut request_permits(&admission, 1, 0, 1)), (1, 0));
-    let other_route = (ShardId(0), ShardId(0));
+    let other_route = (ROUTE.0, ROUTE.0);
     let permit = admission.request_permit(build_caller(0), &build_request(0, TRANSFER), other_route, 1);
     assert!(permit.is_ok_and(|permit| !permit.is_queued()));
     assert!(!request_permit(&admission, 0, 0, build_order(1)).is_queued());
@@ -203,7 +203,7 @@ fn single_requests_for_one_route_leave_connections_for_another_route() {
     let send_call = |route| admission.request_permit(build_caller(0), &request, route, 1).ok();
     (0..1024).for_each(|_| drop(send_call(ROUTE)));
     let _stalled: Vec<_> = std::iter::from_fn(|| send_call(ROUTE)).collect();
-    assert!(send_call((ShardId(0), ShardId(0))).is_some());
+    assert!(send_call((ROUTE.0, ROUTE.0)).is_some());
 }
 
 #[test]
@@ -217,16 +217,4 @@ fn only_the_longest_account_of_a_full_queue_is_refused_before_verification() {
     assert_eq!([0, 1, 2].map(has_capacity), [false, true, true]);
     complete_requests(&mut bot, 1, Completion::Inconclusive);
     assert!(has_capacity(0));
-}
-
-/// The bug is open: `journal/parked-payments-hold-gateway-window.md`.
-#[test]
-#[should_panic(expected = "a payment to another bucket is queued")]
-fn payments_to_one_bucket_leave_the_window_to_other_buckets() {
-    let admission = create_admission();
-    let mut parked = request_permits(&admission, 0, 0, 2 * INITIAL_SIZE);
-    complete_requests(&mut parked, INITIAL_SIZE, Completion::Late);
-    let transfer = Operation::Transfer { to: AccountId([7; 16]), amount: 1 };
-    let unrelated = [(); 2].map(|()| request_permit(&admission, 0, 1, transfer.clone()));
-    assert!(!unrelated.iter().any(Permit::is_queued), "a payment to another bucket is queued");
 }

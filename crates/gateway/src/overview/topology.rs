@@ -1,12 +1,13 @@
 //! Which shards a request passes through, and how long that takes on a network that is not overloaded.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mojave_types::{AccountId, CONTROL_SHARD, Ownership, Request};
+use mojave_types::{AccountId, BucketId, CONTROL_SHARD, ControlView, MovePhase, Ownership, Request, ShardId};
 
 use super::sample::Sample;
-use crate::admission::Route;
+use crate::admission::{Route, RouteEnd};
 
 const MIN_LATENCY_LIMIT: Duration = Duration::from_secs(1);
 /// A read takes two round trips, and a purchase about twelve.
@@ -18,6 +19,8 @@ const BASE_DRIFT_FACTOR: f64 = 1.02;
 #[derive(Clone, Default)]
 pub struct Topology {
     ownership: Option<Arc<Ownership>>,
+    /// The source of each move that has switched, and whose bucket is not known to be active.
+    handoff_sources: Arc<BTreeMap<BucketId, ShardId>>,
     /// The latency of a quorum read of the slowest shard, at its lowest.
     base_latency: Option<Duration>,
 }
@@ -29,8 +32,15 @@ impl Topology {
         }
     }
 
+    fn record_control_view(&mut self, control: &ControlView) {
+        self.record_ownership(&control.ownership);
+        let switched = control.moves.iter().filter(|status| status.phase == MovePhase::Switched);
+        self.handoff_sources =
+            Arc::new(switched.map(|status| (status.route.bucket, status.route.source)).collect());
+    }
+
     pub fn record_sample(&mut self, sample: &Sample) {
-        sample.control.iter().for_each(|control| self.record_ownership(&control.value.ownership));
+        sample.control.iter().for_each(|control| self.record_control_view(&control.value));
         if let Some(latency) = sample.shards.iter().filter_map(|shard| shard.header_latency).max() {
             let floor = MIN_LATENCY_LIMIT / READS_PER_LATENCY_LIMIT;
             let drifted =
@@ -44,11 +54,11 @@ impl Topology {
     }
 
     pub fn find_route(&self, request: &Request) -> Route {
-        let find_owner = |account: AccountId| {
-            let owners = &self.ownership.as_ref()?.owners;
-            owners.get(account.bucket().index()).copied()
+        let find_end = |account: AccountId| {
+            let owner = *self.ownership.as_ref()?.owners.get(account.bucket().index())?;
+            Some(RouteEnd { owner, handoff_source: self.handoff_sources.get(&account.bucket()).copied() })
         };
-        let source = find_owner(request.key.account).unwrap_or(CONTROL_SHARD);
-        (source, request.operation.get_counterparty().and_then(find_owner).unwrap_or(source))
+        let source = find_end(request.key.account).unwrap_or(RouteEnd::new(CONTROL_SHARD));
+        (source, request.operation.get_counterparty().and_then(find_end).unwrap_or(source))
     }
 }

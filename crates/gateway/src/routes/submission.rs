@@ -239,7 +239,11 @@ impl Batch {
     fn is_route_stalled(&self, key: ProgressKey) -> bool {
         let max_idle_duration = self.topology.get_normal_latency_limit() * STALL_LIMIT_FACTOR;
         let (_, destination) = key.route;
-        self.monitor.lacks_quorum(destination)
+        destination
+            .handoff_source
+            .into_iter()
+            .chain([destination.owner])
+            .any(|shard| self.monitor.lacks_quorum(shard))
             || self.admission.route_progress.get_idle_duration(key, Instant::now()) > max_idle_duration
     }
 

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use mojave_client::ClientConfig;
 use mojave_gateway::{ConnectionLimits, GatewayConfig};
-use mojave_types::{AccountId, EventId, Operation, SeatChoice, ShardId};
+use mojave_types::{AccountId, BucketMove, EventId, MovePhase, MoveStatus, Operation, SeatChoice, ShardId};
 use serde_json::json;
 
 use crate::fixture::{Fixture, wait_until};
@@ -193,6 +193,41 @@ fn bodies_for_a_stopped_shard_leave_capacity_for_other_batches() {
     // The oldest call was evicted, so its stream ends before the read times out.
     let error = stopped_calls[0].find_map(Result::err);
     assert!(error.is_none_or(|error| error.kind() != std::io::ErrorKind::WouldBlock));
+}
+
+#[test]
+fn requests_that_wait_for_a_handoff_leave_the_window_to_other_buckets() {
+    let (network, state) = start_committees(3, &[ShardId(0)]);
+    let find_account = |shard_index| {
+        let mut accounts = std::iter::repeat_with(|| AccountId(rand::random()));
+        accounts.find(|account| account.bucket().index() % 3 == shard_index).unwrap()
+    };
+    // A bucket has switched from shard 2 to shard 1. No request of theirs ends, so each keeps its slot.
+    let [moved, unmoved] = [2, 1].map(find_account);
+    {
+        let control = &mut state.lock().unwrap().control;
+        let route = BucketMove { bucket: moved.bucket(), source: ShardId(2), destination: ShardId(1) };
+        control.ownership.owners[route.bucket.index()] = route.destination;
+        control.ownership.epoch.0 += 1;
+        control.moves.push(MoveStatus {
+            id: Default::default(),
+            route,
+            phase: MovePhase::Switched,
+            started_at_ms: 0,
+        });
+    }
+    let client_config = ClientConfig { timeout: 600_000_000, ..Default::default() };
+    let fixture = Fixture::connect(network, client_config, GatewayConfig::default()).unwrap();
+    wait_for_ownership(&fixture);
+    let open_batch = |sender, count| {
+        let requests = (0..count).map(|_| fixture.sign_operation(sender, Operation::FreezeAccount)).collect();
+        open_admitted_batch(&fixture, requests, "settled")
+    };
+    let _streams: Vec<_> = (0..8).map(|_| open_batch(moved, 999)).collect();
+    let queued_count = count_queued_requests(&fixture);
+    assert!(queued_count > 0.0);
+    let _stream = open_batch(unmoved, 999);
+    assert!(count_queued_requests(&fixture) <= queued_count, "a request of another bucket is queued");
 }
 
 #[test]
