@@ -4,10 +4,16 @@
 
 **Cause.** Overlapping readers kept the stopped indexer's log and its shared index in use, also after the log was deleted. SQLite's last connection checkpoints when it closes.
 
-**Fix.** An indexer empties the log when it stops. If it could not, a connection whose log was deleted makes no checkpoint, and the next one deletes that log's shared index.
+**Fix.** Only an indexer writes its log to the file, and it empties the log when it stops. The next connection deletes the shared index of a deleted log.
+The file's `user_version` reveals a copy that skipped the documented steps:
 
-**Cost.** A stop waits up to 1 s for readers.
+- A running indexer checks it around each commit and every 100 ms, and stops without a checkpoint.
+- While no indexer runs, the next connection deletes a log that does not continue the file.
 
-**Limit.** After a killed indexer, a reader's checkpoint that has already begun can still overlap the copy. A rename has no such race.
+**Cost.** A stop waits up to 1 s for readers. Each check opens the file and reads its header. The log of a killed indexer stays until the next one starts.
 
-**Test.** `backup_overwrites_the_file_while_another_connection_is_open`.
+**Open.** While an indexer runs, a copy can begin between its check and the end of a checkpoint, and queries apply the former log until the next check. `cp` takes no lock, and Linux has no
+mandatory ones, so the first cannot be excluded. A reader could compare the log itself, but a checkpoint and a restart of the log between its two reads look like a copy. A rename has neither race.
+
+**Tests.** `backup_overwrites_the_file_while_another_connection_is_open`, `indexer_stops_when_its_file_is_overwritten`, `file_that_is_overwritten_after_a_crash_does_not_get_the_former_log` and
+`reader_does_not_write_the_log_of_a_killed_indexer_to_the_file`. `query_before_the_indexer_notices_an_overwritten_file_reads_the_backup` is expected to fail.

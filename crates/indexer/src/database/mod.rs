@@ -17,7 +17,7 @@ pub(crate) use self::chunks::run_in_chunks;
 pub use self::location::DatabaseLocation;
 use self::postgres::PostgresConnection;
 use self::schema::{POSTGRES_SCHEMA, SQLITE_SCHEMA};
-use self::sqlite_file::SqliteFile;
+use self::sqlite_file::{LOCK_SUFFIX, SqliteFile};
 pub(crate) use self::values::{Parameter, Row};
 pub(crate) use self::writer_lock::WriterLock;
 use crate::IndexError;
@@ -52,7 +52,7 @@ impl Connection {
         let (backend, lock) = match location {
             DatabaseLocation::Sqlite(path) => {
                 let (connection, file) = SqliteFile::open_connection(path, true, timeout)?;
-                let lock = WriterLock::acquire_file(&file.build_path("-lock"))?;
+                let lock = WriterLock::acquire_file(&file.build_path(LOCK_SUFFIX))?;
                 sqlite_log::randomize_version(&connection)?;
                 (Backend::Sqlite(connection, file), lock)
             }
@@ -79,7 +79,11 @@ impl Connection {
     }
 
     pub fn require_same_file(&self) -> Result<(), IndexError> {
-        if let Backend::Sqlite(_, file) = &self.backend { file.require_same_file() } else { Ok(()) }
+        if let Backend::Sqlite(connection, file) = &self.backend {
+            file.require_same_contents(connection)
+        } else {
+            Ok(())
+        }
     }
 
     pub fn create_tables(&mut self) -> Result<(), IndexError> {
@@ -119,12 +123,15 @@ impl Connection {
         &mut self,
         action: impl FnOnce(&mut Self) -> Result<T, IndexError>,
     ) -> Result<T, IndexError> {
-        self.run_transaction(self.select_dialect("BEGIN IMMEDIATE", "BEGIN"), |connection| {
+        let value = self.run_transaction(self.select_dialect("BEGIN IMMEDIATE", "BEGIN"), |connection| {
             if let Backend::Sqlite(connection, _) = &connection.backend {
                 sqlite_log::increment_version(connection)?;
             }
-            action(connection)
-        })
+            let value = action(connection)?;
+            // The commit may make a checkpoint, after which the next check must not accept the file's former state.
+            connection.require_same_file().map(|()| value)
+        })?;
+        self.require_same_file().map(|()| value)
     }
 
     fn run_transaction<T>(

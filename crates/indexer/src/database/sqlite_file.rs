@@ -3,7 +3,9 @@
 //! SQLite finds the log by name, and would apply it to any file at the path. So the indexer records in `DATABASE-files`
 //! which files it uses together. A log is foreign if it is still the recorded file and the database is not. A copy of
 //! all the files therefore keeps its log. A replacement that a foreign log continues gets a copy of that log.
+//! A file that is overwritten in place keeps its inode, so only its contents show that the log is foreign.
 
+use std::cell::Cell;
 use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
@@ -14,7 +16,10 @@ use mojave_types::{decode, encode};
 use rusqlite::OpenFlags;
 use rusqlite::config::DbConfig;
 
-use super::sqlite_log::{continues_state, read_file_versions};
+use super::sqlite_log::{
+    Versions, continues_state, find_state, is_same_or_next, randomize_version, read_file_versions,
+    read_versions,
+};
 use super::writer_lock::lock_file;
 use crate::IndexError;
 
@@ -31,6 +36,9 @@ const WRITER_SETTINGS: &str = "
 /// The database, its log and the log's index.
 const FILE_SUFFIXES: [&str; 3] = ["", "-wal", "-shm"];
 const RECORD_SUFFIX: &str = "-files";
+pub(super) const LOCK_SUFFIX: &str = "-lock";
+/// A `user_version` that is lower by up to this is an earlier state. Another writer's is random.
+const MAX_VERSION_DISTANCE: i32 = 1 << 20;
 /// How long a writer that closes waits for readers of the log.
 const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -45,6 +53,8 @@ pub(crate) struct SqliteFile {
     /// The log when the connection was opened, if there was one.
     log_id: Option<FileId>,
     is_writer: bool,
+    /// The versions in the file, without its log, at the writer's last check.
+    checked_versions: Cell<Versions>,
 }
 
 fn ignore_missing<T>(path: &Path, result: io::Result<T>) -> Result<Option<T>, IndexError> {
@@ -78,12 +88,14 @@ impl SqliteFile {
         // It opens the log only for the first statement.
         let connection = rusqlite::Connection::open_with_flags(path, flags)?;
         connection.busy_timeout(timeout)?;
+        connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
         let mut file = Self {
             resolved_path: path.canonicalize().map_err(|source| IndexError::from_io(path, source))?,
             path: path.to_owned(),
             id: if previous_id.is_some() { previous_id } else { read_file_id(path)? },
             log_id: None,
             is_writer,
+            checked_versions: Cell::default(),
         };
         if is_writer || !file.list_foreign_files()?.is_empty() {
             // The lock keeps a process from deleting the log that another has just created.
@@ -99,6 +111,8 @@ impl SqliteFile {
             }
             if is_writer {
                 connection.execute_batch(WRITER_SETTINGS)?;
+                file.store_first_version(&connection)?;
+                file.checked_versions.set(read_file_versions(&file.resolved_path)?);
                 file.write_record(record)?;
             }
         }
@@ -107,16 +121,69 @@ impl SqliteFile {
         Ok((connection, file))
     }
 
-    /// Keeps the checkpoint of the last connection from writing old pages into a file that was overwritten in place.
+    /// Gives a file with the `user_version` 0 another one, since no log can be matched with it until then.
+    fn store_first_version(&self, connection: &rusqlite::Connection) -> Result<(), IndexError> {
+        if read_file_versions(&self.resolved_path)?.0 != 0 {
+            return Ok(());
+        }
+        randomize_version(connection)?;
+        if connection.query_row("PRAGMA wal_checkpoint(FULL)", [], |row| row.get(0))? {
+            let message =
+                format!("cannot upgrade {}: another process has an open transaction", self.path.display());
+            return Err(IndexError::Database(message));
+        }
+        Ok(())
+    }
+
+    /// Allows the checkpoint of the last connection, unless it could write old pages into a file that was overwritten in
+    /// place. A reader cannot rule that out, so it only deletes an empty log.
     pub fn prepare_close(&self, connection: &rusqlite::Connection) -> Result<(), IndexError> {
-        self.require_same_file()?;
-        if self.log_id.is_some() && read_file_id(&self.build_path("-wal"))? != self.log_id {
-            connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true)?;
-        } else if self.is_writer {
+        self.require_same_contents(connection)?;
+        let log_path = self.build_path("-wal");
+        if self.log_id.is_some() && read_file_id(&log_path)? != self.log_id {
+            return Ok(());
+        }
+        if self.is_writer {
             connection.busy_timeout(CHECKPOINT_TIMEOUT)?;
             connection.execute_batch("PRAGMA wal_checkpoint(TRUNCATE)")?;
         }
+        if self.is_writer || log_path.metadata().is_ok_and(|log| log.len() == 0) {
+            connection.set_db_config(DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, false)?;
+        }
         Ok(())
+    }
+
+    /// Like [`Self::require_same_file`]. For a writer it also fails if anything but a checkpoint has changed the file.
+    pub fn require_same_contents(&self, connection: &rusqlite::Connection) -> Result<(), IndexError> {
+        self.require_same_file()?;
+        if !self.is_writer {
+            return Ok(());
+        }
+        let (previous, versions) = (self.checked_versions.get(), read_file_versions(&self.resolved_path)?);
+        let is_earlier = (1..=MAX_VERSION_DISTANCE).contains(&previous.0.wrapping_sub(versions.0));
+        if versions == previous
+            || !is_earlier
+                && (is_same_or_next(versions, read_versions(connection)?)
+                    || self.find_logged_state(versions)? == Some(true))
+        {
+            self.checked_versions.set(versions);
+            return Ok(());
+        }
+        Err(IndexError::Database(format!("{} was overwritten", self.path.display())))
+    }
+
+    fn find_logged_state(&self, versions: Versions) -> Result<Option<bool>, IndexError> {
+        let path = self.build_path("-wal");
+        Ok(ignore_missing(&path, File::open(&path).and_then(|log| find_state(&log, versions)))?.flatten())
+    }
+
+    /// Returns whether no indexer runs, and the log does not continue the file. A running one changes both meanwhile.
+    fn is_overwritten(&self) -> Result<bool, IndexError> {
+        let has_log = self.build_path("-wal").metadata().is_ok_and(|log| log.len() > 0);
+        let lock = File::open(self.build_path(LOCK_SUFFIX))
+            .ok()
+            .filter(|lock| has_log && lock.try_lock_shared().is_ok());
+        Ok(lock.is_some() && self.find_logged_state(read_file_versions(&self.resolved_path)?)? == Some(false))
     }
 
     pub fn build_path(&self, suffix: &str) -> PathBuf {
@@ -133,10 +200,11 @@ impl SqliteFile {
         // Open connections keep the index of a deleted log in use. Without a creation time, its inode may be a reused one.
         let log_id = read_file_id(&self.build_path("-wal"))?;
         let is_log_deleted = log_id != ids[1] && log_id.is_none_or(|(_, created_ns)| created_ns > 0);
+        let has_other_log = ids[0] != self.id || is_log_deleted || self.is_overwritten()?;
         let mut paths = Vec::new();
         for (suffix, id) in FILE_SUFFIXES.into_iter().zip(ids).skip(1) {
             let path = self.build_path(suffix);
-            if (ids[0] != self.id || is_log_deleted) && id.is_some() && read_file_id(&path)? == id {
+            if has_other_log && id.is_some() && read_file_id(&path)? == id {
                 paths.push(path);
             }
         }

@@ -19,10 +19,19 @@ const SCHEMA_VERSION_OFFSET: usize = 40;
 const USER_VERSION_OFFSET: usize = 60;
 
 /// `user_version` and `schema_version`.
-type Versions = (i32, i32);
+pub(super) type Versions = (i32, i32);
 
 fn read_pragma(connection: &Connection, name: &str) -> rusqlite::Result<i32> {
     connection.pragma_query_value(None, name, |row| row.get(0))
+}
+
+pub(super) fn read_versions(connection: &Connection) -> rusqlite::Result<Versions> {
+    Ok((read_pragma(connection, "user_version")?, read_pragma(connection, "schema_version")?))
+}
+
+/// Returns whether `later` is the state `earlier`, or follows it by one transaction of an indexer. Others may change the schema.
+pub(super) fn is_same_or_next(earlier: Versions, later: Versions) -> bool {
+    later.1 >= earlier.1 && matches!(later.0.wrapping_sub(earlier.0), 0 | 1)
 }
 
 pub(super) fn increment_version(connection: &Connection) -> rusqlite::Result<()> {
@@ -44,15 +53,20 @@ pub(super) fn read_file_versions(path: &Path) -> rusqlite::Result<Versions> {
     let connection = Connection::open_with_flags(format!("file:{encoded_path}?immutable=1"), flags)?;
     // It accepts a file that an interrupted checkpoint has left shorter than its header says.
     connection.pragma_update(None, "writable_schema", true)?;
-    Ok((read_pragma(&connection, "user_version")?, read_pragma(&connection, "schema_version")?))
+    read_versions(&connection)
 }
 
 /// Returns whether `log` starts from or contains the state with `versions`.
 pub(super) fn continues_state(log: &File, versions: Versions) -> io::Result<bool> {
-    let length = log.metadata()?.len();
     // All databases of older releases have the `user_version` 0.
-    if length < LOG_HEADER_BYTES as u64 || (versions.0 == 0 && versions.1 != 0) {
-        return Ok(false);
+    Ok((versions.0 != 0 || versions.1 == 0) && find_state(log, versions)? == Some(true))
+}
+
+/// Returns whether a state in `log` is the same as or next to `versions`, or `None` if it has no versions.
+pub(super) fn find_state(log: &File, versions: Versions) -> io::Result<Option<bool>> {
+    let (length, mut result) = (log.metadata()?.len(), None);
+    if length < LOG_HEADER_BYTES as u64 {
+        return Ok(None);
     }
     let get_word = |bytes: &[u8], offset: usize| u32::from_be_bytes(bytes.as_chunks().0[offset / 4]);
     let (mut header, mut frame) = ([0; LOG_HEADER_BYTES], [0; FRAME_HEADER_BYTES + USER_VERSION_OFFSET + 4]);
@@ -67,12 +81,9 @@ pub(super) fn continues_state(log: &File, versions: Versions) -> io::Result<bool
         let [user_version, schema_version] = [USER_VERSION_OFFSET, SCHEMA_VERSION_OFFSET]
             .map(|offset| get_word(&frame, FRAME_HEADER_BYTES + offset) as i32);
         let is_first_page = get_word(&frame, 0) == 1;
-        if is_first_page
-            && schema_version == versions.1
-            && matches!(user_version.wrapping_sub(versions.0), 0 | 1)
-        {
-            return Ok(true);
+        if is_first_page && *result.insert(is_same_or_next(versions, (user_version, schema_version))) {
+            break;
         }
     }
-    Ok(false)
+    Ok(result)
 }

@@ -204,6 +204,97 @@ fn backup_overwrites_the_file_while_another_connection_is_open() {
     assert_eq!(harness.list_feed(), [build_freeze(1)]);
 }
 
+/// Indexes three blocks, of which the log has the last. Returns the indexer, and a backup with the first block.
+fn index_after_backup(harness: &Harness) -> (Indexer, Vec<u8>) {
+    harness.append_freezes(0, 1..2);
+    let indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[1]);
+    let backup = std::fs::read(build_replacement(harness, "copy.sqlite")).unwrap();
+    harness.append_freezes(0, 2..3);
+    harness.wait_for_heights(&[2]);
+    harness.open_sqlite().execute_batch("PRAGMA wal_checkpoint(RESTART)").unwrap();
+    harness.append_freezes(0, 3..4);
+    harness.wait_for_heights(&[3]);
+    (indexer, backup)
+}
+
+fn assert_backup_is_intact(harness: &Harness) {
+    assert_eq!(harness.list_feed(), [build_freeze(1)], "the backup is read with the former log");
+    let check = harness.open_sqlite().query_row("PRAGMA integrity_check", [], |row| row.get(0));
+    assert_eq!(check, Ok("ok".to_owned()));
+}
+
+/// Stops `indexer`, and leaves its log as a killed one does.
+fn stop_without_checkpoint(harness: &Harness, indexer: Indexer) {
+    let path = harness.get_database_path();
+    let connection = harness.open_sqlite();
+    connection.set_db_config(rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).unwrap();
+    connection.execute_batch("SELECT count(*) FROM entries").unwrap();
+    // An indexer does not checkpoint a file that is no longer at its path.
+    std::fs::rename(&path, path.with_extension("moved")).unwrap();
+    wait_for_error(&mut { indexer });
+    std::fs::rename(path.with_extension("moved"), &path).unwrap();
+}
+
+#[test]
+fn indexer_stops_when_its_file_is_overwritten() {
+    let harness = Harness::new(1);
+    let (mut indexer, backup) = index_after_backup(&harness);
+    std::fs::write(harness.get_database_path(), backup).unwrap();
+    wait_for_error(&mut indexer);
+    assert_backup_is_intact(&harness);
+}
+
+#[test]
+fn file_that_is_overwritten_after_a_crash_does_not_get_the_former_log() {
+    let harness = Harness::new(1);
+    let (indexer, backup) = index_after_backup(&harness);
+    stop_without_checkpoint(&harness, indexer);
+    std::fs::write(harness.get_database_path(), backup).unwrap();
+    assert_backup_is_intact(&harness);
+}
+
+#[test]
+fn reader_does_not_write_the_log_of_a_killed_indexer_to_the_file() {
+    let harness = Harness::new(1);
+    stop_without_checkpoint(&harness, index_after_backup(&harness).0);
+    let contents = std::fs::read(harness.get_database_path()).unwrap();
+    assert_eq!(harness.list_feed(), [1, 2, 3].map(build_freeze));
+    assert!(
+        std::fs::read(harness.get_database_path()).unwrap() == contents,
+        "a reader has made a checkpoint"
+    );
+}
+
+/// The bug is open: `journal/overwritten-index-gets-old-pages.md`.
+#[test]
+#[should_panic(expected = "the backup is read with the former log")]
+fn query_before_the_indexer_notices_an_overwritten_file_reads_the_backup() {
+    let harness = Harness::new(1);
+    let (indexer, backup) = index_after_backup(&harness);
+    stop_without_checkpoint(&harness, indexer);
+    // It holds the lock, and has not checked the file since the copy.
+    let _writer = IndexWriter::open(&harness.location, &harness.network).unwrap();
+    std::fs::write(harness.get_database_path(), backup).unwrap();
+    let page = IndexReader::new(harness.location.clone(), &harness.network).list_changes(None, 9);
+    assert!(page.is_ok_and(|page| page.entries.len() == 1), "the backup is read with the former log");
+}
+
+#[test]
+fn copy_of_a_file_that_was_just_upgraded_keeps_its_log() {
+    let harness = Harness::new(1);
+    let (path, copy_path) = (harness.get_database_path(), harness.get_database_path().with_extension("copy"));
+    drop(IndexWriter::open(&harness.location, &harness.network).unwrap());
+    harness.open_sqlite().execute_batch("PRAGMA user_version = 0").unwrap();
+    harness.append_freezes(0, 1..3);
+    let indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[2]);
+    stop_without_checkpoint(&harness, indexer);
+    std::fs::copy(&path, &copy_path).unwrap();
+    std::fs::rename(copy_path, path).unwrap();
+    assert_eq!(harness.list_feed(), [1, 2].map(build_freeze));
+}
+
 #[test]
 fn record_of_a_read_only_database_stays_writable() {
     use std::os::unix::fs::PermissionsExt;
