@@ -15,6 +15,8 @@ pub enum PlantedBug {
     NoRecoveryFence,
     /// A block is signed tentatively once its leaders are certified, whatever the proposals of the next round link.
     TentativeBlockWithoutLinks,
+    /// Only the first vertex that names a missing batch gets a request for it.
+    OneRequestPerBatch,
 }
 
 #[cfg(any(test, feature = "planted-bugs"))]

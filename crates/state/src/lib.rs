@@ -16,7 +16,6 @@ mod frozen_records;
 mod journal;
 pub mod keys;
 mod late_sizes;
-pub mod planted_bugs;
 mod prefetched_records;
 mod preload;
 mod record_cache;

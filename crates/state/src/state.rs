@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use mojave_types::planted_bugs::{self, PlantedBug};
 use mojave_types::storage::{Partition, SharedReader};
 use mojave_types::{BucketId, Height, MoveId};
 
@@ -12,7 +13,6 @@ use crate::config::CacheConfig;
 use crate::deferred_reads::{GatedStore, StoreReads};
 use crate::journal::Journal;
 use crate::keys::{ACCOUNT_TABLE, RECORD_TABLE, RowKey};
-use crate::planted_bugs::{self, PlantedBug};
 use crate::preload::{BucketRows, MAX_PRELOADED_ROWS};
 use crate::records::RecordStore;
 use crate::rows::RowStore;

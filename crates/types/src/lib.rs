@@ -24,6 +24,7 @@ mod operation_kinds;
 mod pacing;
 mod parameters;
 mod payout;
+pub mod planted_bugs;
 mod population;
 mod query;
 mod request;

@@ -16,6 +16,7 @@ use crate::claims::Claims;
 use crate::commit_queue::CommitQueue;
 use crate::context::{Context, IMMEDIATELY};
 use crate::message::{MAX_BATCHES_PER_FETCH, Message};
+use crate::planted::PlantedBug;
 use crate::record::Decision;
 use crate::store::Store;
 use crate::vertex::{Node, VertexId};
@@ -69,6 +70,11 @@ impl BatchFetcher {
 
     pub fn request_batches(&mut self, node: &Node, batch_store: &BatchStore, context: &mut Context) {
         for digest in node.vertex().batches.iter().filter(|digest| !batch_store.is_logged(digest)) {
+            if PlantedBug::OneRequestPerBatch.is_selected()
+                && self.requests.keys().any(|key| key.0 == *digest)
+            {
+                continue;
+            }
             let need = BatchNeed { request: Request::start_after_delay(context), is_committed: false };
             self.requests.entry((*digest, node.id())).or_insert(need);
         }

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_state::keys::{BALANCE_TABLE, BacklogLayout, RowKey, get_backlog_partition, parse_partition};
-use mojave_state::planted_bugs::{self, PlantedBug};
 use mojave_state::{BucketSummary, BucketTable, Seals, State};
+use mojave_types::planted_bugs::{self, PlantedBug};
 use mojave_types::storage::Partition;
 use mojave_types::{
     BlockHeader, BucketId, BucketMove, CONTROL_SHARD, CommitteeSize, Height, ManifestId, MoveId, MoveTask,

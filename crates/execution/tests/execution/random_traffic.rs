@@ -389,7 +389,7 @@ fn sales_agree_with_the_checker_while_buckets_move() {
 #[cfg(feature = "planted-bugs")]
 #[test]
 fn planted_bugs_are_caught() {
-    use mojave_execution::planted_bugs::{PlantedBug, select_bug};
+    use mojave_types::planted_bugs::{PlantedBug, select_bug};
 
     for bug in [PlantedBug::CutOffByOneBlock, PlantedBug::RecordsLeftBehind] {
         select_bug(Some(bug));

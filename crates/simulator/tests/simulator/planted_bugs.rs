@@ -1,9 +1,9 @@
 //! The seeds must find each planted bug. `journal/simulator.md` has the share of seeds that does.
 
 use mojave_consensus::planted::PlantedBug::*;
-use mojave_execution::planted_bugs::PlantedBug::*;
-use mojave_simulator::PlantedBug::{Consensus, Execution};
-use mojave_simulator::{Focus, PlantedBug, Scenario, simulate_with_bug};
+use mojave_simulator::PlantedBug::{Consensus, Types};
+use mojave_simulator::{Disturbance, Focus, PlantedBug, Scenario, simulate_with_bug};
+use mojave_types::planted_bugs::PlantedBug::*;
 use rayon::prelude::*;
 
 /// A few seeds of the right focus find each bug. The margin is for changes of timing, which give other runs.
@@ -11,9 +11,16 @@ const MAX_SEED_COUNT: usize = 96;
 const SEEDS_PER_ATTEMPT: usize = 4;
 
 fn expect_violation(bug: PlantedBug, focus: Focus, committee_size: u8, expected_text: &str) {
-    let scenarios = (0..).map(Scenario::generate);
-    let matching =
-        scenarios.filter(|scenario| (scenario.focus, scenario.committee_size) == (focus, committee_size));
+    let is_match = |scenario: &Scenario| (scenario.focus, scenario.committee_size) == (focus, committee_size);
+    expect_violation_in_matching_seeds(bug, is_match, expected_text)
+}
+
+fn expect_violation_in_matching_seeds(
+    bug: PlantedBug,
+    is_match: impl Fn(&Scenario) -> bool,
+    expected_text: &str,
+) {
+    let matching = (0..).map(Scenario::generate).filter(is_match);
     let seeds: Vec<_> = matching.map(|scenario| scenario.seed).take(MAX_SEED_COUNT).collect();
     // Broken code may also panic or break another check first.
     let is_found = |seed: &u64| {
@@ -25,7 +32,7 @@ fn expect_violation(bug: PlantedBug, focus: Focus, committee_size: u8, expected_
     let seed = seed
         .unwrap_or_else(|| panic!("none of {MAX_SEED_COUNT} seeds reports {expected_text:?} with {bug:?}"));
     let seed_count = seeds.partition_point(|earlier| *earlier <= seed);
-    println!("{bug:?} is found by seed {seed}, after {seed_count} seeds of its focus and committee size");
+    println!("{bug:?} is found by seed {seed}, after {seed_count} matching seeds");
 }
 
 #[test]
@@ -55,10 +62,22 @@ fn wiped_validator_without_a_fence_signs_twice() {
 
 #[test]
 fn cut_one_block_late_executes_an_inactive_bucket() {
-    expect_violation(Execution(CutOffByOneBlock), Focus::Moves, 4, "InactiveBucket");
+    expect_violation(Types(CutOffByOneBlock), Focus::Moves, 4, "InactiveBucket");
 }
 
 #[test]
 fn records_left_behind_execute_a_resend_again() {
-    expect_violation(Execution(RecordsLeftBehind), Focus::Moves, 4, "DuplicateExecution");
+    expect_violation(Types(RecordsLeftBehind), Focus::Moves, 4, "DuplicateExecution");
+}
+
+#[test]
+fn one_request_per_batch_lets_a_faulty_vertex_stop_the_shard() {
+    let is_match = |scenario: &Scenario| scenario.disturbance == Disturbance::ShadowedBatches;
+    expect_violation_in_matching_seeds(Consensus(OneRequestPerBatch), is_match, "round rate:");
+}
+
+#[test]
+fn pruning_a_new_class_stops_disk_reads() {
+    let is_match = |scenario: &Scenario| scenario.disturbance == Disturbance::ReadBursts;
+    expect_violation_in_matching_seeds(Types(NewClassPruned), is_match, "disk reads:");
 }

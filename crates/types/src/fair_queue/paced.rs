@@ -7,6 +7,7 @@
 use super::{FairClass, FairQueue, NodeIndex, ROOT};
 use crate::Micros;
 use crate::pacing::{NANOS_PER_MICROSECOND, compute_duration_ns};
+use crate::planted_bugs::{self, PlantedBug};
 
 /// Costs are in any one unit.
 #[derive(Clone, Copy, Debug)]
@@ -68,6 +69,10 @@ impl<C: FairClass, J> PacedQueue<C, J> {
 
     /// Like [`FairQueue::push`].
     pub fn push(&mut self, class: C, job: J, size_bytes: usize, now: Micros) -> Vec<(C, J)> {
+        if planted_bugs::is_selected(PlantedBug::NewClassPruned) {
+            self.get_or_insert_outermost(&class, now);
+            return self.queue.push(class, job, size_bytes, 0);
+        }
         // A new outermost class is idle until it has the job, and would lose its burst if it were pruned.
         self.queue.prune_idle_classes();
         self.get_or_insert_outermost(&class, now);

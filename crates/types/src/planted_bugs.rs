@@ -6,6 +6,8 @@ pub enum PlantedBug {
     CutOffByOneBlock,
     /// The destination ignores the request records of a bucket that it receives.
     RecordsLeftBehind,
+    /// A paced queue prunes idle classes after it has created an outermost class, instead of before.
+    NewClassPruned,
 }
 
 #[cfg(feature = "planted-bugs")]
@@ -13,7 +15,7 @@ thread_local! {
     static SELECTED: std::cell::Cell<Option<PlantedBug>> = const { std::cell::Cell::new(None) };
 }
 
-/// Selects the bug of every executor that runs on this thread.
+/// Selects the bug of every executor and queue that runs on this thread.
 #[cfg(feature = "planted-bugs")]
 pub fn select_bug(bug: Option<PlantedBug>) {
     SELECTED.set(bug);
