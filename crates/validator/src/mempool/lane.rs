@@ -26,11 +26,16 @@ const MAX_COMMITTED_COUNT: usize = 1 << 15;
 /// A rank, or a credential or a connection within it. The ranks have equal shares, so one with few requests does not
 /// wait, whichever the bots have. The senders within a rank have equal rates within a factor of two.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) struct RankedClient(pub SenderRank, pub Option<ClientId>);
+pub(super) struct RankedClient {
+    pub rank: SenderRank,
+    /// Wasteful connections are counted apart, so many of them can have any rank. They share none with other connections.
+    pub is_wasteful: bool,
+    pub client: Option<ClientId>,
+}
 
 impl FairClass for RankedClient {
     fn get_parent(&self) -> Option<Self> {
-        self.1.map(|client| Self(self.0, client.get_parent()))
+        self.client.map(|client| Self { client: client.get_parent(), ..*self })
     }
 }
 
@@ -108,12 +113,12 @@ impl Lane {
     ) -> impl Iterator<Item = (ClientId, SignedRequest)> + use<> {
         let capacity = (self.get_slot_count() / (2 * self.hop_count)).max(MIN_QUEUE_CAPACITY);
         let dropped = self.queue.push(class, (request, seller), QUEUE_SIZE / capacity, 1);
-        dropped.into_iter().filter_map(|(class, (request, _))| Some((class.1?, request)))
+        dropped.into_iter().filter_map(|(class, (request, _))| Some((class.client?, request)))
     }
 
     pub fn pop_request(&mut self) -> Option<(ClientId, SignedRequest, Slot)> {
         let (class, (request, seller)) = self.queue.pop()?;
-        Some((class.1?, request, Slot { seller, is_light: false }))
+        Some((class.client?, request, Slot { seller, is_light: false }))
     }
 
     pub fn occupy_slot(&mut self, slot: Slot) {

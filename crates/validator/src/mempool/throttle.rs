@@ -73,6 +73,7 @@ impl Throttle {
         now: Micros,
     ) -> Result<Option<(SignedRequest, Slot)>, OverloadCause> {
         let rank = self.ranks.record_request(client.get_credential(), client, &request);
+        let class = RankedClient { rank, is_wasteful: self.ranks.is_wasteful(client), client: Some(client) };
         let (is_protected, congestion_delay) = (now < self.protected_until, self.congestion_delay);
         let (slot, lane) = (Slot { seller, is_light: rank.is_light() }, self.get_lane(seller));
         lane.window.record_arrival(slot.is_light);
@@ -82,7 +83,7 @@ impl Throttle {
         if slot.is_light || !is_protected || lane.has_free_slot() && !lane.has_queue() {
             return Ok(Some((request, slot)));
         }
-        let dropped = lane.push_request(RankedClient(rank, Some(client)), request, seller);
+        let dropped = lane.push_request(class, request, seller);
         self.dropped.extend(dropped);
         Ok(None)
     }
@@ -123,6 +124,47 @@ impl Throttle {
         for (shard, lane) in self.lanes.iter_mut().filter(|(_, lane)| lane.has_committed_requests()) {
             let channel = shard.map(|shard| executor.get_channel_progress(shard)).unwrap_or_default();
             lane.follow_channel(channel.sent_count, channel.acknowledged_count, now);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mojave_crypto::{PublicKey, Signature};
+    use mojave_types::{Operation, Request, RequestId, RequestKey};
+
+    use super::*;
+
+    /// All connections have one credential and one rate, and an eighth of their requests gets a slot.
+    #[test]
+    fn busy_sender_is_served_beside_wasteful_connections_of_its_rank() {
+        let mut throttle = Throttle {
+            congestion_delay: 200_000,
+            own_shard: ShardId(0),
+            shard_count: 1,
+            ranks: SenderRanks::new(1),
+            lanes: BTreeMap::new(),
+            protected_until: Micros::MAX,
+            dropped: Vec::new(),
+        };
+        let build_request = |account_byte| {
+            let key = RequestKey { account: AccountId([account_byte; 16]), id: RequestId([0; 16]) };
+            let request = Request { key, expires_at_ms: None, operation: Operation::FreezeAccount };
+            SignedRequest { request, public_key: PublicKey([0; 32]), signature: Signature([0; 64]) }
+        };
+        let (sender, wasteful_clients) = (ClientId(0), (1..128).map(ClientId));
+        for client in wasteful_clients.clone() {
+            (0..256).for_each(|_| throttle.ranks.record_result(client, true));
+        }
+        (0..INITIAL_WINDOW_SIZE).for_each(|_| throttle.occupy_slot(Slot { seller: None, is_light: false }));
+        for step in 0..100 {
+            for client in wasteful_clients.clone() {
+                throttle.push_request(client, build_request(1), None, 0).unwrap();
+            }
+            let is_light = throttle.push_request(sender, build_request(2), None, 0).unwrap().is_some();
+            let lane = throttle.get_lane(None);
+            let served: Vec<_> = (0..16).filter_map(|_| Some(lane.pop_request()?.0)).collect();
+            assert!(is_light || served.contains(&sender), "the request of step {step} was not served");
         }
     }
 }
