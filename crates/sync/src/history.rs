@@ -49,14 +49,45 @@ impl ChangeHistory {
         }
     }
 
-    /// Returns the live sections that may differ from those at `base`.
+    /// Returns the live sections that may differ from those at `base`. Any peer can make the protocol thread call it, so it
+    /// must cost no more than `Message::estimate_cost` charges for an offer.
     pub fn list_changes_since(&self, base: Height) -> SectionSet {
         let ranges = self.0.iter().flat_map(|(partition, history)| {
             let sections = get_partition_sections(*partition);
-            let tables = history.table_heights.iter().filter(move |(_, height)| **height > base);
+            let is_whole = history.height > base;
+            let tables = history.table_heights.iter().filter(move |(_, height)| !is_whole && **height > base);
             let changed = tables.map(move |(table, _)| sections.start + u64::from(*table));
-            changed.map(|section| section..section + 1).chain((history.height > base).then_some(sections))
+            changed.map(|section| section..section + 1).chain(is_whole.then_some(sections))
         });
-        SectionSet::find_covered(ranges, 1)
+        SectionSet::merge_ascending(ranges)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn changes_are_merged_across_tables_and_partitions() {
+        let partitions = [0, 1, 2, 3].map(Partition);
+        let create_set = |ranges: &[(u64, u64)]| {
+            SectionSet::find_covered(ranges.iter().map(|(start, end)| *start..*end), 1)
+        };
+        let mut history = ChangeHistory::new(partitions, Height(1));
+        history.record_changes(Height(2), &partitions, &create_set(&[(1, 3), (255, 512)]));
+        history.record_changes(
+            Height(3),
+            &partitions,
+            &create_set(&[(3, 4), (260, 261), (512, 513), (800, 801)]),
+        );
+        let expected_ranges: [&[_]; 4] = [
+            &[(0, 1024)],
+            &[(1, 4), (255, 513), (800, 801)],
+            &[(3, 4), (260, 261), (512, 513), (800, 801)],
+            &[],
+        ];
+        for (base, expected) in (0..).zip(expected_ranges) {
+            assert_eq!(history.list_changes_since(Height(base)), create_set(expected), "base {base}");
+        }
     }
 }

@@ -37,6 +37,18 @@ impl SectionSet {
         Self::find_covered(partitions.iter().copied().map(get_partition_sections), 1)
     }
 
+    /// Returns the union of `ranges`, which ascend and do not overlap. Unlike [`Self::find_covered`], it takes linear time.
+    pub(crate) fn merge_ascending(ranges: impl IntoIterator<Item = Range<u64>>) -> Self {
+        let mut merged: Vec<Range<u64>> = Vec::new();
+        for range in ranges {
+            match merged.last_mut() {
+                Some(last) if last.end == range.start => last.end = range.end,
+                _ => merged.push(range),
+            }
+        }
+        Self(merged)
+    }
+
     /// Returns the sections that are in at least `min_count` of `ranges`.
     pub fn find_covered(ranges: impl IntoIterator<Item = Range<u64>>, min_count: usize) -> Self {
         let mut count_changes: BTreeMap<u64, isize> = BTreeMap::new();
