@@ -39,7 +39,8 @@ fn released_volumes_return_and_every_resend_resolves_without_the_archive() {
     let (shell, root) = (Shell(directory.path()), directory.path().join("mojave-network"));
     run_tar(shell.0, &get_fixture_path(2, "released-volumes.tar.xz"), &["--no-same-owner", "-x"]);
     let archive = root.join("archive");
-    let released_roots = list_names(&archive.join(&list_names(&archive)[0]).join("volumes"));
+    let archived_volumes = archive.join(&list_names(&archive)[0]).join("volumes");
+    let released_roots = list_names(&archived_volumes);
     let count_copies = |volume: &String| {
         let has_copy = |id: &&String| root.join(format!("validators/{id}/data/volumes/{volume}")).exists();
         list_names(&root.join("validators")).iter().filter(has_copy).count()
@@ -59,6 +60,12 @@ fn released_volumes_return_and_every_resend_resolves_without_the_archive() {
     assert_disks_were_intact(&shell);
 
     let volume_files = read_volume_files(&root);
+    // The status counts a gap of blocks like a missing volume, so the archive first loses only its volumes.
+    std::fs::remove_dir_all(archived_volumes).unwrap();
+    let localnet = Background::start_localnet(shell.0, &LOCALNET_ARGUMENTS);
+    wait_until("every validator still has every volume", || list_problems(&shell).is_empty());
+    stop_localnet(localnet);
+
     std::fs::remove_dir_all(archive).unwrap();
     let localnet = Background::start_localnet(shell.0, &LOCALNET_ARGUMENTS);
     // These validators stored only some blocks. Without the archive that is one missing range, until they expire.
