@@ -95,6 +95,8 @@ been passing by luck. Copies of segments were again most of the bytes after the 
 the round. Three links stayed full long after the others, and the segments in them were then really missing. With the last change most seeds recover about 2 s earlier.
 Adding the other changes to it made most seeds recover sooner still but one fail, so they were dropped.
 
+The uplink test now runs seeds 0 to 14. They reach 12 to 18 rounds, and the minimum is 10.
+
 ## Fetches
 
 A validator that catches up through a slow downlink has a weaker form of the problem. A reply with rounds is 570 kB, and

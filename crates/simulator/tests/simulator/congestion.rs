@@ -2,6 +2,7 @@
 
 use mojave_simulator::{Direction, Fault, Scenario};
 use mojave_types::{ClientMessage, Height, ShardId, encode};
+use rayon::prelude::*;
 
 use crate::support::{MILLISECOND, Script, TestResult, get_validator_id, share};
 
@@ -9,8 +10,8 @@ const SHARD_COUNT: usize = 3;
 const COMMITTEE_SIZE: usize = 10;
 const SLOW_SHARD: ShardId = ShardId(1);
 
-fn start_script() -> Result<Script, String> {
-    Script::start(Scenario::create_quiet(SHARD_COUNT as u16, COMMITTEE_SIZE as u8))
+fn start_script(seed: u64) -> Result<Script, String> {
+    Script::start(Scenario { seed, ..Scenario::create_quiet(SHARD_COUNT as u16, COMMITTEE_SIZE as u8) })
 }
 
 /// Sends 1,500 transfers per second between shards, which take about 300 kB/s of each validator's link.
@@ -27,8 +28,8 @@ fn send_load(script: &mut Script, duration_s: usize) -> TestResult {
     Ok(())
 }
 
-fn assert_recovery_from_saturation(direction: Direction) -> TestResult {
-    let mut script = start_script()?;
+fn assert_recovery_from_saturation(direction: Direction, seed: u64) -> TestResult {
+    let mut script = start_script(seed)?;
     for (bytes_per_second, duration_s) in [(600_000, 2), (100_000, 8), (600_000, 14)] {
         for node in script.list_nodes(SLOW_SHARD) {
             script.limit_bandwidth(node, direction, bytes_per_second);
@@ -38,23 +39,23 @@ fn assert_recovery_from_saturation(direction: Direction) -> TestResult {
     let first_round = script.get_round(SLOW_SHARD);
     send_load(&mut script, 2)?;
     let round_count = script.get_round(SLOW_SHARD) - first_round;
-    assert!(round_count >= 10, "the shard ran {round_count} rounds in 2 s");
+    assert!(round_count >= 10, "with seed {seed} the shard ran {round_count} rounds in 2 s");
     script.finish()
 }
 
 #[test]
 fn shard_recovers_under_load_from_saturated_uplinks() -> TestResult {
-    assert_recovery_from_saturation(Direction::Sent)
+    (0..15).into_par_iter().try_for_each(|seed| assert_recovery_from_saturation(Direction::Sent, seed))
 }
 
 #[test]
 fn shard_recovers_under_load_from_saturated_downlinks() -> TestResult {
-    assert_recovery_from_saturation(Direction::Received)
+    assert_recovery_from_saturation(Direction::Received, 0)
 }
 
 #[test]
 fn validator_catches_up_under_load_through_a_slow_downlink() -> TestResult {
-    let mut script = start_script()?;
+    let mut script = start_script(0)?;
     let node = script.list_nodes(SLOW_SHARD)[0];
     script.limit_bandwidth(node, Direction::Received, 800_000);
     script.inject_fault(Fault::Crash(node))?;
