@@ -13,4 +13,4 @@
 **Test.** `paced_queue_keeps_its_rate_when_a_new_outermost_class_reaches_the_pruning_threshold`
 
 **Random seeds.** Without the fix, all 57 seeds with a faulty client below 3,000 passed. At least one pruned a new class, but no invariant covered disk reads.
-The new disturbance `ReadBursts` has one. Of its 40 seeds below 3,400, 15 fail without the fix, first 469, and all pass with it.
+The new disturbance `ReadBursts` has one. Of its 40 seeds below 3,400, 15 fail without the fix, first 469, and all pass with it. The planted bug `NewClassPruned` repeats that in `pruning_a_new_class_stops_disk_reads`.

@@ -13,4 +13,5 @@
 **Test.** `lost_batch_is_fetched_while_a_faulty_vertex_names_it_too`, with 4, 7 and 10 validators
 
 **Random seeds.** With one request per digest again, all 101 seeds of `vary_delivery` below 1,000 passed, because no member named the batch of another author.
-The new disturbance `ShadowedBatches` does. All of its 38 seeds below 3,400 then fail, first 449, and all pass with the fix.
+The new disturbance `ShadowedBatches` does. All of its 38 seeds below 3,400 then fail, first 449, and all pass with the fix. The planted bug `OneRequestPerBatch` repeats that in
+`one_request_per_batch_lets_a_faulty_vertex_stop_the_shard`.
