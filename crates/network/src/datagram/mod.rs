@@ -15,6 +15,7 @@ mod prober;
 mod receiver;
 mod route;
 mod routes;
+mod selector;
 mod sender;
 #[cfg(test)]
 mod simulation;

@@ -12,9 +12,11 @@ use super::format::{
 };
 use super::prober::Prober;
 use super::receiver::Receiver;
+use super::selector::{STREAM_PROBE, Selector};
 use super::sender::Sender;
 use super::timers::{ProgressTimer, ReportTimer};
 use crate::error::ConnectionError;
+use crate::sockets::PacketCounts;
 
 /// Two such packets fit one segmentation offload.
 const MAX_PACKET_BYTES: usize = 30_000;
@@ -50,6 +52,9 @@ pub(super) struct Path {
     pub receiver: Receiver,
     pub prober: Prober,
     pub congestion: Congestion,
+    pub selector: Selector,
+    /// Whether the `selector` waits for a probe over UDP.
+    needs_loss_probe: bool,
     progress_timer: ProgressTimer,
     report_timer: ReportTimer,
     /// The origin of this end's timestamps.
@@ -77,6 +82,8 @@ impl Path {
             receiver: Receiver::new(offer.window_bytes as usize),
             prober: Prober::new(now),
             congestion: Congestion::new(now),
+            selector: Selector::new(now),
+            needs_loss_probe: false,
             progress_timer: ProgressTimer::default(),
             report_timer: ReportTimer::default(),
             created_at: now,
@@ -124,11 +131,31 @@ impl Path {
         self.receiver.deliver_frames(max_frame_bytes, deliver).map(|()| cost_bytes)
     }
 
-    /// Moves the stream to TCP. The caller has closed the `prober`.
+    /// Moves the stream to TCP. The `prober` is closed, or the `selector` has selected TCP.
     pub fn abandon_blocks(&mut self, now: Instant) {
         self.sender.abandon_blocks(&mut self.stream_messages);
         self.congestion.clear_flights(now);
         self.progress_timer = ProgressTimer::default();
+    }
+
+    /// Moves the stream to TCP once the `selector` selects that.
+    pub fn compare_loss(&mut self, read_stream_counts: impl FnOnce() -> Option<PacketCounts>, now: Instant) {
+        let Report { end_number, lost_count, .. } = self.peer_report;
+        let was_stream_selected = self.selector.is_stream_selected();
+        let datagram_counts = PacketCounts { sent_count: end_number as u32, lost_count };
+        self.selector.update_samples(datagram_counts, read_stream_counts, now);
+        if self.selector.is_stream_selected() && !was_stream_selected {
+            tracing::debug!("a datagram path loses more packets than its TCP connection");
+            self.abandon_blocks(now);
+        }
+    }
+
+    /// Queues a probe for the `selector` if one is due, because the open path has a frame.
+    pub fn request_loss_probe(&mut self, now: Instant) {
+        if self.selector.poll_probe(now) {
+            self.needs_loss_probe = self.selector.is_stream_selected();
+            self.stream_messages.extend((!self.needs_loss_probe).then_some(STREAM_PROBE));
+        }
     }
 
     fn record_failure(&mut self, now: Instant) {
@@ -166,7 +193,9 @@ impl Path {
         if is_stalled && !self.progress_timer.try_repeat(now) {
             self.record_failure(now);
         }
-        let needs_probe = (is_stalled && self.prober.is_open()) || is_due(self.prober.get_probe_time());
+        let needs_loss_probe = std::mem::take(&mut self.needs_loss_probe);
+        let needs_probe = ((is_stalled || needs_loss_probe) && self.prober.is_open())
+            || is_due(self.prober.get_probe_time());
         let is_report_due = is_due(self.report_timer.deadline);
         let missing_blocks =
             if is_report_due || needs_probe { self.receiver.list_missing_blocks() } else { Vec::new() };

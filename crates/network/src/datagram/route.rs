@@ -87,7 +87,8 @@ impl Route {
             self.replace_client_address(None, now);
         }
         if self.path.prober.is_open() {
-            return true;
+            self.path.request_loss_probe(now);
+            return !self.path.selector.is_stream_selected();
         }
         // Only its own packets make a validator probe a client.
         if !self.is_to_client() {

@@ -217,6 +217,7 @@ impl Routes {
         for token in self.dirty_tokens.drain(..) {
             let Some(route) = self.routes.get_mut(&token) else { continue };
             route.is_dirty = false;
+            route.path.compare_loss(|| sockets.read_packet_counts(token), now);
             route.send_packets(&mut self.workspace, now, &mut |destination, packets, packet_bytes| {
                 self.sent_packet_count += (packets.len() / packet_bytes) as u64;
                 sockets.queue_packets(destination, packets, packet_bytes);

@@ -14,6 +14,7 @@ use super::path::{Path, Workspace};
 use super::route::Route;
 use crate::event::Peer;
 use crate::framing::decode_frames;
+use crate::sockets::PacketCounts;
 
 pub const PACKET_BYTES: usize = 1448;
 
@@ -26,6 +27,8 @@ pub struct Conditions {
     /// It reorders packets.
     pub max_jitter: Duration,
     pub loss: f64,
+    /// It is only counted, and delays nothing.
+    pub stream_loss: f64,
     pub duplication: f64,
     pub max_packet_bytes: usize,
     /// The rate of each direction's bottleneck in bytes per second, and the delay above which its queue drops.
@@ -49,6 +52,7 @@ pub struct End {
     /// The frames and segments that it has sent over TCP.
     pub stream_item_count: usize,
     pub max_queue_delay: Duration,
+    stream_counts: PacketCounts,
     bottleneck_free_at: Instant,
     incoming_stream: VecDeque<(Instant, StreamItem)>,
 }
@@ -85,6 +89,7 @@ impl Simulation {
                 misdirected_bytes: 0,
                 stream_item_count: 0,
                 max_queue_delay: Duration::ZERO,
+                stream_counts: PacketCounts::default(),
                 bottleneck_free_at: now,
                 incoming_stream: VecDeque::new(),
             }
@@ -93,6 +98,7 @@ impl Simulation {
             one_way_delay,
             max_jitter: Duration::ZERO,
             loss: 0.0,
+            stream_loss: 0.0,
             duplication: 0.0,
             max_packet_bytes: PACKET_BYTES,
             bottleneck: (125e6, Duration::MAX),
@@ -118,6 +124,11 @@ impl Simulation {
             let delay = self.conditions.one_way_delay
                 + self.conditions.max_jitter.mul_f64(100.0 * self.rng.random::<f64>());
             self.ends[index].stream_item_count += 1;
+            let counts = &mut self.ends[index].stream_counts;
+            counts.sent_count += 1;
+            counts.lost_count += u32::from(
+                self.conditions.stream_loss > 0.0 && self.rng.random_bool(self.conditions.stream_loss),
+            );
             self.ends[1 - index].incoming_stream.push_back((self.now + delay, item));
         }
     }
@@ -146,6 +157,8 @@ impl Simulation {
     }
 
     fn flush_end(&mut self, index: usize) {
+        let End { route, stream_counts, .. } = &mut self.ends[index];
+        route.path.compare_loss(|| Some(*stream_counts), self.now);
         for (destination, packet) in self.take_packets(index) {
             let Conditions { bottleneck: (rate, max_queue_delay), .. } = self.conditions;
             let is_misdirected = destination != self.ends[1 - index].address;

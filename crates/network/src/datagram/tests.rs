@@ -185,6 +185,35 @@ fn frames_take_tcp_within_a_second_of_an_outage_and_udp_about_a_second_after_it(
 }
 
 #[test]
+fn frames_take_tcp_while_only_udp_is_lossy() {
+    for (seed, loss) in (0..8).zip([0.3, 0.5].into_iter().cycle()) {
+        let mut simulation = Simulation::open(seed, DELAY, false);
+        let is_udp_used = |simulation: &mut Simulation| {
+            let packet_count = simulation.ends[0].sent_packet_count;
+            simulation.measure_delays(3000, convert_ms(20), 200);
+            simulation.ends[0].sent_packet_count > packet_count + 200
+        };
+        simulation.conditions.loss = loss;
+        simulation.measure_delays(3000, convert_ms(20), 250);
+        let delays = simulation.measure_delays(3000, convert_ms(20), 5000);
+        assert_eq!(delays[4999], DELAY, "seed {seed}");
+        assert!(!is_udp_used(&mut simulation), "seed {seed}");
+
+        simulation.conditions.stream_loss = loss;
+        assert!(is_udp_used(&mut simulation), "seed {seed}: TCP is as lossy");
+
+        simulation.conditions.stream_loss = 0.0;
+        simulation.measure_delays(3000, convert_ms(20), 250);
+        assert!(!is_udp_used(&mut simulation), "seed {seed}: TCP is clean again");
+
+        simulation.conditions.loss = 0.0;
+        simulation.measure_delays(3000, convert_ms(20), 1600);
+        simulation.ends[0].stream_item_count = 0;
+        assert!(is_udp_used(&mut simulation) && simulation.ends[0].stream_item_count == 0, "seed {seed}");
+    }
+}
+
+#[test]
 fn path_closes_when_the_mtu_shrinks_although_small_blocks_arrive() {
     let mut simulation = open_validator_paths(0.0);
     simulation.conditions.max_packet_bytes = 1300;

@@ -14,7 +14,7 @@ use super::model::{LinkEmulation, MAX_SEGMENT_BYTES, Uplink};
 use super::packets::{HeldPackets, STAMP_BYTES, append_stamped_packet};
 use super::stream::{StreamReader, StreamWriter};
 use crate::clock::read_wall_clock;
-use crate::sockets::{KernelSockets, PacketHandler, PacketQueue, Readiness, Sockets};
+use crate::sockets::{KernelSockets, PacketCounts, PacketHandler, PacketQueue, Readiness, Sockets};
 
 /// With a shorter emulated delay, sleeping through socket events saves nothing.
 const MIN_DEFERRED_READ_DELAY: Duration = Duration::from_millis(2);
@@ -158,6 +158,11 @@ impl Sockets for EmulatedSockets {
     fn get_segment_bytes(&self, token: Token) -> io::Result<usize> {
         let size = self.kernel.get_segment_bytes(token)?;
         Ok(if self.uplink.is_some() { size.min(MAX_SEGMENT_BYTES) } else { size })
+    }
+
+    /// The kernel does not see the emulated loss, which is the same for streams and datagrams.
+    fn read_packet_counts(&self, token: Token) -> Option<PacketCounts> {
+        self.kernel.read_packet_counts(token).filter(|_| self.uplink.is_none())
     }
 
     fn queue_packets(&mut self, destination: SocketAddr, packets: &[u8], packet_bytes: usize) {

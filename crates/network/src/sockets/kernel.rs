@@ -9,7 +9,7 @@ use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Token};
 use socket2::SockRef;
 
-use super::options;
+use super::options::{self, PacketCounts};
 use super::poller::{Poller, Readiness, Waker};
 use super::udp::{DatagramInfo, DatagramSockets, PacketQueue};
 
@@ -44,6 +44,9 @@ pub(crate) trait Sockets: Send {
 
     /// Returns the largest payload of one packet of the stream.
     fn get_segment_bytes(&self, token: Token) -> io::Result<usize>;
+
+    /// Returns `None` if the loss of the stream is unknown.
+    fn read_packet_counts(&self, token: Token) -> Option<PacketCounts>;
 
     /// Queues `packets`, each of `packet_bytes`, for `KernelSockets::flush_packets`. A failure is packet loss.
     fn queue_packets(&mut self, destination: SocketAddr, packets: &[u8], packet_bytes: usize);
@@ -226,6 +229,10 @@ impl Sockets for KernelSockets {
 
     fn get_segment_bytes(&self, token: Token) -> io::Result<usize> {
         Ok(SockRef::from(self.get_socket(token)?).tcp_mss()? as usize)
+    }
+
+    fn read_packet_counts(&self, token: Token) -> Option<PacketCounts> {
+        options::read_packet_counts(&SockRef::from(self.get_socket(token).ok()?)).ok()
     }
 
     fn queue_packets(&mut self, destination: SocketAddr, packets: &[u8], packet_bytes: usize) {

@@ -22,6 +22,13 @@ const TCP_RTO_MAX_MS: i32 = 44;
 const MIN_RETRANSMISSION_LIMIT: Duration = Duration::from_secs(1);
 const MAX_RETRANSMISSION_LIMIT: Duration = Duration::from_secs(120);
 
+/// Totals since the start of a connection, modulo 2^32.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PacketCounts {
+    pub sent_count: u32,
+    pub lost_count: u32,
+}
+
 /// An IPv6 socket also carries IPv4, whatever `net.ipv6.bindv6only` says.
 pub(super) fn create_socket(address: SocketAddr, socket_type: Type) -> io::Result<Socket> {
     let socket = Socket::new(Domain::for_address(address), socket_type.nonblocking(), None)?;
@@ -83,6 +90,13 @@ fn read_tcp_info(socket: &Socket) -> io::Result<libc::tcp_info> {
 /// Returns the kernel's smoothed round trip, which is zero if it has no sample.
 pub(super) fn read_round_trip(socket: &Socket) -> io::Result<Duration> {
     read_tcp_info(socket).map(|info| Duration::from_micros(info.tcpi_rtt.into()))
+}
+
+/// Counts the segments with data. A retransmitted one counts as lost, unless the peer reports it as a duplicate.
+pub(super) fn read_packet_counts(socket: &Socket) -> io::Result<PacketCounts> {
+    let info = read_tcp_info(socket)?;
+    let lost_count = info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups);
+    Ok(PacketCounts { sent_count: info.tcpi_data_segs_out, lost_count })
 }
 
 /// Returns the longest time between two retransmissions, so that traffic resumes that soon after an outage.
