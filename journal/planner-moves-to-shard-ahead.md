@@ -6,10 +6,9 @@
 
 **Cause.** Such a shard used to send no load report, so it got no buckets. [Now it reports](load-control-after-correction.md), and nothing compared the shards' times.
 
-**Fix.** Before it submits moves, the planner reads their destinations' ledger times. It withdraws the plan if one is unreadable, or over 5 s ahead of both its own clock and the source, and plans without that shard for 60 s.
+**Fix.** From protocol 4 [the ledger aborts such a move](operator-moves-to-shard-ahead.md), and the planner leaves the destination of an aborted move out for 60 s.
+That replaced a check in the planner, which covered neither an operator's plan nor a jump during the move.
 
-**Cost.** Each plan waits for one more quorum read, and for the client's timeout if a destination has just stopped.
+**Cost.** The planner tries such a shard again every 60 s, and the buckets of each attempt wait for their cooldown.
 
-**Limit.** An operator's plan is not checked, and neither is a jump during the move.
-
-**Test.** `destination_leads_only_if_it_is_unknown_or_ahead_of_the_clock_and_its_source`
+**Test.** `hot_shard_is_relieved_without_a_shard_whose_moves_are_aborted`

@@ -1,9 +1,9 @@
 //! Proposes bucket moves from load reports. The planner is untrusted: the control state checks every plan.
 
+mod aborts;
 mod bucket_costs;
 mod buckets;
 mod config;
-mod ledger_leads;
 mod planner;
 mod selection;
 mod service;

@@ -5,6 +5,7 @@
 use mojave_control::{check_plan, project_shard_loads};
 use mojave_types::{ControlView, Network, PlanAction, ShardId, ValidatorId};
 
+use crate::aborts::AbortDetector;
 use crate::bucket_costs::{BucketCosts, compute_noise};
 use crate::buckets::{list_movable_buckets, project_owners};
 use crate::config::PlannerConfig;
@@ -19,7 +20,7 @@ use crate::view_timer::ViewTimer;
 const RECOVERY_MS: u64 = 5000;
 /// The backlog grows with the outage, so it is ignored for as long as that lasted, up to this.
 const MAX_RECOVERY_MS: u64 = 120_000;
-/// The destination of a stuck or withdrawn move is ignored this long.
+/// The destination of a stuck or aborted move is ignored this long.
 const STUCK_DESTINATION_MS: u64 = 60_000;
 
 #[derive(Clone, Default)]
@@ -41,6 +42,7 @@ pub struct Planner {
     smoothed_costs: BucketCosts,
     settled_costs: SettledCosts,
     stalls: StallDetector,
+    aborts: AbortDetector,
     shards: Vec<ShardHistory>,
 }
 
@@ -52,6 +54,7 @@ impl Planner {
             smoothed_costs: BucketCosts::default(),
             settled_costs: SettledCosts::default(),
             stalls: StallDetector::default(),
+            aborts: AbortDetector::default(),
             shards: Vec::new(),
         }
     }
@@ -67,6 +70,10 @@ impl Planner {
     ) -> Option<PlanAction> {
         self.shards.resize(network.shard_count(), ShardHistory::default());
         self.stalls.observe_view(view, network.committee_size, now_ms);
+        // The ledger aborts every move to a shard whose time is ahead.
+        for route in self.aborts.take_aborted_routes(view) {
+            self.ignore_destination(route.destination, now_ms);
+        }
         let action = match self.stalls.find_stalled_move(&self.config, view, now_ms, round_trip_ms) {
             Some(stalled) => {
                 self.ignore_destination(stalled.route.destination, now_ms);
@@ -79,7 +86,7 @@ impl Planner {
     }
 
     /// Leaves `shard`, the destination of a proposed move, out of the next plans.
-    pub(crate) fn ignore_destination(&mut self, shard: ShardId, now_ms: u64) {
+    fn ignore_destination(&mut self, shard: ShardId, now_ms: u64) {
         self.shards[shard.index()].ignored_until_ms = now_ms + STUCK_DESTINATION_MS;
     }
 

@@ -2,15 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use mojave_client::{Client, ClientError, Pending};
 use mojave_crypto::SecretKey;
 use mojave_monitor::ServiceStatus;
-use mojave_types::{Answer, ControlView, PlanAction, Query, ShardId, ValidatorId, ValidatorStatus};
+use mojave_types::{ControlView, PlanAction, ValidatorId, ValidatorStatus};
 
 use crate::config::PlannerConfig;
-use crate::ledger_leads::find_leading_destinations;
 use crate::planner::Planner;
 use crate::submission::PlanSubmitter;
 use crate::view_timer::ViewTimer;
@@ -86,14 +85,7 @@ pub fn run_planner(
                 let round_trip_ms = read_started_at.elapsed().as_millis() as u64 / 2;
                 progress.poll_validators(client, &view, now_ms, &mut planner);
                 if let Some(action) = planner.propose_action(client.network(), &view, now_ms, round_trip_ms) {
-                    let leading_shards = read_leading_destinations(client, &action);
-                    if leading_shards.is_empty() {
-                        submit_action(&mut submitter, &view, action, status);
-                    }
-                    for shard in leading_shards {
-                        tracing::warn!(%shard, "the shard gets no buckets: its ledger time is ahead or unknown");
-                        planner.ignore_destination(shard, started_at.elapsed().as_millis() as u64);
-                    }
+                    submit_action(&mut submitter, &view, action, status);
                 }
             }
             Err(ClientError::Stopped) => return,
@@ -103,21 +95,6 @@ pub fn run_planner(
             if unchanged_count >= IDLE_VIEW_COUNT { IDLE_POLL_INTERVAL } else { BUSY_POLL_INTERVAL };
         std::thread::sleep(interval.saturating_sub(read_started_at.elapsed()));
     }
-}
-
-fn read_leading_destinations(client: &Client, action: &PlanAction) -> BTreeSet<ShardId> {
-    let PlanAction::Move(routes) = action else { return BTreeSet::new() };
-    let wall_time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    find_leading_destinations(routes, wall_time_ms, |shards| {
-        let calls = Vec::from_iter(shards.iter().map(|shard| client.read_shard(*shard, Query::Header)));
-        let results = shards.into_iter().zip(calls);
-        results
-            .filter_map(|(shard, call)| {
-                let Answer::Header(header) = call.wait().ok()?.answer else { return None };
-                Some((shard, header.ledger_time_ms))
-            })
-            .collect()
-    })
 }
 
 fn submit_action(

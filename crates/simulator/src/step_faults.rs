@@ -36,7 +36,9 @@ fn find_step(message: ChannelMessage) -> Option<Counter> {
         | ChannelMessage::SealBounds { .. }
         | ChannelMessage::SealedRange { .. } => Some(Counter::CrashesAtHandoff),
         ChannelMessage::Activated { .. } => Some(Counter::CrashesAtActivated),
-        ChannelMessage::Abort { .. } | ChannelMessage::ExportLost { .. } => Some(Counter::CrashesAtAbort),
+        ChannelMessage::Abort { .. }
+        | ChannelMessage::ExportLost { .. }
+        | ChannelMessage::DestinationAhead { .. } => Some(Counter::CrashesAtAbort),
         ChannelMessage::Receipt(_)
         | ChannelMessage::FirstReceipt { .. }
         | ChannelMessage::Load(_)

@@ -261,6 +261,10 @@ impl RowKey {
         Self::for_parked_backlogs().get_successor()
     }
 
+    pub fn for_ledger_leads() -> Self {
+        Self::for_first_expiring_backlog().get_successor()
+    }
+
     pub fn for_shard_timer() -> Self {
         Self::for_expiry_ticks().get_successor()
     }

@@ -10,6 +10,9 @@ use crate::{
     ValidatorId, ValidatorSet, hash_value,
 };
 
+/// A ledger time that is at most this far ahead of another counts as the skew of correct clocks.
+pub const MAX_CLOCK_SKEW_MS: u64 = 5000;
+
 /// The owner of every bucket in one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Ownership {

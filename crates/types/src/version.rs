@@ -138,6 +138,8 @@ pub struct ProtocolConfig {
     pub bounds_parked_receipts: bool,
     /// Whether all shards refuse requests from and to a moving bucket whose deltas go to a channel over the backlog limit.
     pub bounds_move_deltas: bool,
+    /// Whether a move is aborted if its destination's ledger time is ahead of its source's.
+    pub aborts_moves_to_leading_shards: bool,
     /// Whether the limit on future ids follows the ledger time of a bucket's previous owners too.
     pub accepts_inherited_id_times: bool,
     /// Whether a last hop whose id is pruned on the counterparty's bucket sends its outcome to the sender's record.
@@ -197,6 +199,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     expires_backlog_records: false,
     bounds_parked_receipts: false,
     bounds_move_deltas: false,
+    aborts_moves_to_leading_shards: false,
     accepts_inherited_id_times: false,
     returns_pruned_outcomes: false,
     bounds_load_reports: false,
@@ -242,6 +245,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     expires_backlog_records: false,
     bounds_parked_receipts: false,
     bounds_move_deltas: false,
+    aborts_moves_to_leading_shards: false,
     accepts_inherited_id_times: false,
     returns_pruned_outcomes: false,
     bounds_load_reports: false,
@@ -281,6 +285,7 @@ const PROTOCOL_4: ProtocolConfig = ProtocolConfig {
     expires_backlog_records: true,
     bounds_parked_receipts: true,
     bounds_move_deltas: true,
+    aborts_moves_to_leading_shards: true,
     accepts_inherited_id_times: true,
     returns_pruned_outcomes: true,
     bounds_load_reports: true,

@@ -5,15 +5,13 @@ use std::fmt::Write;
 use anyhow::{Result, ensure};
 use mojave_control::project_shard_loads;
 use mojave_network::read_wall_clock;
-use mojave_types::{CONTROL_SHARD, CommitteeSize, ValidatorId, ValidatorStatus};
+use mojave_types::{CONTROL_SHARD, CommitteeSize, MAX_CLOCK_SKEW_MS, ValidatorId, ValidatorStatus};
 use serde_json::json;
 
 use crate::session::{CommitteeReports, NetworkArguments};
 
 /// A validator this many blocks below its committee is reported as lagging.
 const MAX_LAG_BLOCKS: u64 = 50;
-/// A ledger time that is further ahead of the wall clock is reported.
-const MAX_LEAD_MS: u64 = 5000;
 
 /// Show the health, height, archive lag, protocol version and load of each shard; exit with 1 if one has no quorum
 #[derive(clap::Args)]
@@ -106,7 +104,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         )?;
         let ledger_time_ms = committee.find_confirmed(|status| status.ledger_time_ms);
         let lead_ms = ledger_time_ms.saturating_sub(read_wall_clock() / 1000);
-        if lead_ms > MAX_LEAD_MS {
+        if lead_ms > MAX_CLOCK_SKEW_MS {
             problems.push(format!(
                 "the ledger time of shard {shard} is {} s ahead of this machine's clock; expiries and sale openings follow it",
                 lead_ms / 1000

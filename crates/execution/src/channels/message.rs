@@ -119,6 +119,10 @@ pub enum Message {
         bucket: BucketId,
         is_congested: bool,
     },
+    /// From the source to the control shard, which aborts the move: the destination's ledger time is ahead of the source's.
+    DestinationAhead {
+        id: MoveId,
+    },
 }
 
 impl Message {

@@ -19,6 +19,9 @@ impl Executor {
         if !self.channels.accept_bundle(&mut self.state, bundle) {
             return Ok(());
         }
+        if self.protocol.aborts_moves_to_leading_shards {
+            self.ledger_leads.observe_header(&bundle.certificate.header);
+        }
         let (source, run) = (bundle.source(), &bundle.run);
         for (sequence, segment) in (run.first_sequence..run.end_sequence()).zip(&run.segments) {
             if self.channels.accept_segment(&mut self.state, source, sequence, segment) {
@@ -156,7 +159,7 @@ impl Executor {
                 source.finish_move(state, id);
                 self.update_control(|control, time_ms| control.apply_activated(id, time_ms));
             }
-            Message::ExportLost { id } => {
+            Message::ExportLost { id } | Message::DestinationAhead { id } => {
                 self.run_control(|control, time_ms, effects| control.abort_move(id, time_ms, effects))?;
             }
             Message::UpcomingSale(sale) => {

@@ -25,7 +25,7 @@ use crate::expiry_ticks::ExpiryTicks;
 use crate::hops::{HopExecutor, RecordKeeper, ShardLedger};
 use crate::load::LoadMeter;
 use crate::moves::{
-    MigrationDestination, MigrationSource, ParkedMessage, create_residues, route_sealed_range,
+    LedgerLeads, MigrationDestination, MigrationSource, ParkedMessage, create_residues, route_sealed_range,
 };
 use crate::prefetch::PreloadQueue;
 use crate::query::{Version, VersionHistory};
@@ -63,6 +63,7 @@ pub struct Executor {
     channels: Channels,
     source: MigrationSource,
     destination: MigrationDestination,
+    ledger_leads: LedgerLeads,
     load: LoadMeter,
     version_reports: VersionReports,
     cancellations: CancellationQueue,
@@ -100,6 +101,7 @@ impl Executor {
         let expiry_ticks = ExpiryTicks::load(&*store);
         let mut executor = Self {
             timer,
+            ledger_leads: load_optional_row(&*store, RowKey::for_ledger_leads()),
             entry_time_ms: header.ledger_time_ms,
             system_config: system.config,
             protocol: ProtocolVersion::LATEST.get_config(),
@@ -322,6 +324,7 @@ impl Executor {
     }
 
     fn advance_moves(&mut self) {
+        let ledger_time_ms = self.block.header.ledger_time_ms;
         let mut remaining_count = MAX_PARKED_RECEIPTS_PER_COMMIT;
         for id in self.destination.list_ids() {
             while remaining_count > 0
@@ -343,10 +346,25 @@ impl Executor {
                 }
             }
             let timer_ms = self.get_timer_ms();
-            self.destination.advance_move(&mut self.state, &mut self.channels, self.protocol, timer_ms, id);
+            // An early switch does not wait for the source, which decides whether this shard is ahead.
+            let allows_early_switch = |source| {
+                self.protocol.switches_on_staging
+                    && !(self.protocol.aborts_moves_to_leading_shards
+                        && self.ledger_leads.may_lead_source(source, ledger_time_ms))
+            };
+            self.destination.advance_move(
+                &mut self.state,
+                &mut self.channels,
+                allows_early_switch,
+                timer_ms,
+                id,
+            );
         }
-        let (parameters, ledger_time_ms) =
-            (&self.network.genesis.parameters, self.block.header.ledger_time_ms);
+        // These messages must precede `CaughtUp`.
+        for id in self.ledger_leads.reject_moves(self.source.list_destinations(), ledger_time_ms) {
+            self.channels.send_message(&mut self.state, CONTROL_SHARD, Message::DestinationAhead { id });
+        }
+        let parameters = &self.network.genesis.parameters;
         self.source.advance_moves(&mut self.state, &mut self.channels, parameters, ledger_time_ms);
         if self.protocol.bounds_move_deltas {
             self.source.announce_congestion(&mut self.state, &mut self.channels);
@@ -426,6 +444,7 @@ impl Executor {
             RowKey::for_first_expiring_backlog(),
             &self.source.first_expiring_id,
         );
+        write_optional_row(&mut self.state, RowKey::for_ledger_leads(), &self.ledger_leads);
         self.block.expiry_ticks.write_row(&mut self.state);
         self.timer.write_row(&mut self.state);
         let State { buckets, journal, seals, .. } = &mut self.state;

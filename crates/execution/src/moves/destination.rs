@@ -8,7 +8,7 @@ use mojave_state::{BucketSummary, SealBounds, State};
 use mojave_types::storage::Partition;
 use mojave_types::{
     BucketId, BucketMove, CONTROL_SHARD, ManifestId, MoveId, MoveTask, Network, Parameters, ProtocolConfig,
-    Receipt, Record, RequestKey, ShardEvent, ValidatorIndex, ValidatorSet, encode,
+    Receipt, Record, RequestKey, ShardEvent, ShardId, ValidatorIndex, ValidatorSet, encode,
 };
 
 use crate::block_builder::BlockBuilder;
@@ -273,12 +273,12 @@ impl MigrationDestination {
         })
     }
 
-    /// Runs for each move after the items and its parked receipts of each commit.
+    /// Runs for each move after the items and its parked receipts of each commit. `allows_early_switch` gets its source.
     pub fn advance_move(
         &mut self,
         state: &mut State,
         channels: &mut Channels,
-        protocol: &ProtocolConfig,
+        allows_early_switch: impl FnOnce(ShardId) -> bool,
         timer_ms: u64,
         id: MoveId,
     ) {
@@ -287,7 +287,7 @@ impl MigrationDestination {
         if incoming.get_deadline_ms().is_some_and(|deadline_ms| timer_ms >= deadline_ms) {
             incoming.phase = Phase::Ready;
             channels.send_message(state, source, Message::Ready { id });
-            if protocol.switches_on_staging {
+            if allows_early_switch(source) {
                 channels.send_message(state, CONTROL_SHARD, Message::Staged { id });
             }
         } else if incoming.is_activated() && incoming.applied_count == incoming.parked_count {

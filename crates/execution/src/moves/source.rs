@@ -9,7 +9,7 @@ use mojave_types::planted_bugs::{self, PlantedBug};
 use mojave_types::storage::Partition;
 use mojave_types::{
     BlockHeader, BucketId, BucketMove, CONTROL_SHARD, CommitteeSize, Height, ManifestId, MoveId, MoveTask,
-    Parameters, ProtocolConfig, ValidatorIndex, ValidatorSet, decode, encode,
+    Parameters, ProtocolConfig, ShardId, ValidatorIndex, ValidatorSet, decode, encode,
 };
 
 use crate::channels::{Channels, Message};
@@ -119,6 +119,12 @@ impl MigrationSource {
     /// Returns the partitions that the moves keep in the state, whether or not their bucket is active.
     pub fn list_partitions(&self) -> impl Iterator<Item = Partition> {
         self.moves.iter().flat_map(|(id, outgoing)| outgoing.list_partitions(*id))
+    }
+
+    /// Returns the destinations of the moves that have not reached their cut.
+    pub fn list_destinations(&self) -> impl Iterator<Item = (MoveId, ShardId)> {
+        let pending = self.moves.iter().filter(|(_, outgoing)| outgoing.phase != Phase::HandedOff);
+        pending.map(|(id, outgoing)| (*id, outgoing.route.destination))
     }
 
     /// Returns whether a per-commit limit left deltas to send.

@@ -194,17 +194,95 @@ fn inherited_time_dates_ids_only_from_protocol_4() {
     }
 }
 
-/// See journal/operator-moves-to-shard-ahead.md.
+fn count_aborted_moves(test: &TestNetwork) -> usize {
+    let events = test.shards[0].blocks.iter().flat_map(|block| &block.events);
+    events.filter(|event| matches!(event, ShardEvent::MoveAborted { .. })).count()
+}
+
 #[test]
-#[should_panic(expected = "the resend got OutcomeUnknown")]
 fn record_survives_an_operators_move_to_a_shard_that_is_two_days_ahead() {
+    for (source, destination) in [(1, 2), (1, 0), (0, 2)] {
+        let mut test = TestNetwork::new(3);
+        let sender = test.get_wallet(source.into());
+        let signed = test.sign(sender, Operation::Transfer { to: sender, amount: 7 });
+        assert_eq!(test.settle(&signed).status, Settled);
+        advance_shard(&mut test, destination);
+        // The second move finds the destination's time known.
+        for abort_count in 1..=2 {
+            test.start_move(sender.bucket(), destination);
+            test.drain();
+            let entry = test.submit(&signed).unwrap_or_else(|refusal| panic!("the resend got {refusal:?}"));
+            assert_eq!(entry.step, Step::Replay);
+            assert_eq!(test.find_active_shard(sender.bucket()), Some(source));
+            assert_eq!(count_aborted_moves(&test), abort_count);
+            test.wait_for_snapshots();
+            test.sync_secondary(source);
+        }
+        test.verify_history();
+    }
+}
+
+/// Starts a move of the bucket of wallet 1 to shard 2, and delivers its manifest.
+fn start_staging(test: &mut TestNetwork) -> BucketId {
+    let bucket = test.get_wallet(1).bucket();
+    test.start_move(bucket, 2);
+    assert!(test.relay(0, 1) && test.attest(1) && test.relay(1, 2));
+    bucket
+}
+
+#[test]
+fn destination_that_jumps_during_the_copy_does_not_switch_without_its_source() {
     let mut test = TestNetwork::new(3);
-    let [_, sender] = test.get_wallets();
-    let signed = sign_transfer_at(&mut test, START_TIME_MS);
-    assert_eq!(test.settle(&signed).status, Settled);
+    let bucket = start_staging(&mut test);
     advance_shard(&mut test, 2);
-    assert_eq!(test.submit(&signed).unwrap().step, Step::Replay);
-    test.move_bucket(sender.bucket(), 2);
-    let entry = test.submit(&signed).unwrap_or_else(|refusal| panic!("the resend got {refusal:?}"));
-    assert_eq!(entry.step, Step::Replay);
+    test.drain_shards(&[0, 2]);
+    assert_eq!(test.get_control_view().ownership.get_owner(bucket), ShardId(1));
+    test.drain();
+    assert_eq!((test.find_active_shard(bucket), count_aborted_moves(&test)), (Some(1), 1));
+    test.verify_history();
+}
+
+#[test]
+fn source_asks_a_stopped_control_shard_for_an_abort_only_once() {
+    let mut test = TestNetwork::new(3);
+    let bucket = start_staging(&mut test);
+    advance_shard(&mut test, 2);
+    test.drain_shards(&[1, 2]);
+    let sent_count = test.get_executor(1).get_channel_progress(ShardId(0)).sent_count;
+    for _ in 0..3 {
+        test.now_ms += test.network.genesis.parameters.snapshot_interval_ms;
+        test.commit(1, vec![Item::Tick]);
+        test.sync_secondary(1);
+    }
+    assert_eq!(test.get_executor(1).get_channel_progress(ShardId(0)).sent_count, sent_count);
+    test.drain();
+    assert_eq!(test.find_active_shard(bucket), Some(1));
+    test.verify_history();
+}
+
+#[test]
+fn move_from_an_idle_source_ends_however_late_its_messages_are() {
+    let mut test = TestNetwork::new(3);
+    let bucket = start_staging(&mut test);
+    for shards in [[0, 2], [1, 2], [0, 1]] {
+        test.now_ms += 3_600_000;
+        test.drain_shards(&shards);
+    }
+    test.drain();
+    assert_eq!(test.find_active_shard(bucket), Some(2));
+    test.verify_history();
+}
+
+#[test]
+fn only_a_lead_above_the_clock_skew_aborts_a_move_and_only_from_protocol_4() {
+    let (old, new) = (ProtocolVersion::V3, ProtocolVersion::V4);
+    for (version, lead_ms, expected_shard) in [(new, 4900, 2), (new, 5100, 1), (old, 540_000, 2)] {
+        let mut test = TestNetwork::with_protocol(3, version);
+        test.now_ms += lead_ms;
+        test.clock_lags_ms = vec![lead_ms, lead_ms, 0];
+        let bucket = start_staging(&mut test);
+        test.drain();
+        assert_eq!(test.find_active_shard(bucket), Some(expected_shard), "a lead of {lead_ms} ms");
+        test.verify_history();
+    }
 }

@@ -93,3 +93,20 @@ fn catch_up_after_a_long_outage_causes_no_plan() {
     model.scale_shard_cost(ShardId(2), 3.0);
     assert!(model.measure_detection_ms() <= 3000);
 }
+
+#[test]
+fn hot_shard_is_relieved_without_a_shard_whose_moves_are_aborted() {
+    let mut model = Model::new(4, 16_000.0);
+    model.leading_shard = Some(ShardId(2));
+    model.run(10_000);
+    model.scale_shard_cost(ShardId(2), 0.2);
+    model.add_promoter_cost(64, 12_000.0);
+    while model.abort_count == 0 {
+        assert!(model.measure_detection_ms() < 60_000);
+        model.run(250);
+    }
+    let abort_count = model.abort_count;
+    model.run(55_000);
+    assert_eq!(model.abort_count, abort_count);
+    assert!(model.compute_peak_ratio() < 1.5, "the peak ratio is {}", model.compute_peak_ratio());
+}

@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use mojave_planner::spread_buckets;
-use mojave_types::{BUCKET_COUNT, BucketId, BucketMove, ControlView, MoveId, PlanAction, ShardId};
+use mojave_types::{
+    BUCKET_COUNT, BucketId, BucketMove, ControlView, MAX_CLOCK_SKEW_MS, MoveId, PlanAction, ShardId,
+};
 use serde_json::json;
 
 use crate::logging::print_notice;
@@ -120,7 +122,11 @@ fn wait_for_moves(session: &Session, routes: &[BucketMove]) -> Result<()> {
             let aborted =
                 routes.iter().filter(|route| view.ownership.get_owner(route.bucket) == route.source);
             let aborted: Vec<u16> = aborted.map(|route| route.bucket.0).collect();
-            ensure!(aborted.is_empty(), "the moves of buckets {aborted:?} were aborted");
+            ensure!(
+                aborted.is_empty(),
+                "the moves of buckets {aborted:?} were aborted: by a plan, because the source lost its snapshot, or because \
+                 the destination's ledger time is over {MAX_CLOCK_SKEW_MS} ms ahead of the source's; see `mojave status`"
+            );
             return Ok(());
         }
         let advice = format!("{moving_count} moves are still in progress; see `mojave plan show`");

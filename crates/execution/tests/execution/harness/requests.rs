@@ -180,7 +180,7 @@ impl TestNetwork {
             destination: ShardId(destination),
         }]));
         match &self.commit(0, vec![plan])[0].events[..] {
-            [_, ShardEvent::MoveStarted { id, .. }] => *id,
+            [_, ShardEvent::MoveStarted { id, .. }, ..] => *id,
             events => panic!("the plan caused the events {events:?}"),
         }
     }
