@@ -181,6 +181,10 @@ impl RowKey {
         Self::for_residues().get_successor()
     }
 
+    pub(crate) fn for_watermark_pins() -> Self {
+        Self::for_volume_lifetimes().get_successor()
+    }
+
     pub fn for_event(partition: Partition, event: EventId) -> Self {
         Self::for_table(partition, EVENT_TABLE).append_event(event)
     }

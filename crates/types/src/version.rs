@@ -148,6 +148,8 @@ pub struct ProtocolConfig {
     pub bounds_load_reports: bool,
     /// Whether a volume with records of a bucket that has left outlasts a jump of this shard's ledger time.
     pub keeps_volumes_of_moved_buckets: bool,
+    /// Whether a residue is sealed from the watermark of its cut, however far the source's ledger time has advanced since.
+    pub pins_residue_watermarks: bool,
     /// Whether a payout whose money returns frees its slot. Otherwise the slot stays paid.
     pub frees_returned_payouts: bool,
     /// Whether a payout of 0 uses a state unit only if it stores a new page. Otherwise each one does.
@@ -204,6 +206,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     returns_pruned_outcomes: false,
     bounds_load_reports: false,
     keeps_volumes_of_moved_buckets: false,
+    pins_residue_watermarks: false,
     frees_returned_payouts: false,
     charges_payout_pages: false,
     repays_escrow_advances: false,
@@ -250,6 +253,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     returns_pruned_outcomes: false,
     bounds_load_reports: false,
     keeps_volumes_of_moved_buckets: false,
+    pins_residue_watermarks: false,
     frees_returned_payouts: false,
     charges_payout_pages: false,
     repays_escrow_advances: false,
@@ -290,6 +294,7 @@ const PROTOCOL_4: ProtocolConfig = ProtocolConfig {
     returns_pruned_outcomes: true,
     bounds_load_reports: true,
     keeps_volumes_of_moved_buckets: true,
+    pins_residue_watermarks: true,
     frees_returned_payouts: true,
     charges_payout_pages: true,
     repays_escrow_advances: true,

@@ -195,6 +195,11 @@ impl Executor {
             self.destination.discard_moves(state, route.bucket, id);
             if route.source == self.shard {
                 let parameters = &self.network.genesis.parameters;
+                if self.protocol.pins_residue_watermarks {
+                    let watermark_ms =
+                        block.header.ledger_time_ms.saturating_sub(parameters.record_retention_ms);
+                    state.seals.pin_watermark(state.buckets[route.bucket].partition, watermark_ms);
+                }
                 self.source.hand_off_bucket(state, channels, parameters, &mut block.header, id);
             } else if route.destination == self.shard {
                 state.await_handoff(route.bucket, id);

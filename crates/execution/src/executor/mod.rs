@@ -461,6 +461,8 @@ impl Executor {
         journal.write_log.append(&RowKey::for_shard_state(), Some(&row.encode_row(&self.network, buckets)));
 
         let retention_ms = self.network.genesis.parameters.record_retention_ms;
+        let interval_index = get_interval_index(&self.network, self.shard, timer_ms);
+        seals.update_pins(&self.network.genesis.parameters, interval_index);
         if self.protocol.abandons_stale_seals {
             seals.abandon_if_stale(journal, header.ledger_time_ms, retention_ms);
         }
@@ -475,7 +477,6 @@ impl Executor {
         live_partitions.dedup();
         let mut record_watermarks_ms = Vec::new();
         if self.protocol.seals_records {
-            let interval_index = get_interval_index(&self.network, self.shard, timer_ms);
             if self.protocol.keeps_volumes_of_moved_buckets {
                 seals.update_volume_lifetimes(buckets, &self.network.genesis.parameters, interval_index);
             }

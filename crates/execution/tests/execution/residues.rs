@@ -4,7 +4,7 @@ use mojave_types::storage::{FIRST_EXPIRING_TABLE, Partition};
 use mojave_types::*;
 
 use crate::harness::*;
-use crate::seals::SealingNetwork;
+use crate::seals::{DAY_MS, SealingNetwork};
 
 /// Every bucket with two records leaves a residue.
 fn create_network() -> SealingNetwork {
@@ -117,4 +117,50 @@ fn residue_is_sealed_while_ledger_time_stands_still() {
     network.test.now_ms += 1000;
     network.test.commit(0, vec![Item::Tick]);
     assert!(network.has_pending_seal(0));
+}
+
+/// Commits a tick on shard 0 in each of `interval_count` snapshot intervals, which start `lead_ms` ahead.
+fn run_source_ahead(network: &mut SealingNetwork, lead_ms: u64, interval_count: usize) {
+    let now_ms = network.test.now_ms;
+    network.test.now_ms += lead_ms;
+    for _ in 0..interval_count {
+        network.test.now_ms += network.test.network.genesis.parameters.snapshot_interval_ms;
+        network.test.commit(0, vec![Item::Tick]);
+    }
+    network.test.now_ms = now_ms;
+}
+
+#[test]
+fn residue_is_sealed_although_its_source_jumps_two_days_after_the_cut() {
+    for is_seal_pending in [false, true] {
+        let mut network = create_network();
+        let [sent, unsent] = network.sign_transfers();
+        send_requests(&mut network, 10, 0);
+        move_bucket(&mut network, 2);
+        if is_seal_pending {
+            network.start_seal(0);
+        }
+        assert_eq!(network.has_pending_seal(0), is_seal_pending);
+        run_source_ahead(&mut network, 2 * DAY_MS, 3);
+        network.test.sync_secondary(0);
+        network.seal_residues();
+        run_source_ahead(&mut network, 3 * DAY_MS, 3);
+        assert_eq!(network.submit(&sent).map(|entry| entry.step), Ok(Step::Replay));
+        assert!(matches!(network.submit(&unsent).unwrap().step, Step::Request { .. }));
+        assert!(!network.list_expiring_tables(0).contains(&FIRST_EXPIRING_TABLE));
+        network.test.verify_history();
+    }
+}
+
+#[test]
+fn residue_whose_seal_gets_no_quorum_expires_after_a_jump() {
+    let parameters =
+        Parameters { snapshot_interval_entries: 200, record_retention_ms: 600_000, ..Parameters::default() };
+    let mut network = SealingNetwork::with_parameters(parameters);
+    send_requests(&mut network, 10, 0);
+    move_bucket(&mut network, 2);
+    for (lead_ms, tick_count, expected) in [(DAY_MS, 15, true), (2 * DAY_MS, 45, false)] {
+        run_source_ahead(&mut network, lead_ms, tick_count);
+        assert_eq!(network.list_expiring_tables(0).contains(&FIRST_EXPIRING_TABLE), expected);
+    }
 }

@@ -5,6 +5,8 @@
 //! The records are *sealed*, and leave the state, once 2f+1 validators have attested to that volume.
 
 mod lifetimes;
+mod partition_map;
+mod pins;
 mod residues;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +19,9 @@ use mojave_types::volume::{SealSource, SealTask, SealedRange, Volume};
 use mojave_types::{BlockHeader, BucketId, Height, Network, ShardId, ValidatorIndex, encode};
 
 use self::lifetimes::Lifetimes;
-use self::residues::Residues;
+use self::partition_map::PartitionMap;
+use self::pins::Pin;
+use self::residues::Residue;
 use crate::bucket::BucketTable;
 use crate::journal::Journal;
 use crate::keys::{RowKey, decode_row};
@@ -65,9 +69,11 @@ pub struct Seals {
     /// While older records than usual are unsealed: the end of the previous seal.
     catch_up_ms: Option<u64>,
     #[borsh(skip)]
-    residues: Residues,
+    residues: PartitionMap<Residue>,
     #[borsh(skip)]
     lifetimes: Lifetimes,
+    #[borsh(skip)]
+    pins: PartitionMap<Pin>,
 }
 
 /// Returns the row of `partition` through which a witness of an id in `range` is verified.
@@ -88,7 +94,12 @@ impl Seals {
             ..Self::default()
         };
         let seals = store.get(RowKey::for_seals().as_bytes()).map_or(initial, |row| decode_row(&row));
-        Self { residues: Residues::load(store), lifetimes: Lifetimes::load(store), ..seals }
+        Self {
+            residues: PartitionMap::load(store, RowKey::for_residues()),
+            lifetimes: Lifetimes::load(store),
+            pins: PartitionMap::load(store, RowKey::for_watermark_pins()),
+            ..seals
+        }
     }
 
     /// Returns false only if no bucket has frozen the ids of `time_ms`.
@@ -149,7 +160,7 @@ impl Seals {
             self.start_periodic_seal(buckets, header, retention_ms);
         }
         if self.pending.is_none() {
-            self.start_residue_seal(header.height, watermark_ms);
+            self.start_residue_seal(header.height, self.limit_watermark_ms(watermark_ms));
         }
     }
 
@@ -260,7 +271,8 @@ impl Seals {
     /// Gives up a pending seal that has held the store's watermark for half of `retention_ms`, since it may never get a
     /// quorum. Its records stay frozen, and the next seal includes those that have not expired.
     pub fn abandon_if_stale(&mut self, journal: &mut Journal, ledger_time_ms: u64, retention_ms: u64) {
-        let max_watermark_ms = ledger_time_ms.saturating_sub(retention_ms).saturating_sub(retention_ms / 2);
+        let watermark_ms = self.limit_watermark_ms(ledger_time_ms.saturating_sub(retention_ms));
+        let max_watermark_ms = watermark_ms.saturating_sub(retention_ms / 2);
         if let Some(pending) = self.pending.take_if(|pending| pending.watermark_ms < max_watermark_ms) {
             pending.retained_partitions.into_iter().for_each(|partition| journal.drop_partition(partition));
         }
@@ -281,7 +293,7 @@ impl Seals {
 
     /// Returns the highest watermark that the store may apply.
     pub fn get_max_watermark_ms(&self) -> u64 {
-        self.pending.as_ref().map_or(u64::MAX, |pending| pending.watermark_ms)
+        self.limit_watermark_ms(self.pending.as_ref().map_or(u64::MAX, |pending| pending.watermark_ms))
     }
 
     /// Adds this state to a snapshot of `live_partitions`, which ascend. Returns `StateChanges::record_watermarks_ms`.
@@ -292,8 +304,9 @@ impl Seals {
     ) -> Vec<(Partition, u64)> {
         self.bounds.retain(|partition, _| live_partitions.binary_search(partition).is_ok());
         journal.write_log.append(&RowKey::for_seals(), Some(&encode(self)));
-        self.residues.write_row(journal);
+        self.residues.write_row(journal, RowKey::for_residues());
         self.lifetimes.write_row(journal);
+        self.pins.write_row(journal, RowKey::for_watermark_pins());
         self.bounds.iter().map(|(partition, bounds)| (*partition, bounds.sealed_before_ms)).collect()
     }
 }

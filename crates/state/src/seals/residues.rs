@@ -6,14 +6,13 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_types::storage::{Partition, StateReader};
+use mojave_types::storage::Partition;
 use mojave_types::volume::{SealSource, SealedRange};
-use mojave_types::{BucketId, Height, encode};
+use mojave_types::{BucketId, Height};
 
 use super::{SealBounds, Seals};
 use crate::bucket::{Bucket, BucketSummary};
 use crate::journal::Journal;
-use crate::keys::{RowKey, decode_row};
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 enum ResiduePhase {
@@ -27,33 +26,12 @@ enum ResiduePhase {
 
 /// The unsealed records of one partition with id times below `end_ms`.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Residue {
+pub(super) struct Residue {
     bucket: BucketId,
     end_ms: u64,
     /// An estimate.
     size_bytes: u64,
     phase: ResiduePhase,
-}
-
-/// It has a row of its own, which exists only while there is a residue.
-#[derive(Default)]
-pub(super) struct Residues {
-    by_partition: BTreeMap<Partition, Residue>,
-    has_row: bool,
-}
-
-impl Residues {
-    pub fn load(store: &dyn StateReader) -> Self {
-        let row = store.get(RowKey::for_residues().as_bytes());
-        Self { has_row: row.is_some(), by_partition: row.map(|row| decode_row(&row)).unwrap_or_default() }
-    }
-
-    pub fn write_row(&mut self, journal: &mut Journal) {
-        let value = Some(&self.by_partition).filter(|residues| !residues.is_empty()).map(encode);
-        if std::mem::replace(&mut self.has_row, value.is_some()) || value.is_some() {
-            journal.write_log.append(&RowKey::for_residues(), value.as_deref());
-        }
-    }
 }
 
 impl Seals {
@@ -93,7 +71,7 @@ impl Seals {
     }
 
     /// Lists the residues whose ids a new owner refuses until this shard has sealed them.
-    fn list_unsealed_residues(&self) -> impl Iterator<Item = (Partition, Residue)> {
+    pub(super) fn list_unsealed_residues(&self) -> impl Iterator<Item = (Partition, Residue)> {
         let residues = self.residues.by_partition.iter().map(|(partition, residue)| (*partition, *residue));
         residues.filter(|(partition, residue)| {
             residue.phase != ResiduePhase::Exported
