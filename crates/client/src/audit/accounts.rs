@@ -2,9 +2,7 @@
 
 use std::collections::VecDeque;
 
-use mojave_types::{
-    Answer, BUCKET_COUNT, BlockHeader, BucketId, MAX_PAGE_SIZE, Ownership, Query, Refusal, Value,
-};
+use mojave_types::{Answer, BUCKET_COUNT, BlockHeader, BucketId, MAX_PAGE_SIZE, Query, Refusal, Value};
 
 use super::AuditError;
 use super::report::AccountSum;
@@ -17,12 +15,12 @@ const MAX_ACCOUNTS_IN_FLIGHT: usize = 64_000;
 const FIRST_PAGE_SIZE: u16 = 125;
 
 /// Money is summed account by account, and tickets bucket by bucket.
-pub fn sum_accounts(
-    client: &Client,
-    ownership: &Ownership,
-    header: &BlockHeader,
-) -> Result<AccountSum, AuditError> {
+pub fn sum_accounts(client: &Client, header: &BlockHeader) -> Result<AccountSum, AuditError> {
     let (shard, height) = (header.shard, header.height);
+    // Behind a stalled channel, the shard may be in an earlier epoch than the control state.
+    let Answer::Ownership(ownership) = client.read_at(shard, height, Query::Ownership).wait()?.answer else {
+        return Err(AuditError::Conflict { shard, height });
+    };
     let buckets =
         (0..BUCKET_COUNT as u16).map(BucketId).filter(|bucket| ownership.get_owner(*bucket) == shard);
     let mut unread: VecDeque<_> = buckets.map(|bucket| (bucket, None, FIRST_PAGE_SIZE)).collect();

@@ -2,9 +2,10 @@
 //!
 //! A handoff has no entry. It shows as the change in held value that the entries of a block do not explain, and one block
 //! can send and receive several buckets. So only a group of blocks that has both ends of its moves gives an exact sum.
+//! While a channel holds up a handoff, the blocks inside the cut give that sum instead.
 
 use foldhash::HashSet;
-use mojave_types::{BlockHeader, CertifiedBlock, Height, MoveId, ShardEvent, ShardId, Value};
+use mojave_types::{BlockHeader, CertifiedBlock, Epoch, Height, MoveId, ShardEvent, ShardId, Value};
 
 use super::flows::compute_held_change;
 
@@ -12,6 +13,7 @@ use super::flows::compute_held_change;
 pub struct HandoffBlock {
     shard: ShardId,
     height: Height,
+    epoch: Epoch,
     sent_ids: Vec<MoveId>,
     activated_ids: Vec<MoveId>,
     /// The value activated minus the value handed off. It is `None` if the parent or the entries do not show it.
@@ -35,7 +37,7 @@ fn compute_unexplained_change(parent: &BlockHeader, block: &CertifiedBlock) -> O
 
 impl HandoffBlock {
     pub fn from_block(parent: Option<&BlockHeader>, block: &CertifiedBlock) -> Option<Self> {
-        let BlockHeader { shard, height, .. } = block.certificate.header;
+        let BlockHeader { shard, height, epoch, .. } = block.certificate.header;
         let (mut sent_ids, mut activated_ids) = (Vec::new(), Vec::new());
         for event in &block.events {
             if let ShardEvent::EpochStarted { moves } = event {
@@ -46,8 +48,12 @@ impl HandoffBlock {
         }
         (!sent_ids.is_empty() || !activated_ids.is_empty()).then(|| {
             let change = parent.and_then(|parent| compute_unexplained_change(parent, block));
-            Self { shard, height, sent_ids, activated_ids, change }
+            Self { shard, height, epoch, sent_ids, activated_ids, change }
         })
+    }
+
+    fn list_ids(&self) -> impl Iterator<Item = &MoveId> {
+        self.sent_ids.iter().chain(&self.activated_ids)
     }
 
     fn is_inside(&self, cut: &[Height]) -> bool {
@@ -75,4 +81,30 @@ pub fn sum_handoffs(blocks: &[HandoffBlock], cut: &[Height], end: &[Height]) -> 
         value: usable.iter().filter_map(|block| block.change).fold(Value::default(), Value::wrapping_add),
         resolved_ids: earlier.iter().chain(&usable).flat_map(|block| &block.activated_ids).copied().collect(),
     }
+}
+
+/// Adds up the handoffs of `switched_ids` that `blocks` show inside `cut` without their activation. `blocks` must have
+/// all of the epochs after `start_epoch`. Returns `None` if they do not determine the sum.
+pub fn sum_departures(
+    blocks: &[HandoffBlock],
+    cut: &[Height],
+    start_epoch: Epoch,
+    switched_ids: &[MoveId],
+) -> Option<Value> {
+    let mut others: Vec<_> = blocks.iter().filter(|block| block.is_inside(cut)).collect();
+    let is_activated = |id: &&MoveId| others.iter().any(|block| block.activated_ids.contains(id));
+    let mut ids: HashSet<_> = switched_ids.iter().filter(|id| !is_activated(id)).collect();
+    // The other moves of these blocks cancel out with the blocks that have their other end.
+    let mut group = Vec::new();
+    while let Some(index) = others.iter().position(|block| block.list_ids().any(|id| ids.contains(id))) {
+        let block = others.swap_remove(index);
+        ids.extend(block.list_ids());
+        group.push(block);
+    }
+    let sent_ids: HashSet<_> = group.iter().flat_map(|block| &block.sent_ids).collect();
+    group.iter().try_fold(Value::default(), |sum, block| {
+        let is_complete =
+            block.epoch > start_epoch && block.activated_ids.iter().all(|id| sent_ids.contains(id));
+        Some(sum.wrapping_sub(block.change.filter(|_| is_complete)?))
+    })
 }

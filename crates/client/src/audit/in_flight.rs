@@ -9,7 +9,7 @@ use mojave_types::{Height, MoveId, RequestKey, Value};
 
 use super::AuditError;
 use super::flows::UnmatchedValue;
-use super::handoffs::sum_handoffs;
+use super::handoffs::{sum_departures, sum_handoffs};
 use super::report::AuditReport;
 use super::source::AuditSource;
 use super::window::BlockWindow;
@@ -42,14 +42,27 @@ fn find_matching_prefix(unmatched: &[UnmatchedValue], mut remainder: Value) -> O
     None
 }
 
-/// Returns the requests that hold `remainder`, as far as the blocks before `cut` show them.
+struct StalledValue {
+    requests: Vec<(RequestKey, Value)>,
+    /// The value of the handoffs that were asked for, if the blocks determine it.
+    moving: Option<Value>,
+}
+
+/// Returns the requests and the handoffs of `move_ids` that hold `total`, as far as the blocks before `cut` show them.
 fn find_stalled_value(
     window: &mut BlockWindow<'_, impl AuditSource>,
     (cut, end): (&[Height], &[Height]),
-    remainder: Value,
-) -> Result<Vec<(RequestKey, Value)>, AuditError> {
+    move_ids: &[MoveId],
+    total: Value,
+) -> Result<StalledValue, AuditError> {
     let mut block_count = FIRST_BLOCK_COUNT;
+    let (mut moving, mut remainder);
     let stalled = loop {
+        moving = sum_departures(&window.handoffs, cut, window.find_start_epoch(), move_ids);
+        remainder = total.wrapping_sub(moving.unwrap_or_default());
+        if remainder == Value::default() {
+            break Vec::new();
+        }
         let mut unmatched = window.flows.list_unmatched(cut, end);
         let Some(start_time_ms) = window.find_start_time_ms() else { break unmatched };
         let recent_count = unmatched
@@ -70,7 +83,7 @@ fn find_stalled_value(
         ticket_count -= tickets;
         (item.key, item.value.wrapping_add(Value { money: 0, tickets }))
     };
-    Ok(stalled.into_iter().map(assign_ticket).collect())
+    Ok(StalledValue { requests: stalled.into_iter().map(assign_ticket).collect(), moving })
 }
 
 /// Fills in the requests of `report`, whose headers are those at `cut`. `switched_ids` must include each move
@@ -88,6 +101,7 @@ pub fn itemize_in_flight<S: AuditSource>(
     let mut progressed_at = Instant::now();
     // Whether a channel had a backlog at the timeout. What was acknowledged by then is in the blocks of the next read.
     let mut has_backlog = None;
+    let mut has_unknown_handoff = false;
     while remainder != Value::default() {
         // `end` comes from the previous read, so only a timeout before that one counts.
         let has_timed_out = has_backlog.is_some();
@@ -104,10 +118,19 @@ pub fn itemize_in_flight<S: AuditSource>(
         if std::mem::replace(&mut remainder, next_remainder) != next_remainder {
             (progressed_at, has_backlog) = (Instant::now(), None);
         } else if has_timed_out {
-            if switched_ids.iter().any(|id| !handoffs.resolved_ids.contains(id)) {
+            let has_stalled_move = switched_ids.iter().any(|id| !handoffs.resolved_ids.contains(id));
+            if has_stalled_move && has_backlog != Some(true) {
                 return Err(AuditError::NoConsistentCut);
             }
-            values.extend(find_stalled_value(&mut window, (cut, &end), remainder)?);
+            // The sources' blocks then replace the destinations' for all handoffs, since one block can have both kinds.
+            let move_ids = if has_stalled_move { switched_ids } else { &[] };
+            if has_stalled_move {
+                remainder = remainder.wrapping_add(std::mem::take(&mut report.moving));
+            }
+            let stalled = find_stalled_value(&mut window, (cut, &end), move_ids, remainder)?;
+            values.extend(stalled.requests);
+            report.moving = report.moving.wrapping_add(stalled.moving.unwrap_or_default());
+            has_unknown_handoff = stalled.moving.is_none();
             break;
         } else {
             std::thread::sleep(POLL_INTERVAL);
@@ -116,7 +139,7 @@ pub fn itemize_in_flight<S: AuditSource>(
     report.requests = window.flows.describe_requests(values.into_iter());
     // No block is left to show value that a channel has held since before the window.
     let earlier = subtract_value(expected, report.sum_requests().wrapping_add(report.moving))
-        .filter(|earlier| *earlier != Value::default() && window.find_start_time_ms().is_some())
+        .filter(|_| has_unknown_handoff || window.find_start_time_ms().is_some())
         .filter(|earlier| subtract_value(report.supply, *earlier).is_some() && has_backlog == Some(true));
     report.sent_before_window = earlier.unwrap_or_default();
     report.verified_block_count = window.block_count;

@@ -39,7 +39,9 @@ pub struct AuditOptions {
 pub enum AuditError {
     #[error(transparent)]
     Client(#[from] ClientError),
-    #[error("found no consistent cut before the timeout: a bucket move is stalled after its switch")]
+    #[error(
+        "found no consistent cut before the timeout: a switched move neither arrives nor waits on a channel"
+    )]
     NoConsistentCut,
     #[error("shard {shard} certified or answered conflicting data at height {height}")]
     Conflict { shard: ShardId, height: Height },
@@ -50,7 +52,7 @@ pub fn audit(client: &Client, options: &AuditOptions) -> Result<AuditReport, Aud
         let start = client.read_headers()?;
         let view = client.get_control_view().wait()?;
         let sum_accounts = |header: &BlockHeader| {
-            options.sums_accounts.then(|| accounts::sum_accounts(client, &view.ownership, header)).transpose()
+            options.sums_accounts.then(|| accounts::sum_accounts(client, header)).transpose()
         };
         let switched = view.moves.iter().filter(|status| status.phase == MovePhase::Switched);
         let switched_ids: Vec<_> = switched.map(|status| status.id).collect();
@@ -89,7 +91,7 @@ fn map_shards<T: Send>(
     })
 }
 
-/// Returns one header per shard, once all have started `epoch`.
+/// Returns one header per shard, once all have started `epoch` or a stalled channel keeps one from it.
 fn wait_for_epoch<S: AuditSource>(source: &S, epoch: Epoch) -> Result<Vec<BlockHeader>, AuditError> {
     let started_at = Instant::now();
     loop {
@@ -98,7 +100,7 @@ fn wait_for_epoch<S: AuditSource>(source: &S, epoch: Epoch) -> Result<Vec<BlockH
         if headers.iter().all(|header| header.epoch >= epoch) {
             return Ok(headers);
         } else if has_timed_out {
-            return Err(AuditError::NoConsistentCut);
+            return source.has_channel_backlog().then_some(headers).ok_or(AuditError::NoConsistentCut);
         }
         std::thread::sleep(POLL_INTERVAL);
     }
@@ -116,6 +118,11 @@ fn audit_current_cut(
     let first_cut = wait_for_epoch(source, epoch)?;
     let mut window = BlockWindow::new(source, start);
     window.read_later_blocks()?;
+    // A shard that has started an epoch since its header was read may have caused an activation inside the cut.
+    let last_headers = window.list_headers(&window.list_last_heights())?;
+    if first_cut.iter().zip(last_headers).any(|(first, last)| first.epoch < last.epoch.min(epoch)) {
+        return Err(AuditError::NoConsistentCut);
+    }
     // No entry has its cause in a later epoch, so the cut stays inside this one.
     let limit_height = |header: &BlockHeader| header.height.min(window.find_last_height(header.shard, epoch));
     let mut cut: Vec<_> = first_cut.iter().map(limit_height).collect();

@@ -135,7 +135,12 @@ impl ScriptedLedger {
     /// Audits the first block of each shard, which is of epoch 1. The control state has switched move 1.
     fn audit_switched_move(&self) -> Result<AuditReport, AuditError> {
         *self.first_reads.lock().unwrap() = vec![[1; 3], [0; 3]];
-        audit_current_cut(self, &self.read_headers()?, Epoch(1), &[MoveId(1)], |_| Ok(None))
+        self.audit_moves(1, &[1])
+    }
+
+    fn audit_moves(&self, epoch: u64, switched_ids: &[u32]) -> Result<AuditReport, AuditError> {
+        let switched_ids: Vec<_> = switched_ids.iter().copied().map(MoveId).collect();
+        audit_current_cut(self, &self.read_headers()?, Epoch(epoch), &switched_ids, |_| Ok(None))
     }
 
     fn audit_at(&self, heights: [usize; 3]) -> AuditReport {
@@ -343,6 +348,76 @@ fn overlapping_handoffs_balance_only_if_each_value_arrives_whole() {
         assert_eq!(report.moving.money, 5000 + first_excess + second_excess);
         assert_eq!(report.is_balanced(), first_excess + second_excess == 0, "{report}");
     }
+}
+
+/// Returns a ledger in epoch 0 whose channels have a backlog.
+fn create_stalled_ledger() -> ScriptedLedger {
+    let mut ledger = ScriptedLedger { has_channel_backlog: true, ..ScriptedLedger::new() };
+    (0..3).for_each(|shard| ledger.push_empty_blocks(shard, 2));
+    ledger
+}
+
+#[test]
+fn handoff_on_a_stalled_channel_balances_only_with_the_value_that_left_its_source() {
+    for (later_block_count, lost_amount) in [(0, 0), (300, 0), (0, 1), (300, 1)] {
+        let mut ledger = create_stalled_ledger();
+        // Move 2 arrives, in a block that hands off move 3. Moves 1 and 3 are stalled, and so is a transfer.
+        ledger.push_handoffs(0, 1, &[(1, 5000), (2, 300)], &[]);
+        ledger.push_handoffs(1, 2, &[(3, 70)], &[(2, 300)]);
+        ledger.push_handoffs(0, 2, &[], &[]);
+        ledger.push_handoffs(2, 2, &[], &[]);
+        ledger.push_transfer(0, 1);
+        ledger.push_block(0, Vec::new(), |totals| {
+            totals.held.tickets -= lost_amount;
+            totals.sent.tickets += lost_amount;
+        });
+        ledger.push_empty_blocks(0, later_block_count);
+        let report = ledger.audit_moves(2, &[1, 3]).unwrap();
+        assert_eq!((report.moving, report.sent_before_window), (make_value(5070, 0), Value::default()));
+        assert_eq!(report.requests[0].value, make_value(100, 0));
+        assert_eq!(report.is_balanced(), lost_amount == 0, "{report}");
+    }
+}
+
+#[test]
+fn stalled_handoff_balances_beside_one_that_arrives_after_the_cut() {
+    let mut ledger = create_stalled_ledger();
+    ledger.push_handoffs(0, 1, &[(1, 5000), (2, 300)], &[]);
+    (1..3).for_each(|shard| ledger.push_handoffs(shard, 1, &[], &[]));
+    ledger.push_handoffs(1, 1, &[], &[(2, 300)]);
+    *ledger.first_reads.lock().unwrap() = vec![[3; 3]; 2];
+    let report = ledger.audit_moves(1, &[1, 2]).unwrap();
+    assert_balanced(&report, &[]);
+    assert_eq!((report.moving.money, report.sent_before_window.money), (5300, 0));
+}
+
+#[test]
+fn stalled_handoff_from_a_deleted_block_is_not_listed() {
+    let mut ledger = create_stalled_ledger();
+    ledger.push_handoffs(0, 1, &[(1, 5000)], &[]);
+    (1..3).for_each(|shard| ledger.push_handoffs(shard, 1, &[], &[]));
+    ledger.push_empty_blocks(0, 2);
+    ledger.first_heights[0] = 4;
+    let report = ledger.audit_moves(1, &[1]).unwrap();
+    assert_balanced(&report, &[]);
+    assert_eq!((report.moving.money, report.sent_before_window.money), (0, 5000));
+}
+
+#[test]
+fn shard_that_a_stalled_channel_keeps_in_an_earlier_epoch_is_audited_there() {
+    let mut ledger = create_stalled_ledger();
+    // Shard 1 has not got the marker, so it has not handed off move 2.
+    ledger.push_handoffs(0, 1, &[(1, 5000)], &[]);
+    ledger.push_handoffs(2, 1, &[], &[]);
+    let report = ledger.audit_moves(1, &[1, 2]).unwrap();
+    assert_balanced(&report, &[]);
+    assert_eq!(report.moving.money, 5000);
+
+    // The header of shard 1 is read before its handoff, and that of shard 2 after the activation.
+    ledger.push_handoffs(1, 1, &[(2, 300)], &[]);
+    ledger.push_handoffs(2, 1, &[], &[(2, 300)]);
+    *ledger.first_reads.lock().unwrap() = vec![[3, 2, 4], [3, 2, 3]];
+    assert!(matches!(ledger.audit_moves(1, &[1, 2]), Err(AuditError::NoConsistentCut)));
 }
 
 #[test]

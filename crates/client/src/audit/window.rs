@@ -185,6 +185,11 @@ impl<'a, S: AuditSource> BlockWindow<'a, S> {
         Ok(())
     }
 
+    /// Returns the latest epoch in which a shard's blocks start. The window has every block of the later ones.
+    pub fn find_start_epoch(&self) -> Epoch {
+        self.headers.iter().map(|headers| headers[0].epoch).max().unwrap_or_default()
+    }
+
     pub fn has_earlier_blocks(&self) -> bool {
         self.unread_heights.iter().any(|height| height.0 > 0)
     }
