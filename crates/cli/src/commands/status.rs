@@ -5,7 +5,10 @@ use std::fmt::Write;
 use anyhow::{Result, ensure};
 use mojave_control::project_shard_loads;
 use mojave_network::read_wall_clock;
-use mojave_types::{CONTROL_SHARD, CommitteeSize, MAX_CLOCK_SKEW_MS, ValidatorId, ValidatorStatus};
+use mojave_types::{
+    Answer, BucketId, CONTROL_SHARD, CommitteeSize, MAX_CLOCK_SKEW_MS, Query, ShardId, ValidatorId,
+    ValidatorStatus,
+};
 use serde_json::json;
 
 use crate::session::{CommitteeReports, NetworkArguments};
@@ -66,11 +69,31 @@ fn count_spare_faults(committee: &CommitteeReports, size: CommitteeSize) -> usiz
     committee.0.iter().filter(is_healthy).count().saturating_sub(size.quorum())
 }
 
+/// Describes the buckets of `shard` whose time is ahead of the wall clock because a previous owner's was.
+fn describe_inherited_lead(
+    shard: ShardId,
+    times_ms: &[(BucketId, u64)],
+    wall_time_ms: u64,
+) -> Option<String> {
+    let leads_ms = times_ms.iter().map(|(_, time_ms)| time_ms.saturating_sub(wall_time_ms));
+    let leads_ms: Vec<_> = leads_ms.filter(|lead_ms| *lead_ms > MAX_CLOCK_SKEW_MS).collect();
+    Some(format!(
+        "{} buckets of shard {shard} have inherited a time up to {} s ahead of this machine's clock; their request ids, expiries and holds follow it",
+        leads_ms.len(),
+        leads_ms.iter().max()? / 1000
+    ))
+}
+
 pub fn run(arguments: Arguments) -> Result<()> {
     let session = arguments.network.connect()?;
     let (client, network) = (&session.client, session.client.network());
     let size = network.committee_size;
     let committees = CommitteeReports::fetch_all(client);
+    let inherited_reads: Vec<_> = (network.shards().zip(&committees))
+        .map(|(shard, committee)| {
+            committee.has_quorum().then(|| client.read_shard(shard, Query::INHERITED_TIMES))
+        })
+        .collect();
     let view = committees[CONTROL_SHARD.index()]
         .has_quorum()
         .then(|| client.get_control_view().wait().ok())
@@ -83,7 +106,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         "shard   ready  spare faults     height  unarchived       epoch  protocol  buckets   load/s"
     )?;
     let (mut rows, mut problems) = (Vec::new(), Vec::new());
-    for (shard, committee) in network.shards().zip(&committees) {
+    for ((shard, committee), inherited_read) in network.shards().zip(&committees).zip(inherited_reads) {
         let ready_count = committee.count_ready();
         let height = committee.find_confirmed(|status| status.certified_height.0);
         let epoch = committee.find_confirmed(|status| status.epoch.0);
@@ -110,6 +133,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 lead_ms / 1000
             ));
         }
+        // Before protocol 4, the read is refused.
+        if let Some(Answer::InheritedTimes(times_ms)) =
+            inherited_read.and_then(|read| Some(read.wait().ok()?.answer))
+        {
+            problems.extend(describe_inherited_lead(shard, &times_ms, read_wall_clock() / 1000));
+        }
         problems.extend(list_problems(committee));
         rows.push(json!({
             "shard": shard, "ready_count": ready_count, "height": height, "epoch": epoch,
@@ -133,4 +162,20 @@ pub fn run(arguments: Arguments) -> Result<()> {
         .collect();
     ensure!(failed.is_empty(), "shards {failed:?} have fewer than {} ready validators", size.quorum());
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn inherited_time_is_reported_while_it_is_ahead_by_more_than_the_clock_skew() {
+        let times_ms = [(BucketId(1), 104_000), (BucketId(2), 640_000), (BucketId(3), 200_000)];
+        let problem = describe_inherited_lead(ShardId(1), &times_ms, 100_000).unwrap();
+        assert!(
+            problem.starts_with("2 buckets of shard 1 have inherited a time up to 540 s ahead"),
+            "{problem}"
+        );
+        assert_eq!(describe_inherited_lead(ShardId(1), &times_ms, 635_000), None);
+    }
 }
