@@ -57,6 +57,31 @@ fn hold_that_ended_during_a_long_stop_is_not_captured() -> TestResult {
     Ok(())
 }
 
+/// See journal/capture-waits-after-stop.md.
+#[test]
+#[should_panic(expected = "the capture has no outcome")]
+fn old_capture_gets_an_outcome_as_the_first_request_after_a_long_stop() {
+    let mut script = Script::start_quiet(1).unwrap();
+    let until = script.get_time() + 5 * MINUTE;
+    let capture = hold_funds(&mut script, until).unwrap();
+    stop_shard_for(&mut script, 15 * MINUTE).unwrap();
+    script.submit(capture.clone());
+    let outcome = script.wait_for_outcome(capture.request.key).expect("the capture has no outcome");
+    assert_eq!(outcome.status(), Status::Rejected(RejectCode::HoldNotFound));
+}
+
+#[test]
+fn capture_with_a_new_id_settles_as_the_first_request_after_a_long_stop() -> TestResult {
+    let mut script = Script::start_quiet(1)?;
+    let until = script.get_time() + 60 * MINUTE;
+    let operation = hold_funds(&mut script, until)?.request.operation;
+    stop_shard_for(&mut script, 15 * MINUTE)?;
+    let capture = script.sign(5, operation);
+    script.submit(capture.clone());
+    assert_eq!(script.wait_for_outcome(capture.request.key)?.status(), Status::Settled);
+    Ok(())
+}
+
 #[test]
 fn token_that_expired_during_a_long_stop_redeems_no_ticket() -> TestResult {
     let mut script = Script::start_quiet(1)?;
