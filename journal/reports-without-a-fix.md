@@ -10,3 +10,4 @@ The tester of gateways and SDKs tried the first four on a machine that other clu
 | A client's backlog times out although the committee has capacity | Inconclusive, at a load average above 150. In [another run](late-watches.md) the committee had no idle capacity. |
 | Moves off a saturated shard wait behind its receipts | Inconclusive. The tester of moves and the planner measured 1.1 s per move at 1,000 Mbit/s. At 12 and 7 Mbit/s the run had not drained after 170 s. |
 | Under protocol 2, a seal without a quorum stops expiry | Shown by the tester of admitted bugs. A released protocol cannot change, so the fix is the activation of a later one, which `execution/pending_seals` tests. |
+| A payment to an unknown account on a shard that is ahead gets `outcome_unknown` | Not shown with a lead of 48 hours: 40 of 40 payments and their resends got `unknown_recipient`. If the sender's own shard jumps, its records expire, and a returned payment has its outcome only there. |
