@@ -106,7 +106,7 @@ impl ClientCore {
 
     /// Reads the records of `key` along its route, and returns the last one.
     pub fn look_up(&mut self, key: RequestKey, now: Micros) -> Result<CallId, ClientError> {
-        self.start_procedure(Procedure::LookUp { key, sender_record: None }, now)
+        self.start_procedure(Procedure::LookUp { key, sender_record: None, outcome_deadline: None }, now)
     }
 
     /// Waits for the final outcome of `key` and obtains a proof of it, without the request's body.

@@ -21,6 +21,10 @@ use super::send_queues::SendQueues;
 use super::timers::{Timer, Timers};
 use crate::{ClientConfig, ClientCounters, ClientError, ClientEvent};
 
+/// The timeouts for an outcome on its way to the sender's record: from the time of the id, and from the counterparty's refusal.
+const NEW_ID_OUTCOME_TIMEOUT: Micros = 10_000_000;
+const MIN_OUTCOME_TIMEOUT: Micros = 3_000_000;
+const OUTCOME_ROUND_TRIP_COUNT: u64 = 20;
 /// The delay after a first refusal. It doubles with each further one.
 const MIN_REFUSAL_DELAY: Micros = 40_000;
 const MAX_REFUSAL_DELAY: Micros = 2_000_000;
@@ -302,6 +306,17 @@ impl Context {
     pub fn is_id_current(&self, id: RequestId) -> bool {
         id.timestamp_ms().saturating_add(self.network.genesis.parameters.record_retention_ms)
             > self.now / 1000
+    }
+
+    /// Returns when to stop waiting for the outcome of an earlier request `id`, which the counterparty's `shard` has pruned.
+    ///
+    /// A last hop after the pruning sends its outcome to the sender's record. After an earlier one, no record has it.
+    pub fn compute_outcome_deadline(&self, id: RequestId, shard: ShardId) -> Micros {
+        let id_age = self.now.saturating_sub(id.timestamp_ms().saturating_mul(1000));
+        let timeout = (NEW_ID_OUTCOME_TIMEOUT.saturating_sub(id_age))
+            .max(MIN_OUTCOME_TIMEOUT)
+            .max(self.compute_min_timeout(shard, OUTCOME_ROUND_TRIP_COUNT));
+        self.add_to_now(timeout)
     }
 
     pub fn observe_header(&mut self, header: &BlockHeader) {

@@ -17,6 +17,8 @@ pub enum Procedure {
     LookUp {
         key: RequestKey,
         sender_record: Option<RequestRecord>,
+        /// Set once the counterparty's bucket has refused a current id as pruned.
+        outcome_deadline: Option<Micros>,
     },
     Prove {
         key: RequestKey,
@@ -73,10 +75,16 @@ impl Procedure {
         let ReadResult { shard, answer, .. } = match (result, &mut *self) {
             (Ok(read), _) => read,
             // The counterparty's ledger time is ahead, so its shard returns the outcome to the sender's record.
-            (Err(ClientError::Refused(Refusal::OutcomeUnknown)), Self::LookUp { key, sender_record })
-                if sender_record.is_some() && context.is_id_current(key.id) =>
+            (
+                Err(ClientError::Refused(Refusal::OutcomeUnknown)),
+                Self::LookUp { key, sender_record, outcome_deadline },
+            ) if context.is_id_current(key.id)
+                && outcome_deadline.is_none_or(|deadline| context.now < deadline)
+                && sender_record.is_some() =>
             {
-                *sender_record = None;
+                let next_hop = sender_record.take().and_then(|sender| sender.record.next_hop);
+                let shard = context.routes.get_owner(next_hop.unwrap_or(key.account).bucket());
+                outcome_deadline.get_or_insert_with(|| context.compute_outcome_deadline(key.id, shard));
                 return read_record(*key, key.account, POLL_INTERVAL);
             }
             (Err(error), Self::LookUp { .. }) => {
@@ -90,7 +98,7 @@ impl Procedure {
             }
         };
         match (&mut *self, answer) {
-            (Self::LookUp { key, sender_record }, Answer::Record(Some(record))) => {
+            (Self::LookUp { key, sender_record, .. }, Answer::Record(Some(record))) => {
                 let account = sender_record.as_ref().and_then(|sender| sender.record.next_hop);
                 let next_hop = record.next_hop.filter(|_| sender_record.is_none());
                 let found = Some(RequestRecord { account: account.unwrap_or(key.account), shard, record });

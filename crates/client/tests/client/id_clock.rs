@@ -84,6 +84,27 @@ fn submission_and_look_up_await_the_senders_record_if_the_recipient_has_pruned_a
 }
 
 #[test]
+fn resend_and_look_up_end_as_outcome_unknown_if_the_recipient_has_pruned_the_only_final_record() {
+    let mut world = World::new();
+    let request = world.sign_transfer(build_account(1, 0), build_account(2, 1));
+    let key = request.request.key;
+    let submission = world.core.submit(request.clone(), world.now).unwrap();
+    assert_eq!(world.wait_for_outcome(submission).unwrap().status(), Status::Settled);
+    world.ledger_times_ms[1] = world.now / 1000 + LEAD_MS;
+    world.set_behavior(10, Behavior::Refuse(Refusal::OutcomeUnknown));
+    world.behaviors.retain(|validator, _| validator.shard == ShardId(1));
+    let resend = world.core.submit(request, world.now).unwrap();
+    let look_up = world.core.look_up(key, world.now).unwrap();
+    let proof = world.core.prove(key, world.now).unwrap();
+    let expected = Some(ClientError::Refused(Refusal::OutcomeUnknown));
+    for call in [resend, proof] {
+        assert_eq!(world.wait_for_outcome(call).err(), expected);
+    }
+    let ClientEvent::LookedUp { result, .. } = world.wait(look_up) else { panic!("expected LookedUp") };
+    assert_eq!(result.err(), expected);
+}
+
+#[test]
 fn bucket_of_the_sdk_test_account_is_the_one_that_the_sdks_compute() {
     assert_eq!(mojave_types::AccountId([0xa1; 16]).bucket().0, 1925);
 }

@@ -191,7 +191,7 @@ impl Submissions {
                 } else {
                     saved_calls.push(call);
                     let allocation = submission.take_allocation(&outcome);
-                    if submission.handle_saved(entry.account, context) {
+                    if submission.handle_saved(entry, context) {
                         context.events.push_back(ClientEvent::Saved { call, outcome });
                     }
                     context.events.extend(allocation.map(|outcome| ClientEvent::Allocated { call, outcome }));
@@ -231,9 +231,11 @@ impl Submissions {
     }
 
     pub fn handle_timer(&mut self, call: CallId, context: &mut Context) {
-        if let Some(submission) = self.calls.get_mut(call) {
-            submission.handle_timer(context);
+        let Some(submission) = self.calls.get_mut(call) else { return };
+        if submission.outcome_deadline <= context.now {
+            return self.finish(call, Err(ClientError::Refused(Refusal::OutcomeUnknown)), context);
         }
+        submission.handle_timer(context);
     }
 
     pub fn handle_new_routes(&mut self) {

@@ -1,11 +1,12 @@
 //! How a submission reacts to refusals and verified entries.
 
-use mojave_types::{AccountId, OverloadCause, ProtocolVersion, Refusal, Step, ValidatorId};
+use mojave_types::{AccountId, Entry, OverloadCause, ProtocolVersion, Refusal, Step, ValidatorId};
 
 use super::Submission;
 use super::leg::{LegState, ROLES, Role, increment};
 use crate::protocol::backup_watches::BackupWatch;
 use crate::protocol::context::Context;
+use crate::protocol::timers::Timer;
 use crate::{ClientError, Outcome};
 
 /// Returns whether `refusal` ends a submission once f+1 validators have sent it.
@@ -38,6 +39,10 @@ impl Submission {
         if self.is_refusal_confirmed(role, from, refusal, context) {
             if role == Role::Recipient && context.is_id_current(self.key.id) {
                 // The recipient's ledger time is ahead, so its shard returns the outcome to the sender's record.
+                if self.has_recipient && self.is_replay {
+                    self.outcome_deadline = context.compute_outcome_deadline(self.key.id, from.shard);
+                    context.timers.schedule(self.outcome_deadline, Timer::Submission(self.call));
+                }
                 self.stop_recipient_leg();
                 self.resume_watching(context);
                 return Ok(());
@@ -175,10 +180,11 @@ impl Submission {
     }
 
     /// Follows the route after a verified entry that is not final. Returns whether it is the first entry.
-    pub fn handle_saved(&mut self, account: AccountId, context: &mut Context) -> bool {
+    pub fn handle_saved(&mut self, entry: &Entry, context: &mut Context) -> bool {
         let is_first = self.request.take().is_some();
         if is_first {
             (self.saved_at, self.last_refusal) = (context.now, None);
+            self.is_replay = entry.step == Step::Replay;
             self.watch_seller(context);
             self.leave_send_queue(context);
             let [sender, recipient] = &mut self.legs;
@@ -195,7 +201,7 @@ impl Submission {
                 }
             }
         }
-        if self.has_recipient && account == self.legs[Role::Recipient as usize].account {
+        if self.has_recipient && entry.account == self.legs[Role::Recipient as usize].account {
             // The recipient returned the value, so the sender's account has the last hop.
             self.stop_recipient_leg();
         }

@@ -41,6 +41,10 @@ pub struct Submission {
     pub(super) legs: [Leg; 2],
     /// The distinct permanent refusals so far.
     pub(super) permanent_refusals: Vec<(ValidatorId, Refusal)>,
+    /// Whether the request had executed before this call, as far as the call can tell.
+    pub(super) is_replay: bool,
+    /// When the call ends as `OutcomeUnknown`, because the recipient has pruned the id and the sender's record is not final.
+    pub(super) outcome_deadline: Micros,
     /// The time of the earliest timer that has not fired.
     timer_at: Micros,
 }
@@ -68,6 +72,8 @@ impl Submission {
             awaits_allocation: false,
             legs: [Leg::new(key.account), Leg::new(counterparty)],
             permanent_refusals: Vec::new(),
+            is_replay: false,
+            outcome_deadline: Micros::MAX,
             timer_at: Micros::MAX,
         }
     }
@@ -104,6 +110,7 @@ impl Submission {
     ) -> Self {
         let mut submission = Self::new(call, key, digest, counterparty);
         (submission.started_at, submission.saved_at) = (started_at, context.now);
+        submission.is_replay = true;
         submission.watch_idle_legs(context);
         submission
     }

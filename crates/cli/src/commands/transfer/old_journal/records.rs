@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use mojave_client::{Client, ClientError};
 use mojave_crypto::{Digest, SecretKey};
-use mojave_types::{AccountId, Operation, Refusal, Request, RequestKey, Status};
+use mojave_types::{AccountId, Operation, Query, Refusal, Request, RequestKey, Status};
 
 use super::super::payout_file::{Payment, PayoutRow};
 use super::batch::{JournaledPayment, OldBatch, PaymentKey, PaymentStatus};
@@ -25,6 +25,8 @@ pub struct OldPayments {
 enum Evidence {
     NotPaid,
     Expired,
+    /// The request has executed, and no record has its outcome.
+    Executed,
     OtherAmount,
     Paid,
 }
@@ -57,10 +59,21 @@ impl RecordReader<'_> {
                     if is_final { record.status } else { self.client.prove(request.key).wait()?.status() };
                 Ok(Some(classify_record(request, record.digest, status)))
             }
-            Err(ClientError::Refused(Refusal::OutcomeUnknown)) => Ok(Some(Evidence::Expired)),
+            Err(ClientError::Refused(Refusal::OutcomeUnknown)) => {
+                self.classify_pruned_request(request).map(Some)
+            }
             Err(error) => Err(error.into()),
         };
         requests.iter().zip(lookups).map(classify_lookup).collect()
+    }
+
+    /// A request has executed if only the recipient's bucket has pruned its record.
+    fn classify_pruned_request(&self, request: &Request) -> Result<Evidence> {
+        match self.client.read(Query::Record { key: request.key, account: self.payer }).wait() {
+            Ok(_) => Ok(Evidence::Executed),
+            Err(ClientError::Refused(Refusal::OutcomeUnknown)) => Ok(Evidence::Expired),
+            Err(error) => Err(error.into()),
+        }
     }
 
     /// Ends `requests`, which may be in flight, by sending an expired request under each id, and reads their records.
@@ -183,7 +196,12 @@ impl OldPayments {
             match if evidence == Evidence::Expired { journal_evidence } else { evidence } {
                 Evidence::NotPaid => {}
                 Evidence::Paid => self.paid.push(Payment { to, amount }),
-                Evidence::Expired | Evidence::OtherAmount => self.unresolved.push(Payment { to, amount }),
+                Evidence::Executed if journal_evidence == Evidence::Paid => {
+                    self.paid.push(Payment { to, amount })
+                }
+                Evidence::Expired | Evidence::Executed | Evidence::OtherAmount => {
+                    self.unresolved.push(Payment { to, amount })
+                }
             }
         }
     }
