@@ -253,6 +253,10 @@ impl RowKey {
         Self::for_table(Partition::SHARD, RESTORE_TABLE)
     }
 
+    pub fn for_restored_receipt_range() -> Self {
+        Self::for_restore().get_successor()
+    }
+
     pub fn for_sale_forecast() -> Self {
         Self::for_system_state().get_successor()
     }

@@ -144,6 +144,8 @@ pub struct ProtocolConfig {
     pub accepts_inherited_id_times: bool,
     /// Whether a last hop whose id is pruned on the counterparty's bucket sends its outcome to the sender's record.
     pub returns_pruned_outcomes: bool,
+    /// Whether the receipts in transit at a restore are delivered over several commits. Otherwise the first delivers all.
+    pub paces_restored_receipts: bool,
     /// Whether load reports are dropped while the channel to the control shard is half full.
     pub bounds_load_reports: bool,
     /// Whether a volume with records of a bucket that has left outlasts a jump of this shard's ledger time.
@@ -204,6 +206,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     aborts_moves_to_leading_shards: false,
     accepts_inherited_id_times: false,
     returns_pruned_outcomes: false,
+    paces_restored_receipts: false,
     bounds_load_reports: false,
     keeps_volumes_of_moved_buckets: false,
     pins_residue_watermarks: false,
@@ -251,6 +254,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     aborts_moves_to_leading_shards: false,
     accepts_inherited_id_times: false,
     returns_pruned_outcomes: false,
+    paces_restored_receipts: false,
     bounds_load_reports: false,
     keeps_volumes_of_moved_buckets: false,
     pins_residue_watermarks: false,
@@ -292,6 +296,7 @@ const PROTOCOL_4: ProtocolConfig = ProtocolConfig {
     aborts_moves_to_leading_shards: true,
     accepts_inherited_id_times: true,
     returns_pruned_outcomes: true,
+    paces_restored_receipts: true,
     bounds_load_reports: true,
     keeps_volumes_of_moved_buckets: true,
     pins_residue_watermarks: true,

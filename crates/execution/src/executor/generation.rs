@@ -3,7 +3,7 @@
 use mojave_state::keys::{RowKey, decode_row};
 use mojave_types::Totals;
 
-use super::Executor;
+use super::{Executor, MAX_PARKED_RECEIPTS_PER_COMMIT};
 use crate::cancellations::store_cancellation;
 use crate::restore::{RestoreRow, get_receipt_key};
 
@@ -33,11 +33,23 @@ impl Executor {
         for event in row.cancellations {
             store_cancellation(&mut self.state, &mut self.block, event);
         }
-        for index in 0..row.receipt_count {
+        self.restored_receipts = 0..row.receipt_count;
+        self.snapshots.require_snapshot();
+    }
+
+    /// Runs before the items of a commit. As after a move, receipts that arrive meanwhile do not wait for these.
+    #[cold]
+    pub(super) fn deliver_restored_receipts(&mut self) {
+        let limit =
+            if self.protocol.paces_restored_receipts { MAX_PARKED_RECEIPTS_PER_COMMIT } else { usize::MAX };
+        let mut indexes = std::mem::take(&mut self.restored_receipts);
+        for index in indexes.by_ref().take(limit) {
             let receipt = decode_row(&self.state.take_unversioned_row(get_receipt_key(index)));
             self.finish_full_block();
             self.create_hop_executor().accept_parked_receipt(receipt);
         }
-        self.snapshots.require_snapshot();
+        if !indexes.is_empty() {
+            self.restored_receipts = indexes;
+        }
     }
 }

@@ -5,6 +5,7 @@ mod interface;
 mod messages;
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Arc;
 
 use mojave_control::ControlState;
@@ -35,7 +36,7 @@ use crate::snapshot::{SnapshotSchedule, get_interval_index};
 use crate::system_row::{SystemRow, load_optional_row, write_optional_row};
 use crate::version_reports::VersionReports;
 
-/// The most parked receipts that one commit applies.
+/// The most parked receipts that one commit applies for its moves, and the most that it applies for a restore.
 const MAX_PARKED_RECEIPTS_PER_COMMIT: usize = 20_000;
 
 /// A commit allocates space for at most this many entries in advance.
@@ -64,6 +65,8 @@ pub struct Executor {
     source: MigrationSource,
     destination: MigrationDestination,
     ledger_leads: LedgerLeads,
+    /// The indexes of the undelivered receipts that were in transit at the last restore, or `0..0`.
+    restored_receipts: Range<u64>,
     load: LoadMeter,
     version_reports: VersionReports,
     cancellations: CancellationQueue,
@@ -102,6 +105,7 @@ impl Executor {
         let mut executor = Self {
             timer,
             ledger_leads: load_optional_row(&*store, RowKey::for_ledger_leads()),
+            restored_receipts: load_optional_row(&*store, RowKey::for_restored_receipt_range()),
             entry_time_ms: header.ledger_time_ms,
             system_config: system.config,
             protocol: ProtocolVersion::LATEST.get_config(),
@@ -174,6 +178,9 @@ impl Executor {
         self.channels.start_commit();
         if self.awaits_first_block() {
             self.start_generation();
+        }
+        if !self.restored_receipts.is_empty() {
+            self.deliver_restored_receipts();
         }
         self.resume_early_segments()?;
         for items in input.items.chunks(PREFETCH_BATCH_SIZE) {
@@ -445,6 +452,7 @@ impl Executor {
             &self.source.first_expiring_id,
         );
         write_optional_row(&mut self.state, RowKey::for_ledger_leads(), &self.ledger_leads);
+        write_optional_row(&mut self.state, RowKey::for_restored_receipt_range(), &self.restored_receipts);
         self.block.expiry_ticks.write_row(&mut self.state);
         self.timer.write_row(&mut self.state);
         let State { buckets, journal, seals, .. } = &mut self.state;

@@ -17,7 +17,7 @@ use mojave_types::{BlockHeader, BucketId, CONTROL_SHARD, Certificate, EventId, N
 use super::ledger::ReplayedLedger;
 use super::{Replay, ReplayError, ShardProgress, list_buckets};
 use crate::shard_row::ShardRow;
-use crate::system_row::SystemRow;
+use crate::system_row::{SystemRow, load_optional_row};
 
 /// Rows by their keys.
 pub type RowMap = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -52,6 +52,9 @@ impl ImportedShard {
         let (row, buckets) = ShardRow::load(network, shard, store);
         if row.header.epoch < network.get_first_epoch() {
             return Err(ReplayError(format!("shard {shard} has no snapshot since the last restore")));
+        }
+        if !load_optional_row::<Range<u64>>(store, RowKey::for_restored_receipt_range()).is_empty() {
+            return Err(ReplayError(format!("receipts of the last restore to shard {shard} are in transit")));
         }
         if !row.destination.list_ids().is_empty() || Seals::load(network, shard, store).has_unsealed_residue()
         {
