@@ -2,6 +2,7 @@
 
 mod final_prices;
 mod gate;
+mod open_recalls;
 mod premiums;
 mod refund_event;
 mod sale;

@@ -5,7 +5,7 @@
 
 use anyhow::Result;
 use mojave_indexer::{Holding, HoldingState, IndexReader};
-use mojave_types::{AccountId, Amount, Answer, EventId, MAX_PAGE_SIZE, Query, SeatRange};
+use mojave_types::{Amount, Answer, EventId, MAX_PAGE_SIZE, Query, RefundPolicy, SeatRange};
 
 use super::sale::read_sale;
 use crate::commands::funds::read_available_balance;
@@ -40,15 +40,24 @@ fn visit_outstanding_tickets(
     Ok(())
 }
 
-/// Returns the face prices that `issuer` owes for all its cancelled events, without those that their escrows pay.
-fn sum_owed_face_prices(session: &Session, index: &IndexReader, issuer: AccountId) -> Result<u128> {
+/// Returns the face prices that the issuer of `refunded` owes for all its cancelled events, without those that their
+/// escrows pay. It adds the highest premiums of the events with lower numbers, so that of two concurrent runs one counts
+/// the premiums of both.
+fn sum_prior_refunds(session: &Session, index: &IndexReader, refunded: EventId) -> Result<u128> {
     let mut owed_total = 0;
-    for event in index.list_sold_events(issuer)? {
+    for event in index.list_sold_events(refunded.issuer)? {
         let select = |answer| if let Answer::Event(state) = answer { state } else { None };
         if session.client.read_with(Query::Event(event), select).wait()?.is_cancelled {
-            let mut face_total = 0_u128;
-            visit_outstanding_tickets(index, event, |holding| face_total += u128::from(holding.face_price))?;
-            owed_total += face_total.saturating_sub(read_sale(session, event)?.escrow.into());
+            let (mut face_total, mut premium_total) = (0_u128, 0_u128);
+            visit_outstanding_tickets(index, event, |holding| {
+                face_total += u128::from(holding.face_price);
+                premium_total += u128::from(holding.resale_price.saturating_sub(holding.face_price));
+            })?;
+            let sale = read_sale(session, event)?;
+            owed_total += face_total.saturating_sub(sale.escrow.into());
+            if event < refunded && sale.rules.refund_policy == Some(RefundPolicy::ResalePrice) {
+                owed_total += premium_total;
+            }
         }
     }
     Ok(owed_total)
@@ -86,14 +95,15 @@ impl Premiums {
         if premium_count == 0 {
             return Ok(premiums);
         }
-        let needed_amount = sum_owed_face_prices(session, index, event.issuer)? + premium_total;
+        let needed_amount = sum_prior_refunds(session, index, event)? + premium_total;
         let available_balance = read_available_balance(&session.client, event.issuer)?;
         if needed_amount > available_balance.into() {
             premiums.has_funds = false;
             premiums.withheld_count += premium_count;
             premiums.problems.push(format!(
-                "These premiums and the face prices of all cancelled events of the issuer needed an available balance of \
-                 {needed_amount}, but it was {available_balance}, so no premium was paid. Fund the issuer, or lower the refunds with --max-refund."
+                "These premiums, those of cancelled events with lower numbers, and the face prices of all cancelled events \
+                 of the issuer needed an available balance of {needed_amount}, but it was {available_balance}, so no premium \
+                 was paid. Fund the issuer, refund those events first, or lower the refunds with --max-refund."
             ));
         }
         Ok(premiums)

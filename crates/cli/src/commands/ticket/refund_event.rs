@@ -6,20 +6,23 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use mojave_client::{Outcome, Pending};
+use mojave_client::{ClientError, Outcome, Pending};
 use mojave_crypto::SecretKey;
 use mojave_indexer::{Holding, HoldingState, IndexReader};
 use mojave_types::{
-    Amount, Answer, EventId, MAX_PAGE_SIZE, Operation, Query, RefundPolicy, RejectCode, SeatRange, Status,
-    TicketId, TicketState,
+    Amount, Answer, EventId, MAX_PAGE_SIZE, Operation, Query, RefundPolicy, RejectCode, SeatRange,
+    SignedRequest, Status, TicketId, TicketState,
 };
 use serde_json::json;
 
 use super::EventNumberArgument;
 use super::final_prices::{wait_for_final_prices, wait_for_holdings};
+use super::open_recalls::OpenRecalls;
 use super::premiums::Premiums;
 use super::sale::read_sale;
+use crate::commands::index_wait::wait_for_block;
 use crate::commands::indexer::DatabaseArgument;
+use crate::logging::print_notice;
 use crate::session::{NetworkArguments, Session};
 
 const MAX_RECALLS_IN_FLIGHT: usize = 8192;
@@ -40,6 +43,8 @@ pub struct RefundArguments {
     database: DatabaseArgument,
 }
 
+type StartedRecall = (u32, SignedRequest, Pending<Outcome>);
+
 struct Refund<'a> {
     session: &'a Session,
     event: EventId,
@@ -49,6 +54,9 @@ struct Refund<'a> {
     refunded_count: u64,
     /// The seats that this run has recalled, which the index may still show with their holders.
     recalled_seats: BTreeSet<u32>,
+    open_recalls: OpenRecalls,
+    /// By seat, the recalls of this run whose outcome is unknown. They are resent, and not signed again.
+    timed_out_recalls: BTreeMap<u32, SignedRequest>,
     /// Why the last pass left tickets unpaid.
     failure_counts: BTreeMap<String, u64>,
 }
@@ -87,15 +95,17 @@ impl Refund<'_> {
         }
     }
 
-    fn start_recall(&self, holding: &Holding, premium: Amount) -> Pending<Outcome> {
+    fn start_recall(&mut self, holding: &Holding, premium: Amount) -> StartedRecall {
         let Holding { seat, holder, face_price: refund, .. } = *holding;
         let operation =
             Operation::RecallTicket { ticket: TicketId { event: self.event, seat }, holder, refund, premium };
         let client = &self.session.client;
-        client.submit(client.sign(self.event.issuer, &self.secret_key, operation))
+        let request = (self.timed_out_recalls.remove(&seat))
+            .unwrap_or_else(|| client.sign(self.event.issuer, &self.secret_key, operation));
+        (seat, request.clone(), client.submit(request))
     }
 
-    fn finish_recall(&mut self, (seat, recall): (u32, Pending<Outcome>)) -> Result<()> {
+    fn finish_recall(&mut self, (seat, request, recall): StartedRecall) -> Result<()> {
         let reason = match recall.wait().map(|outcome| outcome.status()) {
             Ok(Status::Rejected(code @ (RejectCode::AccountFrozen | RejectCode::NotAuthorized))) => {
                 bail!(code)
@@ -106,15 +116,23 @@ impl Refund<'_> {
                 self.recalled_seats.insert(seat);
                 return Ok(());
             }
+            Err(error @ (ClientError::Timeout { .. } | ClientError::Unreachable { .. })) => {
+                self.timed_out_recalls.insert(seat, request);
+                error.to_string()
+            }
             Err(error) => error.to_string(),
         };
         *self.failure_counts.entry(reason).or_default() += 1;
         Ok(())
     }
 
-    /// Recalls every ticket that the index shows with a holder.
+    /// Recalls every ticket that the index shows with a holder, and without a recall in transit.
     fn run_pass(&mut self, index: &IndexReader) -> Result<()> {
         self.failure_counts.clear();
+        let open_seats = self.open_recalls.read_seats(index, self.event)?;
+        if !open_seats.is_empty() {
+            self.failure_counts.insert("still in transit".to_owned(), open_seats.len() as u64);
+        }
         let (mut after_seat, mut has_more, mut recalls) = (None, true, VecDeque::new());
         while has_more {
             let page = index.list_holdings(self.event, after_seat, MAX_PAGE_SIZE.into())?;
@@ -123,10 +141,11 @@ impl Refund<'_> {
                 let has_holder = !matches!(holding.state, HoldingState::InFlight | HoldingState::Returned);
                 if has_holder
                     && !self.recalled_seats.contains(&holding.seat)
+                    && !open_seats.contains(&holding.seat)
                     && let Some(premium) =
                         self.premiums.as_ref().map_or(Some(0), |premiums| premiums.find_premium(&holding))
                 {
-                    recalls.push_back((holding.seat, self.start_recall(&holding, premium)));
+                    recalls.push_back(self.start_recall(&holding, premium));
                 }
             }
             let excess_count = recalls.len().saturating_sub(if has_more { MAX_RECALLS_IN_FLIGHT } else { 0 });
@@ -151,12 +170,19 @@ pub fn refund_event(network: NetworkArguments, arguments: RefundArguments) -> Re
         premiums: None,
         refunded_count: 0,
         recalled_seats: BTreeSet::new(),
+        open_recalls: OpenRecalls::default(),
+        timed_out_recalls: BTreeMap::new(),
         failure_counts: BTreeMap::new(),
     };
     let timeout = Duration::from_micros(session.client.get_timeout());
     let mut unpaid_count = refund.count_unpaid_tickets()?;
     if unpaid_count > 0 {
         wait_for_holdings(&session.client, &index, event)?;
+        let read = session.client.read(Query::Account(issuer)).wait()?;
+        // The ledger checks each holder, so an outdated index can at worst cause a second recall, which returns.
+        if let Err(error) = wait_for_block(&session.client, &index, read.shard, read.height) {
+            print_notice(format_args!("warning: cannot tell which recalls are in transit: {error:#}"));
+        }
     }
     // The event is cancelled now, so its policy is final.
     if unpaid_count > 0 && read_sale(session, event)?.rules.refund_policy == Some(RefundPolicy::ResalePrice) {
