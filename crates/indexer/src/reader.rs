@@ -15,7 +15,7 @@ use crate::key_search::KeySearch;
 use crate::postings::{PostingKey, is_in_ticket_history};
 use crate::progress::{LogCut, Progress};
 use crate::resale_prices::require_correct_prices;
-use crate::returns::attach_return_codes;
+use crate::returns::{attach_return_codes, remove_returned_recalls};
 use crate::sale_amounts::attach_sale_amounts;
 use crate::{DatabaseLocation, Gap, IndexError, ShardProgress};
 
@@ -237,12 +237,18 @@ impl IndexReader {
         limit: usize,
     ) -> Result<EntryPage, IndexError> {
         self.read_snapshot(|connection, progress| {
-            let end = progress.resolve_end_cursor(connection, cursor)?;
+            let mut end = progress.resolve_end_cursor(connection, cursor)?;
             let mut search =
                 KeySearch { connection, progress: &progress, key: PostingKey::for_ticket(ticket) };
             // Older releases wrote postings for more rejections.
             let is_selected = |indexed: &IndexedEntry| is_in_ticket_history(&indexed.entry);
-            let entries = search.read_selected(0..end, limit.saturating_add(1), is_selected)?;
+            let mut entries = Vec::new();
+            while end > 0 && entries.len() <= limit {
+                let mut older = search.read_selected(0..end, limit.saturating_add(1), is_selected)?;
+                end = older.get(limit).map_or(0, |oldest| oldest.sequence);
+                remove_returned_recalls(search.connection, &mut older)?;
+                entries.append(&mut older);
+            }
             self.build_history_page(connection, progress, entries, limit)
         })
     }

@@ -4,7 +4,7 @@
 //! account, has the code. Table `returns` finds that code by request.
 
 use foldhash::HashMap;
-use mojave_types::{Entry, ReceiptBody, RejectCode, Status, Step, decode, encode};
+use mojave_types::{Entry, Operation, ReceiptBody, RejectCode, Status, Step, decode, encode};
 
 use crate::IndexError;
 use crate::database::{Connection, Parameter};
@@ -64,16 +64,12 @@ pub(crate) fn insert_returns<'a>(
     connection.insert_rows("returns", rows)
 }
 
-pub(crate) fn attach_return_codes(
-    connection: &mut Connection,
-    entries: &mut [IndexedEntry],
-) -> Result<(), IndexError> {
-    let candidates: Vec<_> =
-        entries.iter_mut().filter(|indexed| has_emitted_return(&indexed.entry) != Some(false)).collect();
-    if candidates.is_empty() {
+/// Sets the `return_code` of each of `entries` whose request has one.
+fn set_return_codes(connection: &mut Connection, entries: Vec<&mut IndexedEntry>) -> Result<(), IndexError> {
+    if entries.is_empty() {
         return Ok(());
     }
-    let requests: Vec<_> = candidates.iter().map(|indexed| encode_request_key(&indexed.entry)).collect();
+    let requests: Vec<_> = entries.iter().map(|indexed| encode_request_key(&indexed.entry)).collect();
     let sql = connection.select_dialect(
         "SELECT request, code FROM returns WHERE request IN (SELECT unhex(value) FROM json_each($1))",
         "SELECT request, code FROM returns WHERE request = ANY($1)",
@@ -82,8 +78,30 @@ pub(crate) fn attach_return_codes(
         Ok((row.get_bytes(0)?.to_vec(), decode(row.get_bytes(1)?)?))
     })?;
     let codes: HashMap<_, RejectCode> = rows.into_iter().collect();
-    for (indexed, request) in candidates.into_iter().zip(requests) {
+    for (indexed, request) in entries.into_iter().zip(requests) {
         indexed.return_code = codes.get(&request).copied();
     }
+    Ok(())
+}
+
+pub(crate) fn attach_return_codes(
+    connection: &mut Connection,
+    entries: &mut [IndexedEntry],
+) -> Result<(), IndexError> {
+    let candidates = entries.iter_mut().filter(|indexed| has_emitted_return(&indexed.entry) != Some(false));
+    set_return_codes(connection, candidates.collect())
+}
+
+/// Removes the first hop of each recall that has returned. It is `Saved`, and only the return shows the rejection.
+/// No `return_code` of `entries` may be set.
+pub(crate) fn remove_returned_recalls(
+    connection: &mut Connection,
+    entries: &mut Vec<IndexedEntry>,
+) -> Result<(), IndexError> {
+    let recalls = entries.iter_mut().filter(|indexed| {
+        matches!(indexed.entry.step, Step::Request { operation: Operation::RecallTicket { .. }, .. })
+    });
+    set_return_codes(connection, recalls.collect())?;
+    entries.retain(|indexed| indexed.return_code.is_none());
     Ok(())
 }

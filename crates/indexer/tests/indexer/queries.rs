@@ -155,6 +155,40 @@ fn ticket_history_has_no_rejection_but_a_second_scan() {
 }
 
 #[test]
+fn ticket_history_has_no_hop_of_a_rejected_recall() {
+    let harness = Harness::new(1);
+    let ticket = TicketId { event: EventId { issuer: build_account(9), number: 1 }, seat: 4 };
+    let (code, holder) = (RejectCode::TicketNotHeld, build_account(1));
+    let build_recall = |number| {
+        build_request(
+            number,
+            9,
+            Operation::RecallTicket { ticket, holder, refund: 1, premium: 0 },
+            Status::Saved,
+        )
+    };
+    let mut entries = vec![build_request(1, 0, Operation::ListTicket { ticket, price: 1 }, Status::Settled)];
+    for number in 2..7 {
+        let recall = ReceiptBody::Recall { ticket, refund: 1, premium: 0, escrowed: 0 };
+        let recall_return = ReceiptBody::RecallReturn { event: ticket.event, amount: 1, escrowed: 0, code };
+        entries.extend([
+            build_recall(number),
+            build_entry(number, 1, Step::Receipt(recall), Status::Saved),
+            build_entry(number, 9, Step::Receipt(recall_return), Status::Rejected(code)),
+        ]);
+    }
+    entries.push(build_recall(7));
+    harness.append_block(0, vec![], entries);
+    let _indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[1]);
+    let reader = harness.open_reader();
+    let first_page = reader.list_ticket_entries(ticket, None, 1).unwrap();
+    let second_page = reader.list_ticket_entries(ticket, first_page.next_cursor, 1).unwrap();
+    assert_eq!([first_page.entries[0].sequence, second_page.entries[0].sequence], [16, 0]);
+    assert_eq!(second_page.next_cursor, None);
+}
+
+#[test]
 fn missing_row_is_an_error() {
     let harness = Harness::new(1);
     harness.append_freezes(0, 1..4);
