@@ -109,9 +109,15 @@ impl Client {
                     .map(|query| self.read_shard(*shard, query))
             };
             let mut reads: Vec<_> = read_shards.iter().flat_map(start_reads).collect();
-            while !reads.is_empty() && started_at.elapsed() < max_wait {
+            let mut map_reads = Vec::new();
+            while !reads.is_empty() && started_at.elapsed() < max_wait && read_shards == list_shards() {
                 std::thread::sleep(POLL_INTERVAL);
                 reads.retain_mut(|read| read.try_take().is_none());
+                // The account may have left a shard that is silent now.
+                if map_reads.is_empty() && started_at.elapsed() >= max_wait / 3 {
+                    let other_shards = self.network.shards().filter(|shard| !read_shards.contains(shard));
+                    map_reads.extend(other_shards.map(|shard| self.read_shard(shard, Query::Ownership)));
+                }
             }
         }
     }

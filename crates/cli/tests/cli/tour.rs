@@ -7,9 +7,12 @@ use std::time::{SystemTime, UNIX_EPOCH};
 use mojave_client::{Client, ClientConfig, ClientError};
 use mojave_indexer::{BlockSource, DatabaseLocation, FollowerOptions, IndexWriter, Indexer};
 use mojave_types::{BlockHeader, CertifiedBlock, Height, ShardId};
+use rustix::process::Signal;
 use serde_json::json;
 
-use crate::support::{Background, Shell, create_command, expect_success, lock_machine, wait_until};
+use crate::support::{
+    Background, Shell, create_command, expect_success, lock_machine, send_signal, wait_until,
+};
 
 #[test]
 fn commands_cover_a_tour_from_the_presale_to_the_refunds() {
@@ -209,6 +212,106 @@ fn premiums_leave_the_face_prices_of_another_cancelled_event() {
     shell.run(&format!("transfer --from treasury --to promoter --amount {shortfall}"));
     (1..3).for_each(|event| _ = shell.run(&format!("{refund} {event}")));
     assert_eq!(["bob", "carol", "promoter"].map(|name| shell.get_balance(name)), [1000, 800, 0]);
+}
+
+#[test]
+fn concurrent_refunds_of_two_events_leave_all_face_prices() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = Background::start_localnet(shell.0, &["--shards", "1", "--no-planner"]);
+    for (name, amount) in [("promoter", 300), ("alice", 1000), ("bob", 1000)] {
+        shell.run(&format!("account open {name}"));
+        shell.run(&format!("transfer --from treasury --to {name} --amount {amount}"));
+    }
+    for event in [1, 2] {
+        shell.run(&format!("ticket issue --from promoter --event {event} --count 1 --price 100"));
+        shell.run(&format!("ticket set-rules --from promoter --event {event} --refund-policy resale-price"));
+        shell.run(&format!("ticket buy promoter/{event} --from alice --max-total 100"));
+        shell.run(&format!("ticket list promoter/{event}/1 --from alice --price 300"));
+        shell
+            .run(&format!("ticket buy promoter/{event} --from bob --seller alice --seats 1 --max-total 300"));
+        shell.run(&format!("ticket cancel-event --from promoter --event {event}"));
+    }
+    // The funds cover one premium. This is the state that each of two concurrent runs reads, so only one may pay.
+    let refund = "ticket refund-event --from promoter --event";
+    shell.expect_error(&format!("{refund} 2"), "needed an available balance of 600");
+    shell.run(&format!("{refund} 1"));
+    shell.run("transfer --from treasury --to promoter --amount 200");
+    shell.run(&format!("{refund} 2"));
+    assert_eq!(shell.get_balance("bob"), 1000);
+}
+
+/// Dropping it resumes the validators.
+struct PausedShard(Vec<u32>);
+
+impl PausedShard {
+    fn pause_validators(localnet: &Background, shard: u16) -> Self {
+        let mut pids = localnet.list_children();
+        pids.retain(|pid| {
+            let command = std::fs::read_to_string(format!("/proc/{pid}/cmdline"));
+            command.is_ok_and(|command| command.contains(&format!("/validators/{shard}-")))
+        });
+        assert!(!pids.is_empty());
+        pids.iter().for_each(|pid| send_signal(*pid, Signal::STOP));
+        Self(pids)
+    }
+}
+
+impl Drop for PausedShard {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|pid| send_signal(*pid, Signal::CONT));
+    }
+}
+
+/// Opens accounts until one is on `shard`, and returns its name.
+fn open_account_on_shard(shell: &Shell, shard: u16) -> String {
+    let is_on_shard = |name: &String| {
+        shell.run(&format!("account open {name}"));
+        shell.run(&format!("account show {name}"))["shard"] == shard
+    };
+    (0..).map(|index| format!("user-{shard}-{index}")).find(is_on_shard).unwrap()
+}
+
+#[test]
+fn repeated_refund_takes_the_money_of_a_recall_in_transit_once() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let localnet = Background::start_localnet(shell.0, &["--shards", "2", "--no-planner"]);
+    let [promoter, fan] = [0, 1].map(|shard| open_account_on_shard(&shell, shard));
+    for name in [&promoter, &fan] {
+        shell.run(&format!("transfer --from treasury --to {name} --amount 1000"));
+    }
+    shell.run(&format!("ticket issue --from {promoter} --event 1 --count 1 --price 100"));
+    shell.run(&format!("ticket buy {promoter}/1 --from {fan} --max-total 100"));
+    shell.run(&format!("ticket cancel-event --from {promoter} --event 1"));
+    // It waits until the index has the delivery.
+    shell.run(&format!("statement {fan}"));
+    let (initial_balance, refund) =
+        (shell.get_balance(&promoter), format!("ticket refund-event --from {promoter} --event 1"));
+
+    let paused_shard = PausedShard::pause_validators(&localnet, 1);
+    for _ in 0..2 {
+        shell.expect_error(&format!("{refund} --timeout 10"), "1 tickets are not refunded");
+    }
+    assert_eq!(shell.get_balance(&promoter), initial_balance - 100);
+    drop(paused_shard);
+    shell.run(&refund);
+    assert_eq!(shell.get_balance(&fan), 1000);
+}
+
+#[test]
+fn id_clock_follows_an_account_that_has_left_a_silent_shard() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let localnet = Background::start_localnet(shell.0, &["--shards", "2", "--no-planner", "--no-indexer"]);
+    let name = open_account_on_shard(&shell, 1);
+    shell.run(&format!("plan submit {name} --to 0"));
+    let account = shell.run(&format!("account show {name}"))["account"].as_str().unwrap().parse().ok();
+    let _paused_shard = PausedShard::pause_validators(&localnet, 1);
+    let network = mojave_node::load_network(shell.0.join("mojave-network/genesis.json")).unwrap();
+    let client = Client::connect(network, ClientConfig::default(), None).unwrap();
+    client.synchronize_id_clock(account, std::time::Duration::from_secs(20));
+    assert!(client.id_clock().get_id_time_ms(account, 0) > 0, "the ledger time of the new owner is unknown");
 }
 
 /// A source whose validators have deleted the blocks at `missing_heights`.

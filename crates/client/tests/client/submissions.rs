@@ -319,6 +319,10 @@ fn bucket_that_left_a_dead_shard_is_found() {
     world.set_behavior(10, Behavior::Silent);
     world.behaviors.retain(|id, _| id.shard == ShardId(0));
     assert_eq!(world.run_transfers(1).len(), 1);
+    let silent_count = world.count_sent(|validator, message| {
+        validator.shard == ShardId(0) && matches!(message, ClientMessage::Submit(_))
+    });
+    assert_eq!(silent_count, 2, "the map must be read at the first timeout");
 }
 
 #[test]

@@ -296,6 +296,8 @@ impl Submission {
         if age >= state.save_latency.get_timeout(&context.config, leg.timeout_count)
             && state.stalled_resends.try_spend(1, context.now)
         {
+            // The account may have left this shard, which then cannot say so.
+            context.refresh_routes(Some(leg.current.validator.shard));
             self.resend_after_timeout(Role::Sender, context);
         } else {
             self.set_due_time(Role::Sender, context.add_to_now(margin.max(age) / 4), context);
@@ -354,7 +356,8 @@ impl Submission {
         }
     }
 
-    /// Resends what waits for a failed validator, and the watches on a shard that no longer owns their account.
+    /// Resends what waits for a failed validator, and the watches and overdue submits on a shard that no longer owns
+    /// their account.
     pub fn reroute(&mut self, is_failed: impl Fn(ValidatorId) -> bool, context: &mut Context) {
         self.follow_move(context);
         for role in ROLES {
@@ -373,7 +376,7 @@ impl Submission {
                 }
                 context.counters.resends += 1;
                 self.send_after(role, if failure_count == 0 { 0 } else { backoff }, context);
-            } else if is_watch
+            } else if (is_watch || leg.timeout_count > 0)
                 && leg.hint.is_none()
                 && context.routes.get_owner(leg.account.bucket()) != validator.shard
             {
