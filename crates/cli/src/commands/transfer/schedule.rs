@@ -110,7 +110,20 @@ impl Schedule {
             |manifest: &Manifest| batch.matches_manifest(manifest) && unresolved.matches_manifest(manifest);
         let load_manifest = |batch: &LedgerBatch| batch.load_manifests(directory).find(is_matching);
         let manifest = if is_matching(&manifest) {
-            manifest
+            // A return frees the index under which its row was paid, so paid rows keep theirs wherever those are known.
+            let has_other_order = |previous: &Manifest| {
+                (batch.list_paid_indexes()).any(|index| {
+                    previous.payments.get(index as usize) != manifest.payments.get(index as usize)
+                })
+            };
+            match (manifest.hash != totals.manifest_hash)
+                .then(|| load_manifest(batch))
+                .flatten()
+                .filter(has_other_order)
+            {
+                Some(previous) => amend_manifest(rows, batch, unresolved, previous.payments, &mut indexes)?,
+                None => manifest,
+            }
         } else if totals.paid_count as usize == rows.len()
             && unresolved.totals.paid_count == 0
             && batch.matches_payments(manifest.payments.iter().copied())

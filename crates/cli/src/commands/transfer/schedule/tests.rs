@@ -247,12 +247,32 @@ fn stalled_run_is_rejected_after_its_paid_row_has_returned_and_moved() {
 }
 
 #[test]
+fn returned_row_is_paid_after_its_file_was_reordered_and_extended() {
+    let (mut batch, directory) = (LedgerBatch::default(), tempfile::tempdir().unwrap());
+    let mut slots = Vec::new();
+    let mut run_batch = |batch: &mut LedgerBatch, amounts: &[u64]| {
+        let schedule =
+            Schedule::new(&build_rows(amounts), batch, &LedgerBatch::default(), directory.path()).unwrap();
+        schedule.manifest.save(directory.path()).unwrap();
+        let base_checksum = batch.totals.checksum;
+        for row_index in schedule.list_rows(Pay) {
+            slots.push(execute_payout(batch, &schedule, base_checksum, row_index).unwrap());
+        }
+        (schedule.actions, slots[0])
+    };
+    run_batch(&mut batch, &[1, 2]);
+    let (_, first_slot) = run_batch(&mut batch, &[2, 1, 3]);
+    return_payout(&mut batch, &first_slot);
+    assert_eq!(run_batch(&mut batch, &[2, 1, 3]).0, [Skip, Pay, Skip]);
+}
+
+#[test]
 fn return_invalidates_a_manifest_that_has_swapped_paid_rows() {
     let (mut model, directory) = (BatchModel::default(), tempfile::tempdir().unwrap());
     assert!(model.start_run(&[1, 2, 3], directory.path()));
     model.runs[0].0.manifest.save(directory.path()).unwrap();
     (0..2).for_each(|row_index| model.send_row(0, row_index, true));
-    assert!(model.start_run(&[2, 1, 3], directory.path()));
+    assert!(model.start_run(&[2, 1, 3], Path::new("missing")));
     model.send_row(1, 2, true);
     assert!(model.return_payment(0));
     assert!(!model.start_run(&[2, 1, 3], Path::new("missing")));
