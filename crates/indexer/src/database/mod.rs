@@ -53,7 +53,7 @@ impl Connection {
             DatabaseLocation::Sqlite(path) => {
                 let (connection, file) = SqliteFile::open_connection(path, true, timeout)?;
                 let lock = WriterLock::acquire_file(&file.build_path(LOCK_SUFFIX))?;
-                sqlite_log::randomize_version(&connection)?;
+                file.store_new_version(&connection)?;
                 (Backend::Sqlite(connection, file), lock)
             }
             DatabaseLocation::Postgres(location) => (

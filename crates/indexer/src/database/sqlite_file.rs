@@ -17,8 +17,8 @@ use rusqlite::OpenFlags;
 use rusqlite::config::DbConfig;
 
 use super::sqlite_log::{
-    Versions, continues_state, find_state, is_same_or_next, randomize_version, read_file_versions,
-    read_versions,
+    Versions, continues_own_file, continues_state, increment_version, is_same_or_next, randomize_version,
+    read_file_versions, read_versions,
 };
 use super::writer_lock::lock_file;
 use crate::IndexError;
@@ -111,8 +111,12 @@ impl SqliteFile {
             }
             if is_writer {
                 connection.execute_batch(WRITER_SETTINGS)?;
-                file.store_first_version(&connection)?;
-                file.checked_versions.set(read_file_versions(&file.resolved_path)?);
+                // No log can be matched with a file that has the `user_version` 0.
+                if file.read_own_versions()?.0 == 0 && !file.store_new_version(&connection)? {
+                    let message =
+                        format!("cannot upgrade {}: another process has an open transaction", path.display());
+                    return Err(IndexError::Database(message));
+                }
                 file.write_record(record)?;
             }
         }
@@ -121,18 +125,22 @@ impl SqliteFile {
         Ok((connection, file))
     }
 
-    /// Gives a file with the `user_version` 0 another one, since no log can be matched with it until then.
-    fn store_first_version(&self, connection: &rusqlite::Connection) -> Result<(), IndexError> {
-        if read_file_versions(&self.resolved_path)?.0 != 0 {
-            return Ok(());
-        }
+    /// Writes a random `user_version` to the file and empties the log, so that the log continues no earlier copy. Returns
+    /// false if an open transaction has prevented the latter.
+    pub fn store_new_version(&self, connection: &rusqlite::Connection) -> Result<bool, IndexError> {
         randomize_version(connection)?;
-        if connection.query_row("PRAGMA wal_checkpoint(FULL)", [], |row| row.get(0))? {
-            let message =
-                format!("cannot upgrade {}: another process has an open transaction", self.path.display());
-            return Err(IndexError::Database(message));
-        }
-        Ok(())
+        let is_busy: bool = connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0))?;
+        self.checked_versions.set(self.read_own_versions()?);
+        // It links the new log to the file, also if the next transaction changes the schema.
+        increment_version(connection)?;
+        Ok(!is_busy)
+    }
+
+    /// Reads the versions in the file without its log, and fails if they may be those of a replacement.
+    fn read_own_versions(&self) -> Result<Versions, IndexError> {
+        let versions = read_file_versions(&self.resolved_path);
+        self.require_same_file()?;
+        Ok(versions?)
     }
 
     /// Allows the checkpoint of the last connection, unless it could write old pages into a file that was overwritten in
@@ -159,7 +167,7 @@ impl SqliteFile {
         if !self.is_writer {
             return Ok(());
         }
-        let (previous, versions) = (self.checked_versions.get(), read_file_versions(&self.resolved_path)?);
+        let (previous, versions) = (self.checked_versions.get(), self.read_own_versions()?);
         let is_earlier = (1..=MAX_VERSION_DISTANCE).contains(&previous.0.wrapping_sub(versions.0));
         if versions == previous
             || !is_earlier
@@ -174,7 +182,8 @@ impl SqliteFile {
 
     fn find_logged_state(&self, versions: Versions) -> Result<Option<bool>, IndexError> {
         let path = self.build_path("-wal");
-        Ok(ignore_missing(&path, File::open(&path).and_then(|log| find_state(&log, versions)))?.flatten())
+        Ok(ignore_missing(&path, File::open(&path).and_then(|log| continues_own_file(&log, versions)))?
+            .flatten())
     }
 
     /// Returns whether no indexer runs, and the log does not continue the file. A running one changes both meanwhile.
@@ -183,7 +192,7 @@ impl SqliteFile {
         let lock = File::open(self.build_path(LOCK_SUFFIX))
             .ok()
             .filter(|lock| has_log && lock.try_lock_shared().is_ok());
-        Ok(lock.is_some() && self.find_logged_state(read_file_versions(&self.resolved_path)?)? == Some(false))
+        Ok(lock.is_some() && self.find_logged_state(self.read_own_versions()?)? == Some(false))
     }
 
     pub fn build_path(&self, suffix: &str) -> PathBuf {

@@ -29,9 +29,9 @@ pub(super) fn read_versions(connection: &Connection) -> rusqlite::Result<Version
     Ok((read_pragma(connection, "user_version")?, read_pragma(connection, "schema_version")?))
 }
 
-/// Returns whether `later` is the state `earlier`, or follows it by one transaction of an indexer. Others may change the schema.
+/// Returns whether `later` is the state `earlier`, or follows it by one transaction of an indexer.
 pub(super) fn is_same_or_next(earlier: Versions, later: Versions) -> bool {
-    later.1 >= earlier.1 && matches!(later.0.wrapping_sub(earlier.0), 0 | 1)
+    later.1 == earlier.1 && matches!(later.0.wrapping_sub(earlier.0), 0 | 1)
 }
 
 pub(super) fn increment_version(connection: &Connection) -> rusqlite::Result<()> {
@@ -59,11 +59,21 @@ pub(super) fn read_file_versions(path: &Path) -> rusqlite::Result<Versions> {
 /// Returns whether `log` starts from or contains the state with `versions`.
 pub(super) fn continues_state(log: &File, versions: Versions) -> io::Result<bool> {
     // All databases of older releases have the `user_version` 0.
-    Ok((versions.0 != 0 || versions.1 == 0) && find_state(log, versions)? == Some(true))
+    Ok((versions.0 != 0 || versions.1 == 0)
+        && find_state(log, |_, state| is_same_or_next(versions, state))? == Some(true))
 }
 
-/// Returns whether a state in `log` is the same as or next to `versions`, or `None` if it has no versions.
-pub(super) fn find_state(log: &File, versions: Versions) -> io::Result<Option<bool>> {
+/// Like `continues_state`, for the file for which `log` was written. Returns `None` if the log has no versions.
+pub(super) fn continues_own_file(log: &File, versions: Versions) -> io::Result<Option<bool>> {
+    // Another program may have begun the log by changing the schema.
+    find_state(log, |is_first, state| {
+        is_same_or_next(versions, state) || is_first && state.0 == versions.0 && state.1 > versions.1
+    })
+}
+
+/// Returns whether `log` has a state that `is_match` accepts, or `None` if it has none at all. `is_match` also gets
+/// whether the state is the first.
+fn find_state(log: &File, is_match: impl Fn(bool, Versions) -> bool) -> io::Result<Option<bool>> {
     let (length, mut result) = (log.metadata()?.len(), None);
     if length < LOG_HEADER_BYTES as u64 {
         return Ok(None);
@@ -80,8 +90,8 @@ pub(super) fn find_state(log: &File, versions: Versions) -> io::Result<Option<bo
         }
         let [user_version, schema_version] = [USER_VERSION_OFFSET, SCHEMA_VERSION_OFFSET]
             .map(|offset| get_word(&frame, FRAME_HEADER_BYTES + offset) as i32);
-        let is_first_page = get_word(&frame, 0) == 1;
-        if is_first_page && *result.insert(is_same_or_next(versions, (user_version, schema_version))) {
+        let (is_first_page, is_first_state) = (get_word(&frame, 0) == 1, result.is_none());
+        if is_first_page && *result.insert(is_match(is_first_state, (user_version, schema_version))) {
             break;
         }
     }

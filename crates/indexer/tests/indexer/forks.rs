@@ -273,11 +273,50 @@ fn query_before_the_indexer_notices_an_overwritten_file_reads_the_backup() {
     let harness = Harness::new(1);
     let (indexer, backup) = index_after_backup(&harness);
     stop_without_checkpoint(&harness, indexer);
-    // It holds the lock, and has not checked the file since the copy.
-    let _writer = IndexWriter::open(&harness.location, &harness.network).unwrap();
+    // An indexer holds this lock until its next check of the file.
+    let lock = std::fs::File::open(format!("{}-lock", harness.get_database_path().display())).unwrap();
+    lock.lock().unwrap();
     std::fs::write(harness.get_database_path(), backup).unwrap();
     let page = IndexReader::new(harness.location.clone(), &harness.network).list_changes(None, 9);
     assert!(page.is_ok_and(|page| page.entries.len() == 1), "the backup is read with the former log");
+}
+
+/// The bug is open: `journal/overwritten-index-gets-old-pages.md`.
+#[test]
+#[should_panic(expected = "the other program has written to the backup")]
+fn backup_overwrites_the_file_while_another_program_has_a_transaction() {
+    let harness = Harness::new(1);
+    let path = harness.get_database_path();
+    let (indexer, backup) = index_after_backup(&harness);
+    let connection = harness.open_sqlite();
+    connection.execute_batch("BEGIN; SELECT count(*) FROM entries").unwrap();
+    harness.append_freezes(0, 4..5);
+    harness.wait_for_heights(&[4]);
+    drop(indexer);
+    // The indexer has closed its connection once it releases the lock.
+    std::fs::File::open(format!("{}-lock", path.display())).unwrap().lock().unwrap();
+    std::fs::remove_file(format!("{}-wal", path.display())).unwrap();
+    std::fs::write(&path, &backup).unwrap();
+    drop(connection);
+    assert!(std::fs::read(path).unwrap() == backup, "the other program has written to the backup");
+}
+
+#[test]
+fn backup_from_the_last_stop_does_not_get_the_log_of_a_killed_indexer() {
+    let harness = Harness::new(1);
+    let (path, backup_path) =
+        (harness.get_database_path(), harness.get_database_path().with_extension("backup"));
+    harness.append_freezes(0, 1..2);
+    let indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[1]);
+    drop(indexer);
+    std::fs::copy(&path, &backup_path).unwrap();
+    harness.append_freezes(0, 2..4);
+    let indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[3]);
+    stop_without_checkpoint(&harness, indexer);
+    std::fs::rename(backup_path, path).unwrap();
+    assert_backup_is_intact(&harness);
 }
 
 #[test]
