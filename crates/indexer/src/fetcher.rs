@@ -76,13 +76,14 @@ impl ShardFetcher {
     }
 
     /// Detects a ledger that was restored to an earlier height, from which no next block would arrive for long.
-    pub fn check_ledger(&self) -> Result<(), IndexError> {
+    /// Returns the shard's newest height, if a quorum answers.
+    pub fn check_ledger(&self) -> Result<Option<Height>, IndexError> {
         let tip = *self.lock_tip();
         match self.source.fetch_newest_header(self.shard) {
             Some(header) if header.height < tip.height || tip.is_contradicted_by(&header) => {
                 Err(IndexError::BrokenChain { shard: self.shard, height: tip.height })
             }
-            _ => Ok(()),
+            header => Ok(header.map(|header| header.height)),
         }
     }
 

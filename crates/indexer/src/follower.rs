@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{Receiver, Sender, channel, sync_channel};
+use std::sync::mpsc::{Sender, channel, sync_channel};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use mojave_types::{CertifiedBlock, ShardId};
 
-use crate::fetcher::{BlockSource, Page, ShardFetcher};
+use crate::fetcher::{BlockSource, ShardFetcher};
 use crate::sequencer::Sequencer;
+use crate::shard_feed::{ShardFeed, is_deadlocked};
 use crate::{IndexError, IndexWriter};
 
 /// The most fetched pages of one shard that wait for the sequencer.
@@ -64,21 +65,26 @@ impl Drop for Indexer {
     }
 }
 
-/// Both threads end after the returned receiver is dropped. Each sends at most one error.
-fn start_fetcher(fetcher: ShardFetcher, error_sender: Sender<IndexError>) -> Receiver<Page> {
+/// Both threads end after the returned feed is dropped. Each sends at most one error.
+fn start_fetcher(shard: ShardId, fetcher: ShardFetcher, error_sender: Sender<IndexError>) -> ShardFeed {
+    let (sample_sender, sample_receiver) = sync_channel(1);
     let (page_sender, page_receiver) = sync_channel(MAX_QUEUED_PAGES);
     let fetcher = Arc::new(fetcher);
     let (weak_fetcher, check_error_sender) = (Arc::downgrade(&fetcher), error_sender.clone());
     std::thread::spawn(move || fetcher.fetch_pages(&page_sender).or_else(|error| error_sender.send(error)));
     std::thread::spawn(move || {
-        while let Some(result) = weak_fetcher.upgrade().map(|fetcher| fetcher.check_ledger()) {
-            if let Err(error) = result {
-                return drop(check_error_sender.send(error));
+        while let Some((started_at, result)) =
+            weak_fetcher.upgrade().map(|fetcher| (Instant::now(), fetcher.check_ledger()))
+        {
+            match result {
+                Ok(Some(height)) => _ = sample_sender.try_send((started_at, height)),
+                Ok(None) => {}
+                Err(error) => return drop(check_error_sender.send(error)),
             }
             std::thread::sleep(LEDGER_CHECK_INTERVAL);
         }
     });
-    page_receiver
+    ShardFeed::new(shard, page_receiver, sample_receiver)
 }
 
 /// Indexes until `should_stop` is set or an error occurs. A fetcher ends when its current fetch returns.
@@ -89,13 +95,13 @@ fn follow_logs(
     should_stop: &AtomicBool,
 ) -> Result<(), IndexError> {
     let mut sequencer = writer.restore_sequencer()?;
-    let mut receivers = Vec::new();
+    let mut feeds = Vec::new();
     let (error_sender, error_receiver) = channel();
     // A gap would hide a chain that is known to be broken.
     let skips_gaps = options.skip_gaps && !writer.has_lost_block();
     for (shard, tip) in (0..).map(ShardId).zip(writer.list_chain_tips()) {
         let fetcher = ShardFetcher::new(source.clone(), shard, skips_gaps, tip);
-        receivers.push((shard, start_fetcher(fetcher, error_sender.clone())));
+        feeds.push(start_fetcher(shard, fetcher, error_sender.clone()));
     }
     while !should_stop.load(Ordering::Relaxed) {
         if let Ok(error) = error_receiver.try_recv() {
@@ -107,7 +113,7 @@ fn follow_logs(
         writer.require_same_file()?;
         let started_at = Instant::now();
         let mut blocks = Vec::new();
-        let result = collect_blocks(&mut sequencer, &receivers, &mut blocks);
+        let result = collect_blocks(&mut sequencer, &mut feeds, &mut blocks);
         if !blocks.is_empty() {
             writer.commit_blocks(&blocks, sequencer.get_cut())?;
         }
@@ -126,19 +132,18 @@ fn follow_logs(
 /// Moves the blocks that are ready to `blocks`, and returns their size in entries.
 fn collect_blocks(
     sequencer: &mut Sequencer,
-    receivers: &[(ShardId, Receiver<Page>)],
+    feeds: &mut [ShardFeed],
     blocks: &mut Vec<CertifiedBlock>,
 ) -> Result<usize, IndexError> {
     let mut entry_count = 0;
     while entry_count < MAX_ENTRIES_PER_COMMIT {
-        for (shard, receiver) in receivers {
-            if sequencer.needs_blocks(*shard)
-                && let Ok(page) = receiver.try_recv()
-            {
-                sequencer.push_blocks(*shard, page?);
+        feeds.iter_mut().try_for_each(|feed| feed.push_page(sequencer))?;
+        let Some(block) = sequencer.pop_block() else {
+            if is_deadlocked(feeds, sequencer) && sequencer.release_skipped_hop() {
+                continue;
             }
-        }
-        let Some(block) = sequencer.pop_block() else { break };
+            break;
+        };
         entry_count += block.entries.len().max(1);
         blocks.push(block);
     }

@@ -22,6 +22,7 @@ mod returns;
 mod sale_amounts;
 mod sequencer;
 mod shard_changes;
+mod shard_feed;
 mod writer;
 
 pub use archived_source::ArchivedSource;

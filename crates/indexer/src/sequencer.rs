@@ -6,7 +6,9 @@
 use std::collections::VecDeque;
 
 use foldhash::{HashMap, HashSet};
-use mojave_types::{CertifiedBlock, Entry, ReceiptBody, RequestKey, ShardEvent, ShardId, Status, Step};
+use mojave_types::{
+    CertifiedBlock, Entry, Height, ReceiptBody, RequestKey, ShardEvent, ShardId, Status, Step,
+};
 
 use crate::progress::{Gap, LogCut, ShardProgress};
 
@@ -103,6 +105,10 @@ impl Sequencer {
         LogCut { oldest_open_sequence, ..self.cut.clone() }
     }
 
+    pub fn get_height(&self, shard: ShardId) -> Height {
+        self.cut.shards[shard.index()].height
+    }
+
     pub fn needs_blocks(&self, shard: ShardId) -> bool {
         self.queues[shard.index()].is_empty()
     }
@@ -144,6 +150,24 @@ impl Sequencer {
         let prepared = self.queues[oldest?.1].pop_front()?;
         self.apply_block(&prepared);
         Some(prepared.block)
+    }
+
+    /// Ends the wait for one hop that was emitted in a gap, and whose id is later than `ordered_from_ms` because another
+    /// shard's clock dated it. Call it only in a deadlock. Returns whether there was one.
+    pub fn release_skipped_hop(&mut self) -> bool {
+        let get_previous_hop = |(key, index): Hop| (key, index - 1);
+        let heads =
+            self.queues.iter_mut().filter_map(VecDeque::front_mut).filter(|_| !self.cut.gaps.is_empty());
+        let waits = heads.filter_map(|head| Some((*head.incoming_hops.get(head.satisfied_count)?, head)));
+        // The other blocks wait for later ones, so the skipped hop follows the oldest one that was never applied.
+        let oldest = waits.min_by_key(|(hop, head)| {
+            let sequence = self.open_hops.get(&get_previous_hop(*hop)).copied().unwrap_or(u64::MAX);
+            (sequence, head.block.certificate.header.ledger_time_ms)
+        });
+        let Some((hop, head)) = oldest else { return false };
+        head.satisfied_count += 1;
+        self.open_hops.remove(&get_previous_hop(hop));
+        true
     }
 
     fn apply_block(&mut self, prepared: &PreparedBlock) {

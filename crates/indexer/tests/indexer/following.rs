@@ -180,3 +180,22 @@ fn database_of_another_network_is_refused() {
         Err(IndexError::WrongNetwork { .. })
     ));
 }
+
+#[test]
+fn skipped_hop_whose_id_is_later_than_its_gap_stops_no_shard() {
+    const AHEAD_MS: u64 = 1 << 40;
+    let harness = Harness::new(3);
+    let [skipped, later] =
+        [AHEAD_MS, AHEAD_MS + 1].map(|number| build_failed_purchase(number, RejectCode::SeatUnavailable));
+    harness.append_block(1, vec![], vec![skipped[1].clone()]);
+    harness.append_block(1, vec![], vec![later[1].clone()]);
+    harness.append_block(2, vec![], vec![]);
+    harness.ledger_time_ms.set(AHEAD_MS);
+    for entry in [&skipped[0], &skipped[2], &later[0], &later[2]] {
+        harness.append_block(0, vec![], vec![entry.clone()]);
+    }
+    harness.prune_blocks(1, 1);
+    let _indexer = harness.start_indexer(FollowerOptions { skip_gaps: true });
+    harness.wait_for_heights(&[4, 2, 1]);
+    assert_eq!(harness.list_feed(), [&skipped[..1], &skipped[2..], &later].concat());
+}
