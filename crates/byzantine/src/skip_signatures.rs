@@ -25,6 +25,7 @@ impl Strategy for SkipSignatures {
             }
             PeerMessage::BlockSignature(_)
             | PeerMessage::TentativeSignature(_)
+            | PeerMessage::PrepareSignature { .. }
             | PeerMessage::BundleSignature(_)
             | PeerMessage::Certificate(_) => context.fault_count += 1,
             _ => context.send(shard, to, message),

@@ -46,4 +46,5 @@ pub use committer::shuffle_authors;
 pub use engine::Consensus;
 pub use message::{Evidence, Message, Progress};
 pub use position::{GC_DEPTH, encode_first_position};
+pub use record::log_prepared_certificate;
 pub use vertex::{MAX_BATCHES_PER_VERTEX, Proposal, Signer, Vertex, VertexId, VertexRef, Votes};

@@ -56,7 +56,7 @@ impl LogIndex {
             Record::Votes(votes) | Record::OwnVotes(votes) => votes.references.as_slice(),
             Record::Certificate(reference, _) => std::slice::from_ref(reference),
             Record::Certified(references) => references,
-            Record::Batch(_) | Record::Decision(_) | Record::Signing(_) => return,
+            Record::Batch(_) | Record::Decision(_) | Record::Signing(_) | Record::Prepared(_) => return,
         };
         for round in references.iter().map(|reference| reference.id.round) {
             if (self.floor..=max_round).contains(&round) {

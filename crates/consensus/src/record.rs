@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::Digest;
 use mojave_types::storage::{Job, Log, LogPosition};
-use mojave_types::{Round, encode};
+use mojave_types::{PreparedCertificate, Round, encode};
 
 use crate::batch::Batch;
 use crate::fence::SigningState;
@@ -30,6 +30,8 @@ pub(crate) enum Record {
     Certified(Vec<VertexRef>),
     Decision(Box<Decision>),
     Signing(SigningState),
+    /// Consensus only stores it.
+    Prepared(Box<PreparedCertificate>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -70,6 +72,11 @@ impl Record {
     pub fn read(log: &dyn Log, position: LogPosition) -> Option<Self> {
         log.read(position).map(|bytes| Self::decode(&bytes))
     }
+}
+
+/// Appends `certificate`. It follows the decision on its block, so the log retains it until a later snapshot.
+pub fn log_prepared_certificate(certificate: PreparedCertificate, log: &mut dyn Log) {
+    Record::Prepared(Box::new(certificate)).append_to(log);
 }
 
 pub(crate) fn append_batch(log: &mut dyn Log, batch: &Batch) -> LogPosition {

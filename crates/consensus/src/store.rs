@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use mojave_crypto::Digest;
 use mojave_types::storage::{Log, LogPosition};
-use mojave_types::{CommitteeSize, Micros, Round, ValidatorIndex};
+use mojave_types::{CommitteeSize, Micros, PreparedCertificate, Round, ValidatorIndex};
 
 use crate::batch::Batch;
 use crate::batch_store::BatchStore;
@@ -25,6 +25,8 @@ pub(crate) struct Store {
     pub fence: Fence,
     /// The end of the newest record with an own signature. Nothing may reveal that signature earlier.
     pub signed_end: LogPosition,
+    /// The last one that was in the log at the start.
+    pub replayed_certificate: Option<Box<PreparedCertificate>>,
 }
 
 impl Store {
@@ -41,6 +43,7 @@ impl Store {
             log_index: LogIndex::default(),
             fence: Fence::new(size, own_index),
             signed_end: log_end,
+            replayed_certificate: None,
         }
     }
 
@@ -118,6 +121,7 @@ impl Store {
                     );
                 }
                 Record::Certified(_) => return,
+                Record::Prepared(certificate) => return self.replayed_certificate = Some(certificate),
                 Record::Signing(state) => return self.fence.state = state,
                 Record::Decision(decision) => {
                     newest_round = newest_round.max(decision.position.round);

@@ -185,8 +185,9 @@ impl World {
         let from = self.cluster.nodes[node].id();
         if self.cluster.nodes[node].is_honest() {
             self.cluster.monitor.observe(from, &message, self.cluster.network.committee_size)?;
-            if let PeerMessage::BlockSignature(signature) | PeerMessage::TentativeSignature(signature) =
-                &message
+            if let PeerMessage::BlockSignature(signature)
+            | PeerMessage::TentativeSignature(signature)
+            | PeerMessage::PrepareSignature { signature, .. } = &message
                 && self.cluster.nodes[node].config.tuning.supported_protocol < ProtocolVersion::LATEST
                 && self.chains.activation_heights[from.shard.index()]
                     .is_some_and(|height| signature.height >= height)

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, Signature};
 
 use crate::volume::{ProvenPages, VolumeKey};
-use crate::{AuthenticatedClient, Height, ShardId};
+use crate::{AuthenticatedClient, Height, PreparedCertificate, ShardId};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ArchiveRequest {
@@ -87,6 +87,8 @@ pub enum ArchiveReply {
     UncertifiedSignatures(Vec<UncertifiedSignature>),
     /// An encoded `CertifiedBlock` without signatures.
     UncertifiedBlock(Vec<u8>),
+    /// It accompanies [`Self::UncertifiedSignatures`] if the validator has one, and starts at the first of those blocks.
+    PreparedCertificate(Box<PreparedCertificate>),
 }
 
 /// A validator's statement that its consensus log yields this block, as far as that is decided or can be predicted.

@@ -1,11 +1,13 @@
 //! Block headers, certificates and the proof of an outcome.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_crypto::{BatchVerifier, Digest, MerklePath, MerkleTree, Signature, hash_leaf};
+use mojave_crypto::{BatchVerifier, Digest, Domain, MerklePath, MerkleTree, Signature, hash_leaf};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
-use crate::{Entry, Epoch, Height, Network, ShardEvent, ShardId, ValidatorSet, encode, hash_value};
+use crate::{
+    Entry, Epoch, Height, Network, ShardEvent, ShardId, ValidatorId, ValidatorSet, encode, hash_value,
+};
 
 /// A quantity of money and tickets. Cumulative flows wrap around.
 #[derive(
@@ -163,6 +165,43 @@ impl Certificate {
         let mut verifier = BatchVerifier::default();
         self.prepare_verification(network, &mut verifier)?;
         verifier.verify_all(rng).then_some(()).ok_or(ProofError::BadSignature)
+    }
+
+    /// Returns how many of its signers have signed its last header in one of `domains`. It checks nothing else.
+    pub fn count_valid_signatures(&self, network: &Network, domains: &[&Domain]) -> usize {
+        let header = self.descendants.last().unwrap_or(&self.header);
+        let (hash, shard) = (header.compute_hash(), header.shard);
+        let is_valid = |(index, signature): &(_, &Signature)| {
+            network.get_validator(ValidatorId { shard, index: *index }).is_some_and(|info| {
+                domains.iter().any(|domain| info.public_key.verify(domain, &hash, signature))
+            })
+        };
+        self.signers.iter().zip(&self.signatures).filter(is_valid).count()
+    }
+}
+
+/// A certificate in which any signature may be in `Network::prepare_domain`. Validators give those by the same rules as block
+/// signatures, so its headers are final. But no client or other shard accepts it.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PreparedCertificate(pub Certificate);
+
+impl PreparedCertificate {
+    /// Iterates over its headers in ascending order. The last one is signed.
+    pub fn iter_headers(&self) -> impl DoubleEndedIterator<Item = &BlockHeader> {
+        std::iter::once(&self.0.header).chain(&self.0.descendants)
+    }
+
+    pub fn get_signed_header(&self) -> &BlockHeader {
+        self.0.descendants.last().unwrap_or(&self.0.header)
+    }
+
+    /// Returns whether its headers are a chain whose end 2f+1 validators have signed.
+    pub fn is_valid(&self, network: &Network) -> bool {
+        let domains = [&network.prepare_domain, &network.block_domain];
+        self.iter_headers()
+            .zip(&self.0.descendants)
+            .all(|(header, child)| child.parent == header.compute_hash())
+            && self.0.count_valid_signatures(network, &domains) >= network.committee_size.quorum()
     }
 }
 

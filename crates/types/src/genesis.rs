@@ -192,6 +192,8 @@ pub struct Network {
     pub plan_domain: Domain,
     /// That of an `UncertifiedSignature`, which therefore counts in no certificate.
     pub uncertified_block_domain: Domain,
+    /// That of a prepare signature, which counts only in a `PreparedCertificate`.
+    pub prepare_domain: Domain,
 }
 
 impl Network {
@@ -220,6 +222,7 @@ impl Network {
             block_domain: Domain::new("mojave/block", &id),
             plan_domain: Domain::new("mojave/plan", &id),
             uncertified_block_domain: Domain::new("mojave/uncertified", &id),
+            prepare_domain: Domain::new("mojave/prepare", &id),
         })
     }
 

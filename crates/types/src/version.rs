@@ -166,6 +166,9 @@ pub struct ProtocolConfig {
     pub rejects_repeated_cancellations: bool,
     /// Whether a revocation is kept until a new one needs its room. Otherwise ledger time, which may be ahead, prunes it.
     pub keeps_expired_revocations: bool,
+    /// Whether a validator with a lagging peer signs a block only after it has logged a `PreparedCertificate`. It decides no
+    /// block, but an older release cannot read that record.
+    pub has_prepare_phase: bool,
 }
 
 /// Indexed by version, from 1. The entry of a released version never changes.
@@ -217,6 +220,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     ignores_revoked_planner: false,
     rejects_repeated_cancellations: false,
     keeps_expired_revocations: false,
+    has_prepare_phase: false,
 };
 
 const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
@@ -265,6 +269,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     ignores_revoked_planner: false,
     rejects_repeated_cancellations: false,
     keeps_expired_revocations: false,
+    has_prepare_phase: false,
 };
 
 const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
@@ -307,6 +312,7 @@ const PROTOCOL_4: ProtocolConfig = ProtocolConfig {
     ignores_revoked_planner: true,
     rejects_repeated_cancellations: true,
     keeps_expired_revocations: true,
+    has_prepare_phase: true,
     ..PROTOCOL_3
 };
 

@@ -1,7 +1,7 @@
 //! Messages between validators. Each is one frame.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_crypto::{Digest, Signature};
+use mojave_crypto::{Digest, Domain, Signature};
 use mojave_types::{Bundle, Certificate, Height, Lane};
 
 use crate::config::Config;
@@ -15,11 +15,16 @@ pub struct BlockSignature {
 
 impl BlockSignature {
     pub(crate) fn new(config: &Config, height: Height, header_hash: Digest) -> Self {
-        Self {
-            height,
-            header_hash,
-            signature: config.secret_key.sign(&config.network.block_domain, &header_hash),
-        }
+        Self::sign_in_domain(config, &config.network.block_domain, height, header_hash)
+    }
+
+    pub(crate) fn sign_in_domain(
+        config: &Config,
+        domain: &Domain,
+        height: Height,
+        header_hash: Digest,
+    ) -> Self {
+        Self { height, header_hash, signature: config.secret_key.sign(domain, &header_hash) }
     }
 }
 
@@ -72,6 +77,11 @@ pub enum PeerMessage {
     BundleSignature(BlockSignature),
     /// On a block that the sender has not decided. If its decision differs, a `BlockSignature` replaces it.
     TentativeSignature(BlockSignature),
+    /// In `Network::prepare_domain`. A validator with a lagging peer sends it when it would otherwise sign the block.
+    PrepareSignature {
+        signature: BlockSignature,
+        is_tentative: bool,
+    },
 }
 
 impl PeerMessage {
@@ -82,6 +92,7 @@ impl PeerMessage {
             | Self::BatchesVerified(_)
             | Self::BlockSignature(_)
             | Self::TentativeSignature(_)
+            | Self::PrepareSignature { .. }
             | Self::GetCertificate { .. }
             | Self::Certificate(_) => is_from_member,
             Self::Bundle { .. } | Self::ChannelPull(_) | Self::BundleSignature(_) => !is_from_member,
@@ -96,6 +107,7 @@ impl PeerMessage {
             Self::BatchesVerified(_)
             | Self::BlockSignature(_)
             | Self::TentativeSignature(_)
+            | Self::PrepareSignature { .. }
             | Self::GetCertificate { .. }
             | Self::Certificate(_) => Lane::Control,
             Self::Bundle { .. } | Self::ChannelPull(_) | Self::BundleSignature(_) => Lane::Data,

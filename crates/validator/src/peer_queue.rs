@@ -60,7 +60,8 @@ impl PeerClass {
             )
             | PeerMessage::BatchesVerified(_)
             | PeerMessage::BlockSignature(_)
-            | PeerMessage::TentativeSignature(_) => MessageKind::Vote,
+            | PeerMessage::TentativeSignature(_)
+            | PeerMessage::PrepareSignature { .. } => MessageKind::Vote,
             PeerMessage::Consensus(
                 ConsensusMessage::Vertices(_)
                 | ConsensusMessage::Rounds { .. }

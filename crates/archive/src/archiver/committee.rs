@@ -11,8 +11,8 @@ use mojave_network::{Endpoint, EndpointConfig, Event, Identity, Limits, LinkEmul
 use mojave_types::archive::{ArchiveReply, ArchiveRequest, Backlog, UncertifiedSignature};
 use mojave_types::volume::{ProvenPages, VolumeKey};
 use mojave_types::{
-    BlockId, CertifiedBlock, ClientCredential, ClientMessage, Height, Lane, Network, ServerMessage, ShardId,
-    ValidatorId, ValidatorSet, decode, encode,
+    BlockId, CertifiedBlock, ClientCredential, ClientMessage, Height, Lane, Network, PreparedCertificate,
+    ServerMessage, ShardId, ValidatorId, ValidatorSet, decode, encode,
 };
 
 use crate::segments::{Certificates, verify_blocks};
@@ -34,6 +34,8 @@ pub struct Committee {
     starting_members: BTreeSet<ValidatorId>,
     /// Each member's last list, unverified.
     uncertified_signatures: BTreeMap<ValidatorId, Vec<UncertifiedSignature>>,
+    /// Each member's last one, unverified.
+    prepared_certificates: BTreeMap<ValidatorId, PreparedCertificate>,
 }
 
 pub fn create_endpoint(
@@ -71,6 +73,7 @@ impl Committee {
             volume_lists: BTreeMap::new(),
             starting_members: BTreeSet::new(),
             uncertified_signatures: BTreeMap::new(),
+            prepared_certificates: BTreeMap::new(),
         })
     }
 
@@ -111,6 +114,9 @@ impl Committee {
                     Ok(ServerMessage::Archive(ArchiveReply::UncertifiedSignatures(signatures))) => {
                         self.uncertified_signatures.insert(from, signatures);
                     }
+                    Ok(ServerMessage::Archive(ArchiveReply::PreparedCertificate(certificate))) => {
+                        self.prepared_certificates.insert(from, *certificate);
+                    }
                     Ok(message) => replies.extend(extract(from, message)),
                     Err(_) => {}
                 }
@@ -149,10 +155,15 @@ impl Committee {
         std::mem::take(&mut self.uncertified_signatures)
     }
 
-    /// Returns the block `id` with verified contents, from the first of `signers` that sends it.
-    pub fn fetch_uncertified_block(&mut self, id: BlockId, signers: ValidatorSet) -> Result<CertifiedBlock> {
+    /// Returns the certificates that have arrived since the last call.
+    pub fn take_prepared_certificates(&mut self) -> BTreeMap<ValidatorId, PreparedCertificate> {
+        std::mem::take(&mut self.prepared_certificates)
+    }
+
+    /// Returns the block `id` with verified contents, from the first of `sources` that sends it.
+    pub fn fetch_uncertified_block(&mut self, id: BlockId, sources: ValidatorSet) -> Result<CertifiedBlock> {
         let frame = encode(&ClientMessage::Archive(ArchiveRequest::GetUncertifiedBlock(id.height)));
-        for index in signers.iter() {
+        for index in sources.iter() {
             self.endpoint.send(Peer::Validator(ValidatorId { shard: id.shard, index }), Lane::Data, &frame);
             let block = self.receive_reply(self.timeout, |_, message| {
                 let ServerMessage::Archive(ArchiveReply::UncertifiedBlock(bytes)) = message else {

@@ -147,6 +147,7 @@ impl BlockFollower {
             }
             let (next_height, is_idle) =
                 (first_height + blocks.len() as u64, blocks.is_empty() && upload.is_none());
+            self.context.next_height.store(next_height.0, Ordering::Relaxed);
             let page = self.receive_page(next_height, if is_idle { IDLE_WAIT } else { POLL_INTERVAL })?;
             is_at_gap = page.is_none();
             let page = page.unwrap_or_default();

@@ -21,6 +21,8 @@ pub struct ShardContext {
     /// The blocks from this height on are left to the follower. It is `u64::MAX` while no validator has the
     /// follower's next block.
     pub repair_end_height: AtomicU64,
+    /// The first block that the follower has not received.
+    pub next_height: AtomicU64,
     /// Set by a repair. It ends the follower's wait at a gap.
     pub has_repaired: AtomicBool,
     /// Whether the archive has the restores of genesis. All shards share it.
@@ -43,6 +45,7 @@ impl ShardContext {
             announcer,
             shard,
             repair_end_height: 0.into(),
+            next_height: 0.into(),
             has_repaired: false.into(),
             has_recorded_restores,
         };

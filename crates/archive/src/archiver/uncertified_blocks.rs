@@ -1,62 +1,108 @@
-//! Stores the blocks that f+1 validators report as executed, while their committee certifies none.
+//! Stores the blocks that f+1 validators report as executed, or that one proves, while their committee certifies none.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use anyhow::Result;
 use mojave_crypto::Signature;
 use mojave_types::archive::UncertifiedSignature;
-use mojave_types::{BlockId, MAX_CERTIFICATE_DESCENDANTS, Network, ValidatorId, ValidatorIndex};
+use mojave_types::{
+    BlockId, Height, MAX_CERTIFICATE_DESCENDANTS, Network, PreparedCertificate, ValidatorId, ValidatorIndex,
+    ValidatorSet,
+};
 
 use super::committee::Committee;
 use super::shard::ShardContext;
 
-type Signatures = BTreeMap<ValidatorIndex, Signature>;
+#[derive(Default)]
+struct ReportedBlock {
+    /// The validators that have reported it.
+    sources: ValidatorSet,
+    /// It is empty if only a descendant proves the block.
+    signatures: BTreeMap<ValidatorIndex, Signature>,
+}
 
 /// Returns the blocks with valid signatures of f+1 validators in `lists`.
 fn select_signed_blocks(
     network: &Network,
     lists: BTreeMap<ValidatorId, Vec<UncertifiedSignature>>,
-) -> BTreeMap<BlockId, Signatures> {
-    let mut blocks = BTreeMap::<BlockId, Signatures>::new();
+) -> BTreeMap<BlockId, ReportedBlock> {
+    let mut blocks = BTreeMap::<BlockId, ReportedBlock>::new();
     for (signer, list) in lists {
         let Some(info) = network.get_validator(signer) else { continue };
         for UncertifiedSignature { height, header_hash, signature } in
             list.into_iter().take(MAX_CERTIFICATE_DESCENDANTS)
         {
             if info.public_key.verify(&network.uncertified_block_domain, &header_hash, &signature) {
-                let id = BlockId { shard: signer.shard, height, header_hash };
-                blocks.entry(id).or_default().insert(signer.index, signature);
+                let block = blocks.entry(BlockId { shard: signer.shard, height, header_hash }).or_default();
+                block.sources.insert(signer.index);
+                block.signatures.insert(signer.index, signature);
             }
         }
     }
-    blocks.retain(|_, signatures| signatures.len() >= network.committee_size.weak_quorum());
+    blocks.retain(|_, block| block.signatures.len() >= network.committee_size.weak_quorum());
     blocks
+}
+
+/// Adds the blocks from `min_height` on that the valid ones of `certificates` prove. They are final, so they replace any other
+/// block of their heights.
+fn add_prepared_blocks(
+    network: &Network,
+    certificates: BTreeMap<ValidatorId, PreparedCertificate>,
+    min_height: Height,
+    blocks: &mut BTreeMap<BlockId, ReportedBlock>,
+) {
+    for (source, certificate) in certificates {
+        let signed = certificate.get_signed_header();
+        if (signed.shard, signed.epoch.get_generation()) != (source.shard, network.get_generation())
+            || certificate.0.descendants.len() > MAX_CERTIFICATE_DESCENDANTS
+            || !certificate.is_valid(network)
+        {
+            continue;
+        }
+        for header in certificate.iter_headers().filter(|header| header.height >= min_height) {
+            let id = header.compute_id();
+            blocks.retain(|other, _| other.height != id.height || *other == id);
+            let block = blocks.entry(id).or_default();
+            block.sources.insert(source.index);
+            if header.height == signed.height {
+                block.signatures =
+                    certificate.0.signers.iter().zip(certificate.0.signatures.iter().copied()).collect();
+            }
+        }
+    }
 }
 
 pub struct UncertifiedBlocks {
     context: Arc<ShardContext>,
     /// Those of the last round's blocks that the archive has.
     stored_ids: BTreeSet<BlockId>,
+    /// Those of the last round. Any validator has one for the newest block of a running committee, so each waits a round, in
+    /// which the follower receives such a block.
+    waiting_certificates: BTreeMap<ValidatorId, PreparedCertificate>,
 }
 
 impl UncertifiedBlocks {
     pub fn new(context: Arc<ShardContext>) -> Self {
-        Self { context, stored_ids: BTreeSet::new() }
+        Self { context, stored_ids: BTreeSet::new(), waiting_certificates: BTreeMap::new() }
     }
 
     pub fn run_round(&mut self, committee: &mut Committee) -> Result<()> {
-        let Self { context, stored_ids } = self;
-        let blocks = select_signed_blocks(context.get_network(), committee.take_uncertified_signatures());
+        let Self { context, stored_ids, waiting_certificates } = self;
+        let mut blocks = select_signed_blocks(context.get_network(), committee.take_uncertified_signatures());
+        let certificates = std::mem::replace(waiting_certificates, committee.take_prepared_certificates());
+        let next_height = Height(context.next_height.load(Ordering::Relaxed));
+        add_prepared_blocks(context.get_network(), certificates, next_height, &mut blocks);
         stored_ids.retain(|id| blocks.contains_key(id));
-        for (id, signatures) in blocks {
+        for (id, ReportedBlock { sources, signatures }) in blocks {
             if stored_ids.contains(&id) {
                 continue;
             }
-            let signers = signatures.keys().copied().collect();
-            let mut block = committee.fetch_uncertified_block(id, signers)?;
+            let mut block = committee.fetch_uncertified_block(id, sources)?;
             let certificate = &mut block.certificate;
-            (certificate.signers, certificate.signatures) = (signers, signatures.into_values().collect());
+            certificate.signers = signatures.keys().copied().collect();
+            certificate.signatures = signatures.into_values().collect();
             certificate.descendants.clear();
             context.record_restores_before(id.height)?;
             context.get_segments().store_uncertified_block(&context.credential, &block)?;
@@ -64,5 +110,42 @@ impl UncertifiedBlocks {
             stored_ids.insert(id);
         }
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mojave_types::testing::{build_genesis, certify_header};
+    use mojave_types::{BlockHeader, ShardId};
+
+    use super::*;
+
+    #[test]
+    fn one_validator_adds_only_blocks_that_2f_plus_1_signatures_prove() {
+        let network = Network::new(build_genesis(2, 4)).unwrap();
+        let first = BlockHeader { height: Height(5), ..BlockHeader::default() };
+        let second =
+            BlockHeader { height: Height(6), parent: first.compute_hash(), ..BlockHeader::default() };
+        let mut valid = certify_header(&network, second.clone());
+        valid.descendants.push(std::mem::replace(&mut valid.header, first.clone()));
+        let predicted = BlockHeader { ledger_time_ms: 1, ..first.clone() };
+        let select_ids = |certificate, shard, min_height| {
+            let source = ValidatorId { shard: ShardId(shard), index: ValidatorIndex(0) };
+            let mut blocks = BTreeMap::from([(predicted.compute_id(), ReportedBlock::default())]);
+            let certificates = [(source, PreparedCertificate(certificate))].into();
+            add_prepared_blocks(&network, certificates, Height(min_height), &mut blocks);
+            Vec::from_iter(blocks.into_keys())
+        };
+        assert_eq!(select_ids(valid.clone(), 0, 5), [first.compute_id(), second.compute_id()]);
+
+        let (mut unsigned, mut unlinked, mut repeated) = (valid.clone(), valid.clone(), valid.clone());
+        unsigned.signatures.pop();
+        unlinked.header.ledger_time_ms = 2;
+        repeated.signatures[1] = repeated.signatures[0];
+        for (certificate, shard, min_height) in
+            [(unsigned, 0, 5), (unlinked, 0, 5), (repeated, 0, 5), (valid.clone(), 1, 5), (valid, 0, 7)]
+        {
+            assert_eq!(select_ids(certificate, shard, min_height), [predicted.compute_id()]);
+        }
     }
 }

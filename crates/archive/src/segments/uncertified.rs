@@ -1,28 +1,27 @@
-//! The blocks that f+1 validators have executed, but for which none of them has a certificate.
+//! The blocks that a correct validator has executed, but for which no survivor has a certificate.
 //!
-//! Each is a segment of its own, whose `Certificate` has the f+1 `UncertifiedSignature`s. Only a restore reads it, until
-//! genesis names it. A tentative block may still be rolled back, so the one that was stored last at a height counts.
+//! Each is a segment of its own, whose `Certificate` has f+1 `UncertifiedSignature`s, those of a `PreparedCertificate`, or
+//! none if a descendant has those. Only a restore reads it, until genesis names it. A tentative block may still be rolled back,
+//! so the one that was stored last at a height counts.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 
 use anyhow::Result;
-use mojave_types::{Certificate, CertifiedBlock, ClientCredential, Height, Network, decode, encode};
+use mojave_crypto::Digest;
+use mojave_types::{
+    Certificate, CertifiedBlock, ClientCredential, Height, Network, PreparedCertificate, decode, encode,
+};
 
 use super::layout::{Format, UncertifiedSuffix};
 use super::{SegmentName, Segments};
 use crate::objects::ignore_damage;
 
-/// Returns whether f+1 validators have signed the header of `certificate` as uncertified. One of them is correct.
-fn has_weak_quorum(network: &Network, certificate: &Certificate) -> bool {
-    let Certificate { header, descendants, signers, signatures } = certificate;
-    let Some(committee) = network.get_committee(header.shard) else { return false };
-    let hash = header.compute_hash();
-    let valid_signers = signers.iter().zip(signatures).filter(|(signer, signature)| {
-        let validator = committee.validators.get(signer.index());
-        validator
-            .is_some_and(|info| info.public_key.verify(&network.uncertified_block_domain, &hash, signature))
-    });
-    descendants.is_empty() && valid_signers.count() >= network.committee_size.weak_quorum()
+/// Returns whether a correct validator has executed the block of `certificate`, by the signatures in that alone.
+fn is_signed(network: &Network, certificate: &Certificate) -> bool {
+    let signer_count = certificate.count_valid_signatures(network, &[&network.uncertified_block_domain]);
+    signer_count >= network.committee_size.weak_quorum()
+        || PreparedCertificate(certificate.clone()).is_valid(network)
 }
 
 impl Segments<'_> {
@@ -37,7 +36,7 @@ impl Segments<'_> {
         Ok(names)
     }
 
-    /// Stores the verified `block`, unless it is the last stored one of its height.
+    /// Stores the verified `block`, unless it is the last stored one of its height and adds no signatures.
     pub fn store_uncertified_block(
         &self,
         credential: &ClientCredential,
@@ -45,8 +44,14 @@ impl Segments<'_> {
     ) -> Result<()> {
         let header = &block.certificate.header;
         let (height, header_hash) = (header.height, header.compute_hash());
-        let newest = self.list_uncertified_names(height)?.first().and_then(|name| name.uncertified);
-        if newest.is_none_or(|newest| newest.header_hash != header_hash) {
+        let names = self.list_uncertified_names(height)?;
+        let stored = names.first().map(|name| self.read_uncertified_block(name)).transpose()?.flatten();
+        let is_stored = stored.is_some_and(|CertifiedBlock { certificate, .. }| {
+            certificate.header == *header
+                && (!certificate.signatures.is_empty() || block.certificate.signatures.is_empty())
+        });
+        if !is_stored {
+            let newest = names.first().and_then(|name| name.uncertified);
             let sequence_number = newest.map_or(0, |newest| newest.sequence_number.saturating_add(1));
             let suffix = UncertifiedSuffix { sequence_number, header_hash };
             self.write_segment(credential, height, &[encode(block)], Some(suffix))?;
@@ -54,8 +59,9 @@ impl Segments<'_> {
         Ok(())
     }
 
+    /// It verifies everything but the signatures.
     fn read_uncertified_block(&self, name: &SegmentName) -> Result<Option<CertifiedBlock>> {
-        let (network, segment) = (&self.objects.network, ignore_damage(self.read_segment(name))?);
+        let segment = ignore_damage(self.read_segment(name))?;
         let block = segment.and_then(|segment| decode::<CertifiedBlock>(segment.blocks.first()?).ok());
         Ok(block.filter(|block| {
             let header = &block.certificate.header;
@@ -63,25 +69,30 @@ impl Segments<'_> {
                 == (self.shard, name.first_height, name.generation)
                 && name.uncertified.is_some_and(|suffix| suffix.header_hash == header.compute_hash())
                 && block.verify_contents().is_ok()
-                && has_weak_quorum(network, &block.certificate)
+                && block.certificate.descendants.is_empty()
         }))
     }
 
-    /// Returns the verified chain of uncertified blocks that continues the archived one.
-    pub fn read_uncertified_chain(&self) -> Result<Vec<CertifiedBlock>> {
-        let last_height = self.find_last_named_height()?;
-        let (mut chain, mut parent) = (Vec::new(), self.read_header_hash(last_height)?);
-        while let Some(parent_hash) = parent.take() {
-            for name in self.list_uncertified_names(last_height + 1 + chain.len() as u64)? {
-                if let Some(block) = self.read_uncertified_block(&name)?
-                    && block.certificate.header.parent == parent_hash
-                {
-                    parent = Some(block.certificate.header.compute_hash());
-                    chain.push(block);
-                    break;
+    /// Returns the chain from the child of `parent_hash` at `height`. It ends with a signed block, which proves the others.
+    fn read_descendants(&self, height: Height, parent_hash: Digest) -> Result<VecDeque<CertifiedBlock>> {
+        for name in self.list_uncertified_names(height)? {
+            if let Some(block) = self.read_uncertified_block(&name)?
+                && block.certificate.header.parent == parent_hash
+            {
+                let mut chain = self.read_descendants(height + 1, block.certificate.header.compute_hash())?;
+                if !chain.is_empty() || is_signed(&self.objects.network, &block.certificate) {
+                    chain.push_front(block);
+                    return Ok(chain);
                 }
             }
         }
-        Ok(chain)
+        Ok(VecDeque::new())
+    }
+
+    /// Returns the verified chain of uncertified blocks that continues the archived one.
+    pub fn read_uncertified_chain(&self) -> Result<VecDeque<CertifiedBlock>> {
+        let last_height = self.find_last_named_height()?;
+        let Some(parent_hash) = self.read_header_hash(last_height)? else { return Ok(VecDeque::new()) };
+        self.read_descendants(last_height + 1, parent_hash)
     }
 }

@@ -1,5 +1,6 @@
 //! Which of the stored blocks without a certificate a restore and other readers see.
 
+use mojave_crypto::Domain;
 use mojave_types::testing::derive_validator_key;
 
 use super::*;
@@ -10,7 +11,21 @@ impl Fixture {
         &self,
         parent: &BlockHeader,
         ledger_time_ms: u64,
-        signer_count: u8,
+        signer_count: usize,
+    ) -> BlockHeader {
+        self.store_child_in_domains(
+            parent,
+            ledger_time_ms,
+            &vec![&self.network.uncertified_block_domain; signer_count],
+        )
+    }
+
+    /// The same, with one signature in each of `domains`.
+    fn store_child_in_domains(
+        &self,
+        parent: &BlockHeader,
+        ledger_time_ms: u64,
+        domains: &[&Domain],
     ) -> BlockHeader {
         let header = BlockHeader {
             height: parent.height + 1,
@@ -18,10 +33,10 @@ impl Fixture {
             ledger_time_ms,
             ..parent.clone()
         };
-        let signers: ValidatorSet = (0..signer_count).map(ValidatorIndex).collect();
+        let signers: ValidatorSet = (0..domains.len() as u8).map(ValidatorIndex).collect();
         let sign = |index| {
             let key = derive_validator_key(ValidatorId { shard: SHARD, index });
-            key.sign(&self.network.uncertified_block_domain, &header.compute_hash())
+            key.sign(domains[index.index()], &header.compute_hash())
         };
         let signatures = signers.iter().map(sign).collect();
         let certificate =
@@ -67,4 +82,24 @@ fn restore_reads_the_last_stored_uncertified_chain_that_f_plus_1_have_signed() {
 
     segments.store_segment(&credential, Height(3), &blocks[2..]).unwrap();
     assert_eq!(fixture.list_uncertified_ids(), []);
+}
+
+#[test]
+fn restore_reads_a_block_with_2f_plus_1_prepare_signatures_and_its_ancestors() {
+    let fixture = Fixture::new();
+    let credential = create_credential(&fixture.network, "operator", true);
+    fixture.archive.create_marker().unwrap();
+    let blocks = fixture.build_blocks(1..2);
+    fixture.archive.get_segments(SHARD).store_segment(&credential, Height(1), &blocks).unwrap();
+    let parent = decode::<CertifiedBlock>(&blocks[0]).unwrap().certificate.header;
+    let (prepare, block) = (&fixture.network.prepare_domain, &fixture.network.block_domain);
+
+    let ancestor = fixture.store_child_in_domains(&parent, 10, &[]);
+    fixture.store_child_in_domains(&ancestor, 10, &[prepare, prepare]);
+    assert_eq!(fixture.list_uncertified_ids(), []);
+    let prepared = fixture.store_child_in_domains(&ancestor, 11, &[prepare, block, prepare]);
+    fixture.store_child_in_domains(&prepared, 11, &[]);
+    assert_eq!(fixture.list_uncertified_ids(), [ancestor.compute_id(), prepared.compute_id()]);
+    let signed_later = fixture.store_uncertified_child(&prepared, 11, 2);
+    assert_eq!(fixture.list_uncertified_ids().last(), Some(&signed_later.compute_id()));
 }

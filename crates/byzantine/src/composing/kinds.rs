@@ -53,6 +53,7 @@ impl Service {
             PeerMessage::Consensus(Message::Votes(_)) => Some(Self::Voting),
             PeerMessage::BlockSignature(_)
             | PeerMessage::TentativeSignature(_)
+            | PeerMessage::PrepareSignature { .. }
             | PeerMessage::BundleSignature(_)
             | PeerMessage::Certificate(_) => Some(Self::Certification),
             PeerMessage::BatchesVerified(_) => Some(Self::Verification),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use mojave_types::storage::{DiskCondition, Log, LogPosition};
-use mojave_types::{Micros, Round};
+use mojave_types::{Micros, PreparedCertificate, Round};
 use rand::RngExt;
 
 use super::Consensus;
@@ -183,6 +183,11 @@ impl Consensus {
         self.fetcher.batches.restart_commit_requests();
         self.fetcher.rounds.restart_request();
         self.context.request_poll();
+    }
+
+    /// Returns the last argument of [`crate::log_prepared_certificate`] before the start, if the log has retained it.
+    pub fn take_replayed_certificate(&mut self) -> Option<PreparedCertificate> {
+        self.store.replayed_certificate.take().map(|certificate| *certificate)
     }
 
     /// Undoes [`Self::install_position`] if the log has every commit after the earlier `position`, or after genesis for

@@ -44,9 +44,14 @@ impl SignatureMonitor {
         size: CommitteeSize,
     ) -> Result<(), String> {
         match message {
-            PeerMessage::BlockSignature(signature) => self.observe_decided_header(sender.shard, signature),
+            PeerMessage::BlockSignature(signature)
+            | PeerMessage::PrepareSignature { signature, is_tentative: false } => {
+                self.observe_decided_header(sender.shard, signature)
+            }
             // With the faulty validators, f+1 honest ones make a certificate. Their header must be the decided one.
-            PeerMessage::TentativeSignature(signature) | PeerMessage::BundleSignature(signature) => {
+            PeerMessage::TentativeSignature(signature)
+            | PeerMessage::BundleSignature(signature)
+            | PeerMessage::PrepareSignature { signature, .. } => {
                 let key = (sender.shard, signature.height, signature.header_hash);
                 let signers = self.tentative_signers.entry(key).or_default();
                 signers.insert(sender.index);

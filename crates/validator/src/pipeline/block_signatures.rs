@@ -16,6 +16,8 @@ pub(super) struct BlockSignatures {
     by_signer: BTreeMap<ValidatorIndex, BlockSignature>,
     /// Those whose signature is tentative, and so may be on another header without a fault.
     tentative: ValidatorSet,
+    /// Those whose signature is in `Network::prepare_domain`.
+    preparing: ValidatorSet,
     valid: ValidatorSet,
     invalid: ValidatorSet,
 }
@@ -35,12 +37,31 @@ impl BlockSignatures {
         if is_new {
             self.valid.remove(signer);
             self.invalid.remove(signer);
+            self.preparing.remove(signer);
+        }
+        is_new
+    }
+
+    /// Like [`Self::insert`], for a signature in `Network::prepare_domain`.
+    pub fn insert_prepare_signature(
+        &mut self,
+        signer: ValidatorIndex,
+        signature: BlockSignature,
+        is_tentative: bool,
+    ) -> bool {
+        let is_new = self.insert(signer, signature, is_tentative);
+        if is_new {
+            self.preparing.insert(signer);
         }
         is_new
     }
 
     pub fn get(&self, signer: ValidatorIndex) -> Option<BlockSignature> {
         self.by_signer.get(&signer).copied()
+    }
+
+    pub fn get_prepare_signature(&self, signer: ValidatorIndex) -> Option<BlockSignature> {
+        self.get(signer).filter(|_| self.preparing.contains(signer))
     }
 
     pub fn list_invalid_signers(&self) -> ValidatorSet {
@@ -79,7 +100,12 @@ impl BlockSignatures {
             let mut verifier = BatchVerifier::default();
             for signer in &unverified {
                 let public_key = &committee.validators[signer.index()].public_key;
-                verifier.push(public_key, &network.block_domain, *hash, &self.by_signer[signer].signature);
+                let domain = if self.preparing.contains(*signer) {
+                    &network.prepare_domain
+                } else {
+                    &network.block_domain
+                };
+                verifier.push(public_key, domain, *hash, &self.by_signer[signer].signature);
             }
             let invalid: ValidatorSet =
                 verifier.find_invalid(rng).into_iter().map(|index| unverified[index]).collect();

@@ -10,8 +10,8 @@ use mojave_crypto::Digest;
 use mojave_execution::ExecutedBlock;
 use mojave_types::storage::{Log, LogPosition, StateChanges};
 use mojave_types::{
-    Backoff, Certificate, Height, MAX_CERTIFICATE_DESCENDANTS, Micros, RetryTimer, ValidatorId,
-    ValidatorIndex, ValidatorSet,
+    Backoff, Certificate, Height, MAX_CERTIFICATE_DESCENDANTS, Micros, PreparedCertificate, RetryTimer,
+    ValidatorId, ValidatorIndex, ValidatorSet,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -19,6 +19,7 @@ use rand_chacha::ChaCha20Rng;
 use super::block_signatures::BlockSignatures;
 use super::certificate_prefetcher::CertificatePrefetcher;
 use super::certificate_server::{send_certificate, send_reply};
+use super::prepare_phase::PreparePhase;
 use crate::chain::Chain;
 use crate::config::Config;
 use crate::cost::{self, Cost};
@@ -61,6 +62,8 @@ pub(crate) struct PendingBlock {
     pub durable_after: LogPosition,
     /// The own signature, if it was sent before the decision.
     pub tentative_signature: Option<BlockSignature>,
+    /// The same for the own prepare signature.
+    pub tentative_prepare_signature: Option<BlockSignature>,
     /// Whether the relay had the block when this validator signed it.
     pub is_pushed: bool,
 }
@@ -78,6 +81,7 @@ pub(crate) struct Certification {
     /// Runs while a pending block waits, from the last new certificate on.
     request_timer: RetryTimer,
     certified: Vec<(Certificate, PendingBlock)>,
+    pub prepare_phase: PreparePhase,
     pub prefetcher: CertificatePrefetcher,
     pub misbehaving: ValidatorSet,
 }
@@ -85,6 +89,7 @@ pub(crate) struct Certification {
 impl Certification {
     pub fn new(config: Arc<Config>, certified_height: Height, rng: ChaCha20Rng) -> Self {
         Self {
+            prepare_phase: PreparePhase::new(config.clone(), certified_height),
             config,
             rng,
             certified_height,
@@ -128,6 +133,9 @@ impl Certification {
     }
 
     pub fn push_block(&mut self, block: PendingBlock, now: Micros) {
+        if block.snapshot.is_some() {
+            self.prepare_phase.observe_snapshot(block.block.header.height);
+        }
         self.pending.push_back((block.block.header.compute_hash(), block));
         if self.pending.len() == 1 {
             self.restart_timer(now);
@@ -144,10 +152,35 @@ impl Certification {
     }
 
     fn insert_signature(&mut self, from: ValidatorIndex, signature: BlockSignature, is_tentative: bool) {
-        if (1..=MAX_SIGNATURE_LEAD).contains(&signature.height.count_since(self.certified_height)) {
+        if self.admit_signature(from, signature.height) {
             self.has_changed |=
                 self.signatures.entry(signature.height).or_default().insert(from, signature, is_tentative);
+            self.prepare_phase.get_signatures_mut(signature.height).insert(from, signature, is_tentative);
         }
+    }
+
+    pub fn handle_prepare_signature(
+        &mut self,
+        from: ValidatorIndex,
+        signature: BlockSignature,
+        is_tentative: bool,
+    ) {
+        if self.admit_signature(from, signature.height) {
+            let signatures = self.prepare_phase.get_signatures_mut(signature.height);
+            signatures.insert_prepare_signature(from, signature, is_tentative);
+        }
+    }
+
+    /// Notes that `from` has signed at `height`, and returns whether to keep that signature.
+    fn admit_signature(&mut self, from: ValidatorIndex, height: Height) -> bool {
+        self.prepare_phase.observe_signed_height(from, height);
+        (1..=MAX_SIGNATURE_LEAD).contains(&height.count_since(self.certified_height))
+    }
+
+    /// Returns the message that repeats the newest own prepare signature up to `max_height`, unless that block is signed.
+    fn find_own_prepare_message(&self, max_height: Height) -> Option<PeerMessage> {
+        let height = self.prepare_phase.get_own_height().min(max_height);
+        self.prepare_phase.find_own_message(height).filter(|_| height > self.signed_height)
     }
 
     fn get_own_signature(&self, height: Height) -> Option<BlockSignature> {
@@ -166,6 +199,7 @@ impl Certification {
         let signature =
             self.get_own_signature(executed.min(self.signed_height)).map(PeerMessage::BlockSignature);
         send_reply(from.index, signature, outbox)
+            + send_reply(from.index, self.find_own_prepare_message(executed), outbox)
             + send_certificate(from, (certified, executed), chain, outbox, now)
     }
 
@@ -223,6 +257,11 @@ impl Certification {
         headers.extend(certificate.descendants);
         for block in blocks {
             let header = block.block.header.clone();
+            // Peers would otherwise take a validator for lagging if it always has the certificate before it can sign.
+            if block.snapshot.is_some() && header.height > self.signed_height {
+                let signature = BlockSignature::new(&self.config, header.height, header.compute_hash());
+                outbox.broadcast(PeerMessage::BlockSignature(signature));
+            }
             headers.pop_front();
             let descendants = headers.iter().cloned().collect();
             let (signers, signatures) = (certificate.signers, certificate.signatures.clone());
@@ -231,19 +270,69 @@ impl Certification {
         self.certified_height = height;
         self.signed_height = self.signed_height.max(height);
         self.signatures = self.signatures.split_off(&(height + 1));
+        self.prepare_phase.remove_signatures(height);
         self.restart_timer(now);
     }
 
-    /// Signs the next block if its decision is durable, and sends the signature to the committee.
+    /// While a peer lags, sends prepare signatures on the blocks whose decision is durable, and logs the newest certificate.
+    pub fn prepare_blocks(&mut self, log: &mut dyn Log, outbox: &mut Outbox) {
+        if !self.prepare_phase.is_required() {
+            return;
+        }
+        let certifiable_count = (self.get_certifiable_height() - self.certified_height) as usize;
+        let Self { prepare_phase: phase, pending, misbehaving, rng, .. } = self;
+        let unsigned =
+            pending.range((self.signed_height - self.certified_height) as usize..certifiable_count);
+        for (_, pending) in unsigned.clone() {
+            let header = &pending.block.header;
+            if header.height <= phase.get_own_height() {
+                continue;
+            }
+            if pending.tentative_prepare_signature.is_none() && pending.durable_after > log.get_durable_end()
+            {
+                break;
+            }
+            let signature = pending.tentative_prepare_signature;
+            phase.insert_own_signature(
+                signature.unwrap_or_else(|| phase.broadcast_signature(header, false, outbox)),
+            );
+        }
+        for (hash, pending) in unsigned.rev() {
+            let header = &pending.block.header;
+            if header.height <= phase.get_logged_height()
+                || phase.log_certificate((hash, header), misbehaving, rng, log)
+            {
+                break;
+            }
+        }
+    }
+
+    /// Returns the logged certificate, starting at the first uncertified block, if its block is pending.
+    pub fn build_prepared_certificate(&self) -> Option<PreparedCertificate> {
+        let PreparedCertificate(logged) = self.prepare_phase.get_certificate()?;
+        self.get_pending(logged.header.height)?;
+        let headers = self.iter_pending().map(|pending| pending.block.header.clone());
+        let mut headers = headers.take_while(|header| header.height <= logged.header.height);
+        Some(PreparedCertificate(Certificate {
+            header: headers.next()?,
+            descendants: headers.collect(),
+            ..logged.clone()
+        }))
+    }
+
+    /// Signs the next block if its decision is durable, and its prepared certificate too while a peer lags. It sends the
+    /// signature to the committee.
     pub fn sign_next_block(
         &mut self,
         durable_end: LogPosition,
         outbox: &mut Outbox,
     ) -> Option<(&mut PendingBlock, BlockSignature)> {
         let height = self.signed_height + 1;
+        let awaits_prepare_phase =
+            height > self.prepare_phase.poll_durable_height(durable_end) && self.prepare_phase.is_required();
         let (header_hash, pending) = self.get_pending(height)?;
         let tentative_signature = pending.tentative_signature;
-        if tentative_signature.is_none() && pending.durable_after > durable_end
+        if tentative_signature.is_none() && (pending.durable_after > durable_end || awaits_prepare_phase)
             || height > self.get_certifiable_height()
         {
             return None;
@@ -297,7 +386,7 @@ impl Certification {
         Some((certificate?, &pending.block))
     }
 
-    /// Asks two peers in turn, since any of them may be silent, and repeats the newest own signature.
+    /// Asks two peers in turn, since any of them may be silent, and repeats the newest own signatures.
     fn request_certificate(&self, outbox: &mut Outbox) {
         let request = PeerMessage::GetCertificate {
             certified: self.certified_height,
@@ -311,6 +400,9 @@ impl Certification {
         }
         if let Some(signature) = self.get_own_signature(self.signed_height) {
             outbox.broadcast(PeerMessage::BlockSignature(signature));
+        }
+        if let Some(message) = self.find_own_prepare_message(Height::MAX) {
+            outbox.broadcast(message);
         }
     }
 
@@ -330,6 +422,7 @@ impl Certification {
         while let Some(certificate) = self.prefetcher.pop_certificate(self.get_certifiable_height()) {
             self.apply_certificate(certificate, outbox, now);
         }
+        self.prepare_blocks(log, outbox);
         while self.sign_next_block(log.get_durable_end(), outbox).is_some() {}
         if std::mem::take(&mut self.has_changed) {
             for height in (self.certified_height + 1).iter_through(self.get_certifiable_height()) {

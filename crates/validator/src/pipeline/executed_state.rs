@@ -108,6 +108,7 @@ impl ExecutedState {
                 snapshot,
                 durable_after: commit.durable_after,
                 tentative_signature: None,
+                tentative_prepare_signature: None,
                 is_pushed: false,
             }
         });

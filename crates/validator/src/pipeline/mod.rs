@@ -5,6 +5,7 @@ mod certificate_prefetcher;
 mod certificate_server;
 mod certification;
 mod executed_state;
+mod prepare_phase;
 mod rollback_backoff;
 mod speculation;
 #[cfg(test)]

@@ -11,6 +11,7 @@ use mojave_types::storage::Log;
 use mojave_types::{BlockHeader, Height, VerifiedItems};
 
 use super::certification::PendingBlock;
+use super::prepare_phase::PreparePhase;
 use super::rollback_backoff::RollbackBackoff;
 use crate::config::Config;
 use crate::effect::HaltCause;
@@ -87,10 +88,12 @@ impl Speculation {
         self.stage = Stage::Tentative(Box::new(tentative));
     }
 
-    /// Signs the tentative blocks once the own proposal is durable, and passes each to `push`.
+    /// Signs the tentative blocks once the own proposal is durable, and passes each to `push`. While a peer lags, it only sends
+    /// prepare signatures.
     pub fn sign_blocks(
         &mut self,
         config: &Config,
+        prepare_phase: &PreparePhase,
         log: &mut dyn Log,
         outbox: &mut Outbox,
         mut push: impl FnMut(&ExecutedBlock, BlockSignature, &mut Outbox),
@@ -103,6 +106,11 @@ impl Speculation {
         let is_durable = tentative.commit.durable_after <= log.get_durable_end();
         for pending in tentative.blocks.iter_mut().filter(|pending| is_durable && !pending.is_pushed) {
             let header = &pending.block.header;
+            if prepare_phase.is_required() {
+                let broadcast_signature = || prepare_phase.broadcast_signature(header, true, outbox);
+                pending.tentative_prepare_signature.get_or_insert_with(broadcast_signature);
+                continue;
+            }
             let signature = BlockSignature::new(config, header.height, header.compute_hash());
             outbox.broadcast(PeerMessage::TentativeSignature(signature));
             push(&pending.block, signature, outbox);

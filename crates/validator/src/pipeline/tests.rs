@@ -57,6 +57,7 @@ impl Test {
                     snapshot: None,
                     durable_after: LogPosition(0),
                     tentative_signature: None,
+                    tentative_prepare_signature: None,
                     is_pushed: false,
                 },
                 START,

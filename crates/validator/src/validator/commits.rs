@@ -130,7 +130,7 @@ impl Validator {
         if self.pipeline.speculation.find_decided_height().is_some() {
             return;
         }
-        let executor = self.pipeline.executor();
+        let executor = &self.pipeline.state.executor;
         if let Some(error) = executor.get_error() {
             return self.outbox.halt(HaltCause::OutdatedRelease, error.to_string());
         }
@@ -143,7 +143,9 @@ impl Validator {
         self.sealed.volumes.set_tasks(sealed.get_pending_seal(), sealed.get_volumes());
         self.sealed.volumes.is_seal_urgent = sealed.has_unsealed_residue();
         self.consensus.set_protocol_version(executor.get_system_config().protocol_version);
-        self.sync.set_move_tasks(executor.get_height(), executor.list_move_tasks(self.config.id.index), now);
+        let tasks = executor.list_move_tasks(self.config.id.index);
+        self.pipeline.certification.prepare_phase.follow_execution(executor, &tasks);
+        self.sync.set_move_tasks(executor.get_height(), tasks, now);
     }
 
     /// Sends the signatures that the durable log permits to the committee, to other shards and to clients.
@@ -156,13 +158,20 @@ impl Validator {
                 relay.push_signed_block(block, signed, &mut state.executor, outbox);
                 clients.notify_watchers_tentatively(block, signed.signature, outbox);
             };
+            certification.prepare_blocks(&mut *self.log, &mut self.outbox);
             let durable_end = self.log.get_durable_end();
             while let Some((pending, signed)) = certification.sign_next_block(durable_end, &mut self.outbox) {
                 if !std::mem::replace(&mut pending.is_pushed, true) {
                     push(&pending.block, signed, &mut self.outbox);
                 }
             }
-            speculation.sign_blocks(&self.config, &mut *self.log, &mut self.outbox, push);
+            speculation.sign_blocks(
+                &self.config,
+                &certification.prepare_phase,
+                &mut *self.log,
+                &mut self.outbox,
+                push,
+            );
         }
     }
 

@@ -97,10 +97,11 @@ impl Validator {
             compute_batch_weight,
             seed: rng.random(),
         };
-        let pipeline = Pipeline::open(config.clone(), store.clone(), archive, &mut rng);
+        let mut pipeline = Pipeline::open(config.clone(), store.clone(), archive, &mut rng);
         let position = pipeline.executor().get_position();
         let sync = SyncService::open(sync_config, store, position, now);
         let mut consensus = Consensus::open(consensus_config, position, condition, &mut *log, now);
+        pipeline.certification.prepare_phase.set_replayed_certificate(consensus.take_replayed_certificate());
         consensus.observe_snapshot_time(pipeline.executor().get_header().ledger_time_ms, now);
         let mut validator = Self {
             outbox: Outbox::new(&config),
@@ -205,6 +206,10 @@ impl Validator {
             }
             PeerMessage::TentativeSignature(signature) => {
                 certification.handle_tentative_signature(from.index, signature);
+                cost::TABLE_ENTRY
+            }
+            PeerMessage::PrepareSignature { signature, is_tentative } => {
+                certification.handle_prepare_signature(from.index, signature, is_tentative);
                 cost::TABLE_ENTRY
             }
             PeerMessage::GetCertificate { certified, executed } => {

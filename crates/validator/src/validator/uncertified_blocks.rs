@@ -2,7 +2,7 @@
 //!
 //! The lost validators may have certified them, and told clients. Any f+1 correct survivors include a signer of each
 //! certificate, from which the others fetch what the block rests on. So all of them can execute it, and a restore keeps
-//! it on their f+1 signatures.
+//! it on their f+1 signatures. If one of them lags too far for that, the signer has a `PreparedCertificate`.
 
 use mojave_types::archive::{ArchiveReply, UncertifiedSignature};
 use mojave_types::storage::allow_blocking_reads;
@@ -52,6 +52,10 @@ impl Validator {
         });
         let reply = ArchiveReply::UncertifiedSignatures(signatures.collect());
         self.outbox.reply(client, ServerMessage::Archive(reply));
+        if let Some(certificate) = self.pipeline.certification.build_prepared_certificate() {
+            let reply = ArchiveReply::PreparedCertificate(Box::new(certificate));
+            self.outbox.reply(client, ServerMessage::Archive(reply));
+        }
     }
 
     /// The caller must have checked that `client` is an archiver. There is no reply if the block is not uncertified.

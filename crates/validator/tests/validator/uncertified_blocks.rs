@@ -1,6 +1,6 @@
 //! What f+1 survivors give the archiver after the other validators have certified a block and were lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use mojave_crypto::Digest;
 use mojave_types::archive::ArchiveReply;
@@ -10,8 +10,8 @@ use mojave_validator::{PeerMessage, Tuning};
 
 use crate::committee::Committee;
 
-/// Returns the header hashes that member `index` signs at a poll of the archiver.
-fn poll_signed_hashes(committee: &mut Committee, index: usize) -> Vec<Digest> {
+/// Returns the replies of member `index` to a poll of the archiver.
+fn poll_replies(committee: &mut Committee, index: usize) -> Vec<ArchiveReply> {
     committee.replies.clear();
     committee.members[index]
         .validator
@@ -19,8 +19,17 @@ fn poll_signed_hashes(committee: &mut Committee, index: usize) -> Vec<Digest> {
         .unwrap()
         .report_uncertified_blocks(ClientId(9), committee.now);
     committee.run_for_ms(1000);
-    let signatures = committee.replies.drain(..).flat_map(|(_, reply)| match reply {
-        ServerMessage::Archive(ArchiveReply::UncertifiedSignatures(signatures)) => signatures,
+    let replies = committee.replies.drain(..).filter_map(|(_, reply)| match reply {
+        ServerMessage::Archive(reply) => Some(reply),
+        _ => None,
+    });
+    replies.collect()
+}
+
+/// Returns the header hashes that member `index` signs at a poll of the archiver.
+fn poll_signed_hashes(committee: &mut Committee, index: usize) -> Vec<Digest> {
+    let signatures = poll_replies(committee, index).into_iter().flat_map(|reply| match reply {
+        ArchiveReply::UncertifiedSignatures(signatures) => signatures,
         _ => Vec::new(),
     });
     signatures.map(|signed| signed.header_hash).collect()
@@ -100,8 +109,8 @@ fn block_that_is_executed_for_the_archiver_is_not_signed_before_its_decision() {
     assert!(poll_signed_hashes(&mut committee, 1).is_empty());
 }
 
-/// Stops member 1, and settles transfers for `absence_s` seconds, with one snapshot per second.
-fn start_with_absent_member(absence_s: u64) -> Committee {
+/// Stops member 1, and settles transfers for `absence_ms`, with one snapshot per second.
+fn start_with_absent_member(absence_ms: u64) -> Committee {
     let mut genesis = Genesis { protocol_version: ProtocolVersion::LATEST, ..build_genesis(1, 4) };
     genesis.parameters.snapshot_interval_ms = 1000;
     let mut tuning = Tuning::default();
@@ -109,9 +118,9 @@ fn start_with_absent_member(absence_s: u64) -> Committee {
     let mut committee = Committee::start_with_genesis(genesis, [ProtocolVersion::LATEST; 4], tuning);
     committee.open_accounts(0..1);
     committee.members[1].validator = None;
-    for _ in 0..20 * absence_s {
+    for _ in 0..absence_ms / 100 {
         committee.submit_operation(Operation::Transfer { to: AccountId([2; 16]), amount: 1 });
-        committee.run_for_ms(50);
+        committee.run_for_ms(100);
     }
     committee.run_for_ms(200);
     committee
@@ -141,20 +150,108 @@ fn lose_quorum(committee: &mut Committee, isolation_ms: u64) -> Option<Digest> {
 fn poll_stored_hashes(committee: &mut Committee) -> Vec<Digest> {
     let polls = (0..8).map(|_| [0, 1].map(|index| poll_signed_hashes(committee, index)));
     let [first, second] = Vec::from_iter(polls).pop().unwrap();
-    first.into_iter().filter(|hash| second.contains(hash)).collect()
+    let mut hashes = Vec::from_iter(first.into_iter().filter(|hash| second.contains(hash)));
+    for reply in poll_replies(committee, 0) {
+        if let ArchiveReply::PreparedCertificate(certificate) = reply {
+            assert!(certificate.is_valid(&committee.network));
+            hashes.extend(certificate.iter_headers().map(BlockHeader::compute_hash));
+        }
+    }
+    hashes
 }
 
 #[test]
-#[should_panic(expected = "a certified block is lost")]
 fn certified_block_is_stored_although_one_of_two_survivors_is_behind_the_log() {
-    let mut case_count = 0;
-    for isolation_ms in 0..30 {
-        let mut committee = start_with_absent_member(5);
-        let Some(expected) = lose_quorum(&mut committee, isolation_ms) else { continue };
-        case_count += 1;
-        committee.restart_member(1, ProtocolVersion::LATEST);
-        let stored = poll_stored_hashes(&mut committee);
-        assert!(stored.contains(&expected), "a certified block is lost after isolation at {isolation_ms} ms");
+    // After 500 ms, member 1 can still catch up from the log of member 0.
+    for (absence_ms, restarts) in [(5000, false), (5000, true), (500, true)] {
+        let mut case_count = 0;
+        for isolation_ms in 0..30 {
+            let mut committee = start_with_absent_member(absence_ms);
+            let Some(expected) = lose_quorum(&mut committee, isolation_ms) else { continue };
+            case_count += 1;
+            (usize::from(!restarts)..2)
+                .for_each(|index| committee.restart_member(index, ProtocolVersion::LATEST));
+            assert!(
+                poll_stored_hashes(&mut committee).contains(&expected),
+                "a certified block is lost after an absence of {absence_ms} ms and isolation at {isolation_ms} ms"
+            );
+        }
+        assert!(case_count > 0, "no case has lost a certificate after an absence of {absence_ms} ms");
     }
-    assert!(case_count > 0, "no case has lost a certificate");
+}
+
+fn is_block_signature(message: &PeerMessage) -> bool {
+    matches!(message, PeerMessage::TentativeSignature(_) | PeerMessage::BlockSignature(_))
+}
+
+fn is_prepare_signature(message: &PeerMessage) -> bool {
+    matches!(message, PeerMessage::PrepareSignature { .. })
+}
+
+/// Runs for `duration_ms`, and returns the delivered messages with their senders. It drops those for which `is_dropped` holds.
+fn collect_messages(
+    committee: &mut Committee,
+    duration_ms: u64,
+    is_dropped: impl Fn(usize, &PeerMessage) -> bool,
+) -> Vec<(usize, PeerMessage)> {
+    let mut messages = Vec::new();
+    for _ in 0..duration_ms {
+        committee.run_for_ms(1);
+        committee.in_flight.retain(|(_, to, message)| !is_dropped(*to, message));
+        messages.extend(committee.in_flight.iter().map(|(from, _, message)| (*from, message.clone())));
+    }
+    messages
+}
+
+#[test]
+fn block_is_signed_only_after_its_prepared_certificate_is_durable() {
+    let mut committee = start_with_absent_member(5000);
+    let height = committee.get_status(0).certified_height;
+    for _ in 0..3 {
+        committee.submit_operation(Operation::Transfer { to: AccountId([2; 16]), amount: 1 });
+        let messages = collect_messages(&mut committee, 200, |_, message| is_prepare_signature(message));
+        assert!(!messages.iter().any(|(_, message)| is_block_signature(message)));
+    }
+    committee.members[0].is_log_stalled = true;
+    let messages = collect_messages(&mut committee, 2000, |_, _| false);
+    let signers = messages.iter().filter(|(_, message)| is_block_signature(message)).map(|(from, _)| *from);
+    assert_eq!(BTreeSet::from_iter(signers), [2, 3].into());
+
+    committee.members[0].is_log_stalled = false;
+    committee.run_for_ms(100);
+    assert!(committee.get_status(0).certified_height >= height + 3);
+}
+
+#[test]
+fn prepared_certificate_of_the_newest_block_proves_the_earlier_ones() {
+    let mut committee = start_with_absent_member(5000);
+    for _ in 0..3 {
+        committee.submit_operation(Operation::Transfer { to: AccountId([2; 16]), amount: 1 });
+        collect_messages(&mut committee, 200, |_, message| is_prepare_signature(message));
+    }
+    let is_dropped = |to, message: &PeerMessage| {
+        to == 0 && (is_block_signature(message) || matches!(message, PeerMessage::Certificate(_)))
+    };
+    collect_messages(&mut committee, 2000, is_dropped);
+    let [own_height, lost_height] = [0, 2].map(|index| committee.get_status(index).certified_height);
+    assert!(lost_height >= own_height + 3);
+    (2..4).for_each(|index| committee.members[index].validator = None);
+    committee.restart_member(1, ProtocolVersion::LATEST);
+    assert_eq!(poll_stored_hashes(&mut committee).len() as u64, lost_height - own_height);
+}
+
+#[test]
+fn prepare_phase_ends_once_the_absent_member_has_caught_up() {
+    let mut committee = start_with_absent_member(5000);
+    let has_prepare_signatures = |committee: &mut Committee| {
+        committee.submit_operation(Operation::Transfer { to: AccountId([2; 16]), amount: 1 });
+        let messages = collect_messages(committee, 500, |_, _| false);
+        assert!(messages.iter().any(|(_, message)| is_block_signature(message)));
+        messages.iter().any(|(_, message)| is_prepare_signature(message))
+    };
+    assert!(has_prepare_signatures(&mut committee));
+    committee.restart_member(1, ProtocolVersion::LATEST);
+    committee.run_for_ms(3000);
+    has_prepare_signatures(&mut committee);
+    assert!(!(0..8).any(|_| has_prepare_signatures(&mut committee)));
 }

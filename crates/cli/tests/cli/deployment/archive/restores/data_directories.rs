@@ -241,3 +241,43 @@ fn settled_transfers_whose_certificates_no_survivor_has_are_restored() {
     fixture.start_restored_network();
     fixture.assert_each_request_is_paid_once();
 }
+
+#[test]
+fn settled_transfers_are_restored_from_one_survivor_if_the_other_is_behind_its_log() {
+    let _lock = lock_machine();
+    let settings = format!("{NO_SNAPSHOTS}\nsnapshot_interval_entries = 100");
+    let mut fixture = Fixture::create_with_wallets_and_settings(&settings);
+    fixture.hosts.remove(1).stop_gracefully();
+    // Shard 0 takes a snapshot after every 50 transfers, and none among the last ones.
+    (0..110).for_each(|_| fixture.settle_transfer(0, 2));
+    let archive = fixture.open_archive(fixture.client.network().clone());
+    let read_height =
+        |fixture: &Fixture| fixture.client.read_shard(ShardId(0), Query::Header).wait().unwrap().height;
+    let archived_height = read_height(&fixture);
+    wait_until("the archive is level", || archive.find_last_height(ShardId(0)).unwrap() >= archived_height);
+    fixture.archiver = None;
+    (0..4).for_each(|_| fixture.settle_transfer(0, 2));
+    let height = read_height(&fixture);
+    fixture.hosts.drain(..).for_each(HostProcess::stop_gracefully);
+    fs::remove_dir_all(fixture.get_data_path(1, 0).join("archive")).unwrap();
+    (3..=4).for_each(|host| fixture.delete_data(host, ""));
+
+    // Host 2 could add nothing, so it stays stopped.
+    fixture.hosts = vec![fixture.deployment.start_host(1)];
+    fixture.restart_archiver("");
+    wait_until("the archiver has stored the survivor's blocks", || {
+        let archive =
+            fixture.open_archive(fixture.client.network().clone()).with_uncertified_blocks().unwrap();
+        archive.find_last_height(ShardId(0)).unwrap() >= height
+    });
+    assert!(archive.find_last_height(ShardId(0)).unwrap() < height);
+    fixture.hosts.drain(..).for_each(HostProcess::stop_gracefully);
+    fixture.archiver = None;
+
+    fixture.restore_hosts(1..=4, "--max-discarded-blocks 100");
+    fixture.start_restored_network();
+    fixture.assert_each_request_is_paid_once();
+    fixture.settle_transfer(0, 1);
+    fixture.wait_until_archived();
+    fixture.deployment.run_command("archive verify --network h1 --archive storage/bucket/ledger");
+}
