@@ -2,6 +2,7 @@
 //!
 //! Unlike a block, a snapshot has no certificate. Its reader names the key that it trusts.
 
+use std::cmp::Reverse;
 use std::io::{self, Cursor, Read, Write};
 
 use anyhow::{Context, Result};
@@ -137,8 +138,9 @@ impl Archive {
         Ok(times_ms.into_iter().rev().collect())
     }
 
-    /// Returns a finished snapshot of `ledger_time_ms` that `signer` has signed.
-    pub fn find_snapshot(&self, ledger_time_ms: u64, signer: PublicKey) -> Result<Option<Snapshot>> {
+    /// Returns the finished snapshots of `ledger_time_ms` that `signer` has signed, newest first. Several share that time
+    /// while one shard's ledger time stands still ahead of the others.
+    pub fn list_snapshots(&self, ledger_time_ms: u64, signer: PublicKey) -> Result<Vec<Snapshot>> {
         self.search_manifests(ledger_time_ms, |confirmed| confirmed.archiver.key == Some(signer))
     }
 
@@ -147,27 +149,29 @@ impl Archive {
         let is_kept = |confirmed: &Confirmed<Snapshot>| {
             !confirmed.value.headers.iter().any(|header| self.objects.network.is_discarded(header))
         };
-        let mut results =
-            self.list_snapshot_times()?.into_iter().map(|time_ms| self.search_manifests(time_ms, is_kept));
-        results.find_map(Result::transpose).transpose()
+        let find_newest = |time_ms| Ok(self.search_manifests(time_ms, is_kept)?.into_iter().next());
+        self.list_snapshot_times()?.into_iter().map(find_newest).find_map(Result::transpose).transpose()
     }
 
+    /// Returns the snapshots with the most blocks first.
     fn search_manifests(
         &self,
         ledger_time_ms: u64,
         is_accepted: impl Fn(&Confirmed<Snapshot>) -> bool,
-    ) -> Result<Option<Snapshot>> {
+    ) -> Result<Vec<Snapshot>> {
         let directory = format!("{}/manifest", get_directory(ledger_time_ms));
+        let mut snapshots = Vec::new();
         for digest in self.objects.list_objects(&directory, |name, _| name.parse::<Digest>().ok())? {
             let bytes =
                 ignore_damage(self.objects.read(&format!("{directory}/{digest}"), MAX_MANIFEST_BYTES))?;
             let confirmed: Option<Confirmed<Snapshot>> =
                 bytes.and_then(|bytes| decode_confirmed(&self.objects.network, DIRECTORY, &bytes));
-            if let Some(confirmed) = confirmed.filter(&is_accepted) {
-                return Ok(Some(confirmed.value));
-            }
+            snapshots.extend(confirmed.filter(&is_accepted).map(|confirmed| confirmed.value));
         }
-        self.confirm_absence(Ok(None), Option::is_none)
+        snapshots.sort_by_key(|snapshot| {
+            Reverse(snapshot.headers.iter().map(|header| u128::from(header.height.0)).sum::<u128>())
+        });
+        self.confirm_absence(Ok(snapshots), Vec::is_empty)
     }
 
     pub fn open_snapshot<'a>(&'a self, snapshot: &'a Snapshot) -> SnapshotReader<'a> {

@@ -12,6 +12,7 @@ mod channels;
 mod executor;
 mod expiry_ticks;
 pub mod genesis;
+mod hold_ends;
 mod hops;
 mod load;
 mod moves;

@@ -83,6 +83,15 @@ fn find_unused_generation(archive: &Archive, lost: &Network) -> Result<usize> {
     Ok(generation)
 }
 
+/// Returns `previous` with `restore`, and further restores up to the number `generation`. Those have the same cut, since a
+/// skipped generation keeps no block. They equal the restore of a host whose genesis has that generation.
+fn append_restore(previous: &[Restore], restore: Restore, generation: usize) -> Vec<Restore> {
+    let repetition = Restore { uncertified_blocks: Vec::new(), ..restore.clone() };
+    let mut restores = [previous, &[restore]].concat();
+    restores.resize(generation, repetition);
+    restores
+}
+
 /// Returns `lost` without its last restores, as far as the archive has no block of them. Their cuts may hide blocks that were
 /// archived later.
 fn find_archived_network(archive: &Archive, lost: &Network, replay: &Replay) -> Result<Arc<Network>> {
@@ -100,12 +109,8 @@ pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -
     let (lost, begun) = find_lost_network(location, own)?;
     let archive = Archive::open(location, lost.clone())?.with_retries().with_uncertified_blocks()?;
     let generation = find_unused_generation(&archive, &lost)?;
-    // A skipped generation gets the same cut, and so keeps no block.
-    let extend_restores = |restore: Restore| {
-        let mut restores = lost.genesis.restores.clone();
-        restores.resize(generation, restore);
-        replace_restores(&lost, restores)
-    };
+    let extend_restores =
+        |restore| replace_restores(&lost, append_restore(&lost.genesis.restores, restore, generation));
     let newest = begun.clone().map_or(Ok(lost.clone()), extend_restores)?;
     let workspace = Workspace::create(&directory.0)?;
     let survivors = Survivors::open(directory, &validators, &newest, lost.get_generation())?;
@@ -145,4 +150,18 @@ pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -
         report.is_restored = true;
     }
     Ok(report)
+}
+
+#[cfg(test)]
+mod tests {
+    use mojave_types::{BlockHeader, Height};
+
+    use super::*;
+
+    #[test]
+    fn hosts_agree_whether_or_not_their_genesis_has_the_skipped_generation() {
+        let cut = Restore { heights: vec![Height(5)], shard_times_ms: vec![7], ..Restore::default() };
+        let first = Restore { uncertified_blocks: vec![BlockHeader::default().compute_id()], ..cut.clone() };
+        assert_eq!(append_restore(&[], first.clone(), 2), append_restore(&[first], cut, 2));
+    }
 }

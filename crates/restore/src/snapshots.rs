@@ -65,18 +65,17 @@ pub fn start_replay(
     let mut start = ReplayStart::default();
     if let Some(signer) = signer {
         for time_ms in archive.list_snapshot_times()? {
-            let snapshot = archive.find_snapshot(time_ms, signer)?;
-            let Some(snapshot) = snapshot.filter(|snapshot| snapshot.headers.iter().all(is_kept)) else {
-                continue;
-            };
-            match ReplayedStore::load(network, workspace, &mut archive.open_snapshot(&snapshot)) {
-                Ok(replayed) => {
-                    return Ok((replayed, ReplayStart { snapshot_time_ms: Some(time_ms), ..start }));
+            let snapshots = archive.list_snapshots(time_ms, signer)?;
+            for snapshot in snapshots.iter().filter(|snapshot| snapshot.headers.iter().all(is_kept)) {
+                match ReplayedStore::load(network, workspace, &mut archive.open_snapshot(snapshot)) {
+                    Ok(replayed) => {
+                        return Ok((replayed, ReplayStart { snapshot_time_ms: Some(time_ms), ..start }));
+                    }
+                    Err(error) if is_snapshot_unusable(&error) => {
+                        start.snapshot_errors.push(format!("snapshot {time_ms} is unusable: {error:#}"))
+                    }
+                    Err(error) => return Err(error.context(format!("cannot load snapshot {time_ms}"))),
                 }
-                Err(error) if is_snapshot_unusable(&error) => {
-                    start.snapshot_errors.push(format!("snapshot {time_ms} is unusable: {error:#}"))
-                }
-                Err(error) => return Err(error.context(format!("cannot load snapshot {time_ms}"))),
             }
         }
     }

@@ -386,6 +386,16 @@ impl RowKey {
         })
     }
 
+    /// Returns the start and the end of the table with the results of [`Self::for_event_page`].
+    pub fn get_event_range(partition: Partition) -> (Self, Self) {
+        let prefix = Self::for_table(partition, EVENT_TABLE);
+        (prefix, prefix.get_prefix_end())
+    }
+
+    pub fn is_event_page(&self) -> bool {
+        self.get_table() == EVENT_TABLE && self.get_fields().len() > size_of::<AccountId>()
+    }
+
     pub fn classify_bucket_row(&self) -> BucketRowKind {
         match self.get_table() {
             LATE_RECORD_TABLE => BucketRowKind::LateRecord,

@@ -8,6 +8,7 @@
 mod account_cache;
 mod accounts;
 mod bucket;
+mod canonical_rows;
 mod config;
 mod cpu_cache;
 mod deferred_reads;
@@ -37,6 +38,7 @@ mod write_log;
 pub use account_cache::AccountSlot;
 pub use accounts::{AccountStore, read_stored_account};
 pub use bucket::{Bucket, BucketStatus, BucketSummary, BucketTable};
+pub use canonical_rows::{expand_record, visit_canonical_rows};
 pub use config::{CacheConfig, PREFETCH_BATCH_SIZE};
 pub use cpu_cache::prefetch_value;
 pub use deferred_reads::StoreReads;

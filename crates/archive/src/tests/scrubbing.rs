@@ -61,3 +61,17 @@ fn newest_snapshot_is_reported_with_the_age_of_the_next_block() {
     fixture.store_blocks(3, &blocks[2..]);
     assert_eq!(read_gauges(), (2, true));
 }
+
+#[test]
+fn snapshots_of_one_ledger_time_are_ordered_by_height() {
+    let fixture = Fixture::new();
+    let credential = create_credential(&fixture.network, "operator", true);
+    for height in (1..=8).map(Height) {
+        let mut writer = fixture.archive.create_snapshot(vec![BlockHeader { height, ..Default::default() }]);
+        writer.write_all(b"state").unwrap();
+        writer.finish(&credential).unwrap();
+        assert_eq!(fixture.archive.find_newest_snapshot().unwrap().unwrap().headers[0].height, height);
+    }
+    let snapshots = fixture.archive.list_snapshots(0, credential.secret_key.public_key()).unwrap();
+    assert!(snapshots.iter().map(|snapshot| snapshot.headers[0].height.0).eq((1..=8).rev()));
+}

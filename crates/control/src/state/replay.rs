@@ -1,6 +1,6 @@
 //! Rebuilds the control state from the events of the control shard, for a restore.
 
-use mojave_types::{Epoch, MoveId, Ownership, ShardEvent, SystemConfig};
+use mojave_types::{Epoch, MoveId, Network, Ownership, ShardEvent, SystemConfig};
 
 use super::ControlState;
 
@@ -31,7 +31,12 @@ impl ControlState {
     }
 
     /// Makes `epoch` the first after a restore. Returns the moves that this aborts, and the configuration.
-    pub fn start_generation(&mut self, epoch: Epoch) -> (Vec<MoveId>, SystemConfig) {
+    ///
+    /// It resets what no block determines, so that a replay from the validators' state ends like one from genesis.
+    pub fn start_generation(&mut self, network: &Network, epoch: Epoch) -> (Vec<MoveId>, SystemConfig) {
+        let Self { loads, reported_at_ms, move_ended_at_ms, system, .. } = Self::new(network);
+        (self.loads, self.reported_at_ms, self.move_ended_at_ms) = (loads, reported_at_ms, move_ended_at_ms);
+        self.system.supported_versions = system.supported_versions;
         self.ownership.epoch = epoch;
         // Every shard starts with the accepted changes, so they need no further epoch.
         self.system.take_change(0);

@@ -80,9 +80,15 @@ impl Executor {
     }
 
     /// Returns whether a hold has ended in `downtime_ms`, the time since a long stop, and no request has executed since.
+    /// It may read the store.
     pub fn has_hold_end_in(&self, downtime_ms: &Range<u64>) -> bool {
+        let ledger_time_ms = self.get_header().ledger_time_ms;
         self.entry_time_ms <= downtime_ms.start
-            && self.get_hold_end_ms().is_some_and(|end_ms| end_ms <= downtime_ms.end)
+            && self
+                .block
+                .hold_ends
+                .find_next_ms(&self.state, ledger_time_ms)
+                .is_some_and(|end_ms| end_ms <= downtime_ms.end)
     }
 
     /// Returns how many rows requests and queries have read. It wraps around.

@@ -233,6 +233,7 @@ impl MigrationDestination {
         let bucket =
             self.enter_phase(state, id, Phase::Activated).expect("a switched move is never aborted").bucket;
         state.activate_bucket(bucket, Partition::for_move(id), summary);
+        block.hold_ends = Default::default();
         let totals = &mut block.header.totals;
         totals.received = totals.received.wrapping_add(summary.held);
         let size_bytes =

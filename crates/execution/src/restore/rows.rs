@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_state::keys::RowKey;
-use mojave_state::{Bucket, BucketStatus, BucketTable};
+use mojave_control::{SaleForecast, UpcomingSale};
+use mojave_ledger::EventRow;
+use mojave_state::keys::{RowKey, decode_row};
+use mojave_state::{Bucket, BucketStatus, BucketTable, expand_record, visit_canonical_rows};
 use mojave_types::storage::{ChangeSet, ChangeVisitor, Partition, SharedReader, Watermarks};
 use mojave_types::{
-    BucketId, CONTROL_SHARD, Certificate, Epoch, EventId, MoveId, Ownership, ShardEvent, ShardId,
+    BucketId, CONTROL_SHARD, Certificate, Epoch, EventId, MoveId, Ownership, SeatRange, ShardEvent, ShardId,
     SystemConfig, Value, encode,
 };
 
@@ -47,7 +49,7 @@ pub struct RestoredShard {
     pub watermark_ms: u64,
 }
 
-/// Copies the unexpired rows of some buckets to the partitions of their owner.
+/// Copies the unexpired rows of some buckets to the partitions of their owner, alike from any start of the replay.
 struct BucketCopies {
     store: SharedReader,
     buckets: Vec<(BucketId, Bucket)>,
@@ -59,12 +61,10 @@ impl ChangeSet for BucketCopies {
             let source = Partition::for_genesis(*id);
             let watermarks =
                 Watermarks { watermark_ms: bucket.summary.watermark_ms, ..Watermarks::default() };
-            self.store.scan(&source.prefix(), &source.end(), &mut |key, value| {
-                if !watermarks.is_expired(key) {
-                    let key = RowKey::from_suffix(bucket.partition, RowKey::from_bytes(key).get_suffix());
-                    visit(key.as_bytes(), Some(value));
+            visit_canonical_rows(&*self.store, source, |key, value| {
+                if !watermarks.is_expired(key.as_bytes()) {
+                    visit(RowKey::from_suffix(bucket.partition, key.get_suffix()).as_bytes(), Some(value));
                 }
-                true
             });
         }
     }
@@ -83,7 +83,7 @@ impl Replay {
     pub fn build_shard(&self, shard: ShardId, epoch: Epoch, position: Vec<u8>) -> RestoredShard {
         let (store, progress) = (&self.ledger.state.store, &self.shards[shard.index()]);
         let mut control = self.control.clone();
-        let (aborted_ids, config) = control.start_generation(epoch);
+        let (aborted_ids, config) = control.start_generation(&self.network, epoch);
         let ownership = Arc::new(control.get_ownership().clone());
         let restore_bucket = |id| match ownership.get_owner(id) == shard {
             true => self.build_bucket(id),
@@ -93,6 +93,11 @@ impl Replay {
 
         let mut rows = self.build_restore_rows(shard, &ownership, &buckets, (&aborted_ids, &config));
         let is_control = shard == CONTROL_SHARD;
+        if is_control && config.protocol_version.find_config().is_some_and(|config| config.forecasts_sales) {
+            let forecast =
+                Some(self.build_forecast()).filter(|forecast| *forecast != SaleForecast::default());
+            rows.extend(forecast.map(|forecast| (RowKey::for_sale_forecast(), encode(&forecast))));
+        }
         let system = SystemRow {
             config,
             control: is_control.then(|| control.system.clone()),
@@ -120,13 +125,33 @@ impl Replay {
         }
     }
 
+    /// Announcements of sales are in no block, so it reads the ranges that have not opened.
+    fn build_forecast(&self) -> SaleForecast {
+        let mut forecast = SaleForecast::default();
+        for bucket in list_buckets() {
+            let time_ms = self.get_header(self.control.get_ownership().get_owner(bucket)).ledger_time_ms;
+            let (start, end) = RowKey::get_event_range(Partition::for_genesis(bucket));
+            self.ledger.state.store.scan(start.as_bytes(), end.as_bytes(), &mut |key, value| {
+                let page = RowKey::from_bytes(key).is_event_page().then(|| decode_row::<EventRow>(value));
+                for SeatRange { opens_at_ms, seat_count, .. } in page.unwrap_or_default().ranges {
+                    if opens_at_ms > time_ms {
+                        forecast.add_sale(UpcomingSale { bucket, opens_at_ms, seat_count }, time_ms);
+                    }
+                }
+                true
+            });
+        }
+        forecast
+    }
+
     fn build_bucket(&self, id: BucketId) -> Bucket {
         let mut summary = self.ledger.state.buckets[id].summary;
         summary.watermark_ms = self.get_watermark_ms(id);
         let (start, end) = RowKey::get_record_range(Partition::for_genesis(id), summary.watermark_ms);
         self.ledger.state.store.scan(start.as_bytes(), end.as_bytes(), &mut |key, value| {
-            summary.record_bytes[0] += (key.len() + value.len()) as u64;
-            summary.record_end_ms = RowKey::from_bytes(key).parse_request_key().id.timestamp_ms() + 1;
+            let key = RowKey::from_bytes(key);
+            summary.record_bytes[0] += (key.as_bytes().len() + expand_record(&key, value).len()) as u64;
+            summary.record_end_ms = key.parse_request_key().id.timestamp_ms() + 1;
             true
         });
         let partition = self.partitions[id.index()];

@@ -244,3 +244,40 @@ fn recalls_that_fail_free_no_escrow() {
     assert_eq!(sale.run_as_issuer(build_transfer(INITIAL_BALANCE)), Settled);
     sale.test.verify_history();
 }
+
+#[test]
+fn ends_of_holds_are_known_after_a_move_and_after_a_restore() {
+    for (is_seat_hold, is_restored) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut test = TestNetwork::new(2);
+        let [owner, other] = test.get_wallets();
+        let has_hold_end = |test: &mut TestNetwork, shard, duration_ms| {
+            let downtime_ms = test.now_ms..test.now_ms + duration_ms;
+            test.get_executor(shard).has_hold_end_in(&downtime_ms)
+        };
+        assert!(!has_hold_end(&mut test, 0, HOLD_MS) && !has_hold_end(&mut test, 1, HOLD_MS));
+        if is_seat_hold {
+            let range =
+                SeatRange { first_seat: 0, seat_count: 2, terms: DERIVED_TICKET_TERMS, opens_at_ms: 0 };
+            let rules = SaleRules { hold_ms: Some(600_000), ..SaleRules::default() };
+            let event = EventId { issuer: owner, number: 7 };
+            assert_eq!(test.run(owner, Operation::IssueTickets { event_number: 7, range }), Settled);
+            assert_eq!(test.run(owner, Operation::SetSaleRules { event_number: 7, rules }), Settled);
+            let hold = Operation::HoldSeats { event, seats: SeatChoice::Any(1), max_total: 5000 };
+            assert_eq!(test.run(other, hold), Settled);
+        } else {
+            hold_funds(&mut test, owner, other, 1).unwrap();
+        }
+        assert!(has_hold_end(&mut test, 0, HOLD_MS));
+        if is_restored {
+            let replay = test.replay_blocks(&[usize::MAX; 2], |_| 0);
+            test.restore_from(&replay);
+        } else {
+            test.move_bucket(owner.bucket(), 1);
+        }
+        let shard = test.find_active_shard(owner.bucket()).unwrap();
+        assert_eq!(
+            [60_000, HOLD_MS].map(|duration_ms| has_hold_end(&mut test, shard, duration_ms)),
+            [false, true]
+        );
+    }
+}

@@ -13,7 +13,7 @@ use crate::harness::*;
 /// A network and the volumes of all its shards.
 pub struct SealingNetwork {
     pub test: TestNetwork,
-    volumes: SharedVolumeStore,
+    pub volumes: SharedVolumeStore,
 }
 
 impl SealingNetwork {
@@ -22,7 +22,10 @@ impl SealingNetwork {
     }
 
     pub fn with_parameters(parameters: Parameters) -> Self {
-        let test = TestNetwork::with_parameters(3, parameters);
+        Self::from_network(TestNetwork::with_parameters(3, parameters))
+    }
+
+    pub fn from_network(test: TestNetwork) -> Self {
         Self { test, volumes: MemoryDisk::default().open().volumes }
     }
 
@@ -72,7 +75,7 @@ impl SealingNetwork {
     /// Finishes all moves, and seals their residues.
     pub fn seal_residues(&mut self) {
         self.test.drain();
-        for shard in 0..3 {
+        for shard in 0..self.test.shards.len() as u16 {
             while self.test.get_executor(shard).borrow_sealed().has_unsealed_residue() {
                 self.test.now_ms += 1000;
                 self.test.drain();

@@ -84,3 +84,19 @@ fn sale_of_another_shard_is_forecast_while_the_control_shards_ledger_time_is_ahe
     });
     assert_eq!(is_forecast, [false, true, false]);
 }
+
+#[test]
+fn announced_sale_is_forecast_after_a_restore() {
+    let mut test = TestNetwork::new(2);
+    let (issuer, opens_at_ms) = (test.get_wallet(3), test.now_ms + 100_000);
+    let range = SeatRange { first_seat: 0, seat_count: 6000, terms: DERIVED_TICKET_TERMS, opens_at_ms };
+    assert_eq!(test.run(issuer, Operation::IssueTickets { event_number: 0, range }), Status::Settled);
+    let replay = test.replay_blocks(&[usize::MAX; 2], |_| 0);
+    test.restore_from(&replay);
+    test.commit(1, vec![Item::Tick]);
+    for _ in 0..2 {
+        advance_control_shard(&mut test, 10_000);
+        send_requests(&mut test);
+    }
+    assert!(test.get_control_view().loads[issuer.bucket().index()].cost_per_s > 0);
+}

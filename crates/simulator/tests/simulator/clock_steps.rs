@@ -185,6 +185,23 @@ fn hold_that_a_read_has_shown_as_ended_blocks_no_old_request() -> TestResult {
 }
 
 #[test]
+fn moved_hold_that_ended_during_a_long_stop_is_not_shown_and_blocks_no_old_request() -> TestResult {
+    let mut script = Script::start_quiet(2)?;
+    let until = script.get_time() + 5 * MINUTE;
+    script.move_bucket(0, 0, 1)?;
+    hold_funds(&mut script, until)?;
+    script.move_bucket(0, 1, 0)?;
+    let balance = script.read_balance(0)?;
+    let transfer = script.sign_transfer(0, 5, balance);
+    (4..8).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
+    stop_shard_for(&mut script, 15 * MINUTE)?;
+    assert_eq!(read_held_amount(&mut script)?, 0);
+    script.restart(4..8)?;
+    assert_eq!(submit_before_confirmation(&mut script, transfer)?, Status::Settled);
+    Ok(())
+}
+
+#[test]
 fn capture_in_transit_does_not_take_a_hold_that_a_read_has_shown_as_ended() -> TestResult {
     let mut script = Script::start_quiet(2)?;
     let until_ms = (script.get_time() + 5 * MINUTE) / 1000;

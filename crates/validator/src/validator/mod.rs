@@ -14,7 +14,7 @@ use mojave_execution::ChannelProgress;
 use mojave_execution::StoreReads;
 use mojave_sync::SyncService;
 use mojave_types::archive::{Announcement, SharedArchive};
-use mojave_types::storage::Log;
+use mojave_types::storage::{Log, allow_blocking_reads};
 use mojave_types::{
     ClientId, ClientMessage, Epoch, Micros, Round, SystemConfig, ValidatorId, ValidatorSet, ValidatorStatus,
 };
@@ -345,7 +345,9 @@ impl Validator {
     /// then omit the hold, so no request or receipt may execute at the held time, at which it still exists.
     fn find_unconfirmed_hold_time_ms(&self, now: Micros) -> Option<u64> {
         let downtime_ms = self.consensus.find_downtime(now)?;
-        self.pipeline.executor().has_hold_end_in(&downtime_ms).then_some(downtime_ms.end)
+        // Only the first call after a start or after the arrival of a bucket reads the disk.
+        let has_hold_end = || self.pipeline.executor().has_hold_end_in(&downtime_ms);
+        (!self.can_read_state() || allow_blocking_reads(has_hold_end)).then_some(downtime_ms.end)
     }
 
     /// Returns the client service, and the other components as far as it may use them.

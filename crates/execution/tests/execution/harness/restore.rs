@@ -2,13 +2,16 @@
 
 use std::sync::Arc;
 
-use mojave_execution::{CacheConfig, ExecutedBlock, Replay, genesis};
+use mojave_execution::{CacheConfig, ExecutedBlock, Replay, RowMap, StateImport, genesis};
 use mojave_storage::memory::MemoryDisk;
 use mojave_sync::{RowStore, StateStore};
 use mojave_types::storage::{Partition, Watermarks};
 use mojave_types::testing::certify_header;
+use mojave_types::volume::{VolumeKey, VolumeStore};
 use mojave_types::*;
+use mojave_volume::{Extent, read_pages};
 
+use super::replica::Rows;
 use super::{Replica, TestNetwork};
 
 impl TestNetwork {
@@ -64,6 +67,45 @@ impl TestNetwork {
             }
             replay.apply_block(heads[choose_index(heads.len())]).unwrap();
         }
+    }
+
+    /// Starts a replay from the newest snapshots, which must be quiescent.
+    pub fn import_snapshots(&mut self, volumes: &dyn VolumeStore) -> Replay {
+        let mut read_rows = |is_shard_only: bool| -> Vec<RowMap> {
+            let replicas = self.shards.iter_mut().map(|shard| &mut shard.primary);
+            let read_replica = |replica: &mut Replica| {
+                while replica.flush_snapshot() {}
+                let partitions =
+                    if is_shard_only { &[Partition::SHARD] } else { &replica.live_partitions[..] };
+                replica.read_partitions(partitions).0.into_iter().collect()
+            };
+            replicas.map(read_replica).collect()
+        };
+        let (shard_rows, all_rows) = (read_rows(true), read_rows(false));
+        let mut import = StateImport::new(self.network.clone(), &shard_rows).unwrap();
+        let mut rows = RowMap::new();
+        for (shard, shard_rows) in self.network.shards().zip(all_rows) {
+            for (key, value) in shard_rows {
+                rows.extend(import.convert_row(shard, &key, &value).map(|key| (key, value)));
+            }
+        }
+        for volume in import.list_volumes() {
+            let mut next_key = VolumeKey::MIN;
+            while next_key != VolumeKey::MAX {
+                let node = read_pages(volumes, &volume.1, next_key, Extent::Node).unwrap();
+                for page in node.iter_from(next_key) {
+                    for (key, value) in page.iter_rows() {
+                        rows.extend(import.convert_sealed_key(volume, key).map(|key| (key, value.to_vec())));
+                    }
+                    next_key = page.end;
+                }
+            }
+        }
+        rows.extend(import.take_late_records());
+        let store = MemoryDisk::new(vec![Box::new(Rows(rows.into_iter().collect()))]).open().store;
+        let headers = self.network.shards().map(|shard| import.get_header(shard).clone());
+        let certificates = headers.map(|header| certify_header(&self.network, header)).collect();
+        import.start_replay(store, certificates).unwrap()
     }
 
     /// Starts a new generation from `replay`. No shard has its first block yet.

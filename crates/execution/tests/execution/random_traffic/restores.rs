@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use mojave_execution::Replay;
 
 use super::*;
+use crate::seals::SealingNetwork;
 
 impl Run {
     fn run_steps(&mut self, step_count: usize) {
@@ -173,5 +174,32 @@ fn restores_keep_holds_and_escrow() {
         run.run_steps(STEP_COUNT / 2);
         run.verify_entries();
         run.restore_completely();
+    }
+}
+
+#[test]
+fn replay_from_the_validators_state_ends_like_one_from_genesis() {
+    for seed in 0..get_seed_count() {
+        println!("seed {seed}");
+        let mut run = match seed % 4 {
+            0 => Run::new(seed, ProtocolVersion::V2),
+            1 => Run::with_sales_under(seed, ProtocolVersion::V3),
+            _ => Run::with_sales(seed),
+        };
+        run.run_steps(STEP_COUNT / 2);
+        let mut sealing = SealingNetwork::from_network(run.test);
+        sealing.seal_residues();
+        (0..3).for_each(|_| sealing.test.wait_for_snapshots());
+        let imported = sealing.test.import_snapshots(&*sealing.volumes);
+        run.test = sealing.test;
+        let shards = run.test.network.shards();
+        let limits: Vec<_> = shards.map(|shard| imported.get_header(shard).height.0 as usize).collect();
+        let replay = run.replay_blocks(&limits);
+        for shard in run.test.network.shards() {
+            let [rows, expected_rows] =
+                [&imported, &replay].map(|replay| BTreeSet::from_iter(list_rows(replay, shard)));
+            let differences = rows.symmetric_difference(&expected_rows).map(|row| format!("{row:02x?}"));
+            assert_eq!(Vec::from_iter(differences), Vec::<String>::new(), "shard {shard}");
+        }
     }
 }

@@ -1,0 +1,67 @@
+//! The ends of all pending holds of a shard, which a validator needs after a long stop.
+//!
+//! Unlike the expiry ticks, they are complete after a move or a restore too, and are no part of the replicated state.
+
+use std::cell::OnceCell;
+use std::collections::BTreeSet;
+
+use borsh::BorshDeserialize;
+use mojave_ledger::{SaleKey, SeatBlock};
+use mojave_state::State;
+use mojave_state::keys::{RowKey, decode_row};
+use mojave_types::{AccountId, EventId, Reserves};
+
+/// It is empty until the first call of `find_next_ms` reads the rows.
+#[derive(Default)]
+pub struct HoldEnds(OnceCell<BTreeSet<u64>>);
+
+impl HoldEnds {
+    /// Returns the first end after `ledger_time_ms`. A hold that was captured or released since the first call still counts.
+    pub fn find_next_ms(&self, state: &State, ledger_time_ms: u64) -> Option<u64> {
+        self.0.get_or_init(|| scan_hold_ends(state, ledger_time_ms)).first().copied()
+    }
+
+    pub fn insert_time(&mut self, time_ms: u64) {
+        if let Some(times_ms) = self.0.get_mut() {
+            times_ms.insert(time_ms);
+        }
+    }
+
+    pub fn remove_passed_times(&mut self, ledger_time_ms: u64) {
+        if let Some(times_ms) = self.0.get_mut() {
+            times_ms.extract_if(..=ledger_time_ms, |_| true).for_each(drop);
+        }
+    }
+}
+
+fn scan_hold_ends(state: &State, ledger_time_ms: u64) -> BTreeSet<u64> {
+    let (mut times_ms, account) = (BTreeSet::new(), AccountId([0; 16]));
+    let is_pending = |time_ms: &u64| *time_ms > ledger_time_ms;
+    scan_sale_rows(state, SaleKey::Reserves(account), |reserves: Reserves| {
+        times_ms.extend(reserves.holds.iter().map(|hold| hold.until_ms).filter(is_pending));
+    });
+    scan_sale_rows(
+        state,
+        SaleKey::SeatBlock(EventId { issuer: account, number: 0 }, 0),
+        |block: SeatBlock| {
+            times_ms.extend(block.list_hold_ends_ms().filter(is_pending));
+        },
+    );
+    times_ms
+}
+
+/// Visits the rows of all active buckets whose key has the variant of `example`.
+fn scan_sale_rows<T: BorshDeserialize>(state: &State, example: SaleKey, mut visit: impl FnMut(T)) {
+    for bucket in state.buckets.list_active() {
+        let partition = state.buckets[bucket].partition;
+        let example = RowKey::for_sale_row(partition, &example);
+        let prefix = RowKey::for_sale_row(partition, &example.get_fields()[0]);
+        state.rows.scan(prefix, prefix.get_prefix_end(), |key, value| {
+            // The progress of a range may have the same prefix, but has another length.
+            if key.as_bytes().len() == example.as_bytes().len() {
+                visit(decode_row(value));
+            }
+            true
+        });
+    }
+}
