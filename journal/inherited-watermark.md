@@ -9,8 +9,7 @@
 **Fix.** From protocol 4 that limit follows the inherited time, as expiries already did. Lowering the watermark would have let refused ids execute. A shard lists the inherited
 times, the Rust client dates ids by them, and the gateway passes them to the SDKs, which accept none above a certified ledger time.
 
-**Cost.** A command makes one more read. Such a bucket's records are not sealed until its new shard has caught up. A running client's first request after the move may still be refused. An SDK
-needs a gateway that has reached a shard with that time.
+**Cost.** A command makes one more read. Such a bucket's records are not sealed until its new shard has caught up. A running client's first request after the move may still be refused.
 
 **Tests.** `account_that_leaves_a_shard_that_is_two_days_ahead_can_send_a_request`, `id_time_follows_the_time_that_the_senders_bucket_has_inherited`, the SDKs' tests of
 the id clock, and `scripts/test-clock-correction`.

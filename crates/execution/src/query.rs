@@ -10,8 +10,8 @@ use mojave_ledger::{
 use mojave_state::keys::RowKey;
 use mojave_state::{FrozenRecord, State};
 use mojave_types::{
-    Account, AccountId, Answer, BUCKET_COUNT, BlockHeader, BucketId, CONTROL_SHARD, Height, MAX_PAGE_SIZE,
-    Ownership, Parameters, ProtocolConfig, Query, Refusal, Ticket, TicketId,
+    Account, AccountId, Answer, BUCKET_COUNT, BlockHeader, BucketId, CONTROL_SHARD, Certificate, Height,
+    MAX_PAGE_SIZE, Ownership, Parameters, ProtocolConfig, Query, Refusal, Ticket, TicketId,
 };
 
 use crate::hops::{RecordKeeper, RowReader, get_account_time_ms};
@@ -37,6 +37,7 @@ pub struct Version {
     pub protocol: &'static ProtocolConfig,
     pub ownership: Arc<Ownership>,
     pub control: Option<Arc<ControlState>>,
+    pub lead_certificate: Option<Arc<Certificate>>,
 }
 
 /// The readable heights.
@@ -64,7 +65,7 @@ fn count_other_rows(answer: &Answer) -> usize {
         // An account has a balance row too.
         Answer::Accounts { accounts, .. } => 1 + 2 * accounts.len(),
         Answer::SeatMap(seats) => 1 + seats.len() / SEATS_PER_ROW,
-        Answer::Ownership(_) | Answer::Control(_) | Answer::InheritedTimes(_) => {
+        Answer::Ownership(_) | Answer::Control(_) | Answer::InheritedTimes { .. } => {
             BUCKET_COUNT / BUCKETS_PER_ROW
         }
         Answer::Account(_)
@@ -163,7 +164,11 @@ impl VersionHistory {
         Some(match *query {
             Query::Header => Answer::Header(Box::new(version.header.clone())),
             Query::INHERITED_TIMES => match version.protocol.accepts_inherited_id_times {
-                true => Answer::InheritedTimes(list_inherited_times(state, parameters, &version.header)?),
+                true => {
+                    let times_ms = list_inherited_times(state, parameters, &version.header)?;
+                    let certificate = version.lead_certificate.as_deref().filter(|_| !times_ms.is_empty());
+                    Answer::InheritedTimes { times_ms, certificate: certificate.cloned().map(Box::new) }
+                }
                 false => Answer::Refused(Refusal::Malformed),
             },
             Query::Ownership => Answer::Ownership(Ownership::clone(&version.ownership)),

@@ -273,6 +273,10 @@ impl RowKey {
         Self::for_first_expiring_backlog().get_successor()
     }
 
+    pub fn for_lead_certificate() -> Self {
+        Self::for_shard_timer().get_successor()
+    }
+
     pub fn for_shard_timer() -> Self {
         Self::for_expiry_ticks().get_successor()
     }

@@ -7,9 +7,9 @@ use mojave_crypto::{Digest, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, BlockHeader, BucketId, Buyer, ControlView, EventId, FlagPair, Height, Ownership,
-    PayoutBatch, PayoutBatchId, PayoutPage, Refusal, RequestKey, Reserves, Sale, SeatRange, SeatStatus,
-    Status, TicketId, TicketTerms, Value,
+    AccountId, Amount, BlockHeader, BucketId, Buyer, Certificate, ControlView, EventId, FlagPair, Height,
+    Ownership, PayoutBatch, PayoutBatchId, PayoutPage, Refusal, RequestKey, Reserves, Sale, SeatRange,
+    SeatStatus, Status, TicketId, TicketTerms, Value,
 };
 
 /// The most rows in one page. A larger `limit` is lowered to it.
@@ -223,6 +223,10 @@ pub enum Answer {
     Buyer(Buyer),
     SeatMap(Vec<SeatStatus>),
     Reserves(Reserves),
-    /// The active buckets of which a previous owner had a later ledger time than this shard has, each with that time.
-    InheritedTimes(Vec<(BucketId, u64)>),
+    InheritedTimes {
+        /// The active buckets of which a previous owner had a later ledger time than this shard has, each with that time.
+        times_ms: Vec<(BucketId, u64)>,
+        /// The certificate of another shard that was furthest ahead of this one. It is `None` if `times_ms` is empty.
+        certificate: Option<Box<Certificate>>,
+    },
 }

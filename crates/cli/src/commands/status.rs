@@ -134,7 +134,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
             ));
         }
         // Before protocol 4, the read is refused.
-        if let Some(Answer::InheritedTimes(times_ms)) =
+        if let Some(Answer::InheritedTimes { times_ms, .. }) =
             inherited_read.and_then(|read| Some(read.wait().ok()?.answer))
         {
             problems.extend(describe_inherited_lead(shard, &times_ms, read_wall_clock() / 1000));

@@ -272,7 +272,10 @@ impl ClientCore {
         let have_routes_changed = match result.as_ref().map(|read| &read.answer) {
             Ok(Answer::Ownership(ownership)) => routes.adopt_ownership(ownership),
             Ok(Answer::Control(view)) => routes.adopt_ownership(&view.ownership),
-            Ok(Answer::InheritedTimes(times_ms)) => {
+            Ok(Answer::InheritedTimes { times_ms, certificate }) => {
+                certificate
+                    .iter()
+                    .for_each(|certificate| routes.id_clock.observe_header(&certificate.header));
                 routes.id_clock.observe_inherited_times(times_ms);
                 false
             }

@@ -1,7 +1,8 @@
 //! The times of new request ids while a shard's ledger time is ahead of the wall clock.
 
 use mojave_client::{ClientError, ClientEvent};
-use mojave_types::{BucketId, Refusal, ShardId, Status};
+use mojave_types::testing::certify_header;
+use mojave_types::{BlockHeader, BucketId, Query, Refusal, ShardId, Status};
 
 use crate::world::{Behavior, World, build_account};
 
@@ -58,6 +59,21 @@ fn id_time_follows_the_time_that_the_senders_bucket_has_inherited() {
     assert_eq!(
         (lead.shard, lead.ledger_time_ms, &lead.buckets[..]),
         (ShardId(1), inherited_ms, &[BucketId(0)][..])
+    );
+}
+
+#[test]
+fn inherited_time_is_a_lead_without_an_answer_of_the_shard_that_was_ahead() {
+    let mut world = World::new();
+    let inherited_ms = world.now / 1000 + LEAD_MS;
+    let header = BlockHeader { shard: ShardId(1), ledger_time_ms: inherited_ms, ..BlockHeader::default() };
+    world.lead_certificate = Some(certify_header(world.core.network(), header));
+    world.inherited_times_ms = vec![(BucketId(0), inherited_ms)];
+    let call = world.core.read_shard(ShardId(0), Query::INHERITED_TIMES, world.now).unwrap();
+    world.wait(call);
+    let leads = world.core.id_clock().list_leads(world.now / 1000);
+    assert!(
+        leads.iter().any(|lead| lead.ledger_time_ms == inherited_ms && lead.buckets.contains(&BucketId(0)))
     );
 }
 

@@ -56,6 +56,7 @@ pub struct World {
     /// Indexed by shard.
     pub ledger_times_ms: [u64; 2],
     pub inherited_times_ms: Vec<(BucketId, u64)>,
+    pub lead_certificate: Option<mojave_types::Certificate>,
     /// No shard closes a block before this time.
     pub stalled_until: Micros,
     pub events: Vec<(Micros, ClientEvent)>,
@@ -97,6 +98,7 @@ impl World {
             eligible: ValidatorSet::full(10),
             ledger_times_ms: [0; 2],
             inherited_times_ms: Vec::new(),
+            lead_certificate: None,
             stalled_until: 0,
             events: Vec::new(),
             sent: Vec::new(),
@@ -303,7 +305,10 @@ impl World {
     /// Every account exists, and its balance is the height of the read.
     fn answer_query(&self, shard: ShardId, height: Height, query: &Query) -> Answer {
         if *query == Query::INHERITED_TIMES {
-            return Answer::InheritedTimes(self.inherited_times_ms.clone());
+            return Answer::InheritedTimes {
+                times_ms: self.inherited_times_ms.clone(),
+                certificate: self.lead_certificate.clone().map(Box::new),
+            };
         }
         let owner = query.get_bucket().map_or(shard, |bucket| self.ownership.get_owner(bucket));
         match query {

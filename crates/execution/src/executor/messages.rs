@@ -5,7 +5,8 @@ use std::sync::Arc;
 use mojave_control::{ControlEffect, ControlState};
 use mojave_state::PREFETCH_BATCH_SIZE;
 use mojave_types::{
-    BucketMove, Bundle, Epoch, MoveId, Receipt, Request, ShardEvent, ShardId, SignedPlan, SystemConfig,
+    BucketMove, Bundle, Certificate, Epoch, MoveId, Receipt, Request, ShardEvent, ShardId, SignedPlan,
+    SystemConfig,
 };
 
 use super::Executor;
@@ -22,6 +23,7 @@ impl Executor {
         if self.protocol.aborts_moves_to_leading_shards {
             self.ledger_leads.observe_header(&bundle.certificate.header);
         }
+        self.observe_peer_certificate(&bundle.certificate);
         let (source, run) = (bundle.source(), &bundle.run);
         for (sequence, segment) in (run.first_sequence..run.end_sequence()).zip(&run.segments) {
             if self.channels.accept_segment(&mut self.state, source, sequence, segment) {
@@ -30,6 +32,17 @@ impl Executor {
             }
         }
         Ok(())
+    }
+
+    fn observe_peer_certificate(&mut self, certificate: &Certificate) {
+        let tolerance_ms = self.network.genesis.parameters.max_id_lead_ms;
+        let time_ms = certificate.header.ledger_time_ms;
+        if self.protocol.accepts_inherited_id_times
+            && time_ms > self.block.header.ledger_time_ms.saturating_add(tolerance_ms)
+            && self.lead_certificate.as_ref().is_none_or(|stored| time_ms > stored.header.ledger_time_ms)
+        {
+            self.lead_certificate = Some(Arc::new(certificate.clone()));
+        }
     }
 
     /// Continues with the segments that the previous commit's limit left in the windows.

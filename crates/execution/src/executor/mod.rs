@@ -14,8 +14,8 @@ use mojave_state::keys::RowKey;
 use mojave_state::{BucketTable, CacheConfig, PREFETCH_BATCH_SIZE, Seals, State, prefetch_value};
 use mojave_types::storage::{Partition, SharedReader, StateChanges};
 use mojave_types::{
-    AccountId, Attestation, CONTROL_SHARD, Item, Network, Ownership, ProtocolConfig, ProtocolVersion,
-    Refusal, RequestKey, ShardId, SignedRequest, SystemConfig, ValidatorIndex, VerifiedItem,
+    AccountId, Attestation, CONTROL_SHARD, Certificate, Item, Network, Ownership, ProtocolConfig,
+    ProtocolVersion, Refusal, RequestKey, ShardId, SignedRequest, SystemConfig, ValidatorIndex, VerifiedItem,
 };
 
 use crate::block::{BlockInput, ExecutedBlock, Execution, ExecutionError, RefusedItem};
@@ -71,6 +71,9 @@ pub struct Executor {
     version_reports: VersionReports,
     cancellations: CancellationQueue,
     timer: ShardTimer,
+    /// Of the certificates of other shards that were ahead of this one, that with the highest ledger time. It proves the
+    /// times that buckets have inherited, also while their previous owner is down.
+    lead_certificate: Option<Arc<Certificate>>,
     snapshots: SnapshotSchedule,
     history: VersionHistory,
     preloads: PreloadQueue,
@@ -104,6 +107,7 @@ impl Executor {
         let expiry_ticks = ExpiryTicks::load(&*store);
         let mut executor = Self {
             timer,
+            lead_certificate: load_optional_row(&*store, RowKey::for_lead_certificate()),
             ledger_leads: load_optional_row(&*store, RowKey::for_ledger_leads()),
             restored_receipts: load_optional_row(&*store, RowKey::for_restored_receipt_range()),
             entry_time_ms: header.ledger_time_ms,
@@ -418,6 +422,7 @@ impl Executor {
             protocol: self.protocol,
             ownership: self.ownership.clone(),
             control: self.control.clone(),
+            lead_certificate: self.lead_certificate.clone(),
         });
     }
 
@@ -453,6 +458,7 @@ impl Executor {
         );
         write_optional_row(&mut self.state, RowKey::for_ledger_leads(), &self.ledger_leads);
         write_optional_row(&mut self.state, RowKey::for_restored_receipt_range(), &self.restored_receipts);
+        write_optional_row(&mut self.state, RowKey::for_lead_certificate(), &self.lead_certificate);
         self.block.expiry_ticks.write_row(&mut self.state);
         self.timer.write_row(&mut self.state);
         let State { buckets, journal, seals, .. } = &mut self.state;

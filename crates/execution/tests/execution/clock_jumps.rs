@@ -165,10 +165,20 @@ fn account_that_leaves_a_shard_that_is_two_days_ahead_can_send_a_request() {
         assert_eq!(test.submit(&pruned), Err(Refusal::OutcomeUnknown));
         let future = sign_transfer_at(&mut test, time_ms + 60_001);
         assert_eq!(test.submit(&future), Err(Refusal::IdInFuture));
-        let expected = Answer::InheritedTimes(vec![(sender.bucket(), time_ms)]);
-        assert_eq!(read_inherited_times(&mut test, shard), Some(expected));
+        test.sync_secondary(shard);
+        let answer = read_inherited_times(&mut test, shard);
+        let secondary = &mut test.shards[usize::from(shard)].secondary.executor;
+        assert_eq!(secondary.read(secondary.get_height(), &Query::INHERITED_TIMES), answer);
+        let Some(Answer::InheritedTimes { times_ms, certificate: Some(certificate) }) = answer else {
+            panic!("expected inherited times with a certificate, got {answer:?}")
+        };
+        assert_eq!(times_ms, [(sender.bucket(), time_ms)]);
+        assert_eq!((certificate.header.shard, certificate.header.ledger_time_ms), (ShardId(1), time_ms));
     }
-    assert_eq!(read_inherited_times(&mut test, 2), Some(Answer::InheritedTimes(Vec::new())));
+    assert_eq!(
+        read_inherited_times(&mut test, 2),
+        Some(Answer::InheritedTimes { times_ms: Vec::new(), certificate: None })
+    );
 
     let replay = test.replay_blocks(&[usize::MAX; 3], |count| count - 1);
     test.restore_from(&replay);

@@ -1,10 +1,13 @@
 //! Certificates of the shards whose ledger time is ahead of the wall clock, by which the SDKs date their request ids.
 
+use std::pin::pin;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
 use mojave_client::{Client, LedgerLead};
-use mojave_types::{Certificate, Query};
+use mojave_types::{Answer, Certificate, Query};
 use tokio::runtime::Handle;
 
 use super::probe::SAMPLE_INTERVAL;
@@ -28,7 +31,8 @@ impl Leads {
         let updated = leads.clone();
         runtime.spawn(async move {
             loop {
-                updated.update_certificates(&client).await;
+                updated.read_inherited_times(&client).await;
+                updated.update_certificates(&client, None).await;
                 tokio::time::sleep(SAMPLE_INTERVAL).await;
             }
         });
@@ -39,24 +43,32 @@ impl Leads {
         self.0.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
+    /// Buckets may have carried a time to other shards, which also have a certificate for it. The id clock observes the answers.
+    async fn read_inherited_times(&self, client: &Client) {
+        let reads = client.network().shards().map(|shard| client.read_shard(shard, Query::INHERITED_TIMES));
+        let mut results =
+            pin!(FuturesUnordered::from_iter(reads).take_until(tokio::time::sleep(INHERITED_TIMES_TIMEOUT)));
+        while let Some(result) = results.next().await {
+            if let Ok(Answer::InheritedTimes { certificate: Some(certificate), .. }) =
+                result.map(|read| read.answer)
+            {
+                self.update_certificates(client, Some(&certificate)).await;
+            }
+        }
+    }
+
     /// A ledger time that is ahead stands still, so one certificate serves until the wall clock has caught up.
-    async fn update_certificates(&self, client: &Client) {
+    async fn update_certificates(&self, client: &Client, received: Option<&Certificate>) {
         let wall_time_ms =
             SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
         let tolerance_ms = client.network().genesis.parameters.max_id_lead_ms;
-        if !client.id_clock().list_leads(wall_time_ms + tolerance_ms).is_empty() {
-            // Buckets may have carried that time to other shards. The id clock observes the answers.
-            let reads =
-                client.network().shards().map(|shard| client.read_shard(shard, Query::INHERITED_TIMES));
-            _ = tokio::time::timeout(INHERITED_TIMES_TIMEOUT, futures_util::future::join_all(reads)).await;
-        }
         let (previous, mut current) = (self.list_certified(), Vec::new());
         for lead in client.id_clock().list_leads(wall_time_ms + tolerance_ms) {
-            let known = previous.iter().chain(&current).map(|known: &CertifiedLead| &known.certificate).find(
-                |Certificate { header, .. }| {
-                    header.shard == lead.shard && header.ledger_time_ms + tolerance_ms >= lead.ledger_time_ms
-                },
-            );
+            let certificates =
+                previous.iter().chain(&current).map(|known: &CertifiedLead| &known.certificate);
+            let known = certificates.chain(received).find(|Certificate { header, .. }| {
+                header.ledger_time_ms + tolerance_ms >= lead.ledger_time_ms
+            });
             let certificate = match known {
                 Some(certificate) => Some(certificate.clone()),
                 None => {

@@ -14,6 +14,7 @@ pub struct ShardState {
     pub header: BlockHeader,
     pub control: ControlView,
     pub status: ValidatorStatus,
+    pub inherited_times: Answer,
     /// It answers with another header.
     pub liar: Option<ValidatorIndex>,
     /// If set, each submission is answered as `saved`. Otherwise it is refused for its signature.
@@ -53,6 +54,7 @@ impl ShardState {
             Query::Header if self.liar == Some(index) => Answer::Header(Box::default()),
             Query::Header => Answer::Header(self.header.clone().into()),
             Query::Ownership => Answer::Ownership(self.control.ownership.clone()),
+            Query::INHERITED_TIMES => self.inherited_times.clone(),
             _ => Answer::Account(None),
         };
         Some(match message {
@@ -111,6 +113,7 @@ pub fn start_committees(shard_count: u16, shards: &[ShardId]) -> (Arc<Network>, 
         header,
         control,
         status,
+        inherited_times: Answer::InheritedTimes { times_ms: Vec::new(), certificate: None },
         liar: None,
         is_saving: false,
         submitted_keys: BTreeSet::new(),

@@ -6,7 +6,7 @@ use mojave_types::*;
 use serde_json::{Value as Json, json};
 
 use crate::fixture::{Fixture, wait_until};
-use crate::mock_committee::start_committee;
+use crate::mock_committee::{start_committee, start_first_committee};
 
 fn wait_for_field(fixture: &Fixture, pointer: &str, expected: Json) -> Json {
     wait_until(|| fixture.get_path("/v1/overview").body.pointer(pointer) == Some(&expected));
@@ -41,6 +41,20 @@ fn validator_that_lies_only_to_the_gateway_is_not_healthy() {
     for index in [0, 1, 3] {
         assert_eq!(overview["shards"][0]["validators"][index]["false_reply_count"], 0);
     }
+}
+
+#[test]
+fn inherited_time_is_reported_while_the_shard_that_was_ahead_is_down() {
+    const YEAR_2100_MS: u64 = 4_102_444_800_000;
+    let (network, state) = start_first_committee(2);
+    let header = BlockHeader { shard: ShardId(1), ledger_time_ms: YEAR_2100_MS + 1, ..Default::default() };
+    let certificate = Some(Box::new(testing::certify_header(&network, header)));
+    state.lock().unwrap().inherited_times =
+        Answer::InheritedTimes { times_ms: vec![(BucketId(0), YEAR_2100_MS)], certificate };
+    let fixture = Fixture::connect(network, ClientConfig::default(), GatewayConfig::default()).unwrap();
+    let read_first_lead = || fixture.get_path("/v1/network").body["ledger_leads"][0].clone();
+    wait_until(|| read_first_lead()["time_ms"] == YEAR_2100_MS);
+    assert_eq!(read_first_lead()["buckets"], json!([0]));
 }
 
 #[test]

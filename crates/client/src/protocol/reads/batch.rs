@@ -124,7 +124,7 @@ impl Batch {
     /// Returns whether `answers` are about the queries, as far as their contents show. A discarded header is no answer.
     pub fn is_answered_by(&self, answers: &[Answer], network: &Network) -> bool {
         let is_match = |(query, answer): (&Query, &Answer)| match (query, answer) {
-            (&Query::INHERITED_TIMES, Answer::InheritedTimes(_)) => true,
+            (&Query::INHERITED_TIMES, Answer::InheritedTimes { .. }) => true,
             (Query::Ticket { ticket, .. }, Answer::Ticket(found)) => {
                 found.is_none_or(|found| found.id == *ticket)
             }

@@ -1,0 +1,15 @@
+# An account that had left a shard that was ahead could not pay through a new gateway while that shard was down
+
+**Found by** the tester of the clients' record.
+
+**Symptom.** `/v1/network` had no `ledger_leads`, so each new SDK request of the account got `outcome_unknown`, although its present shard was healthy.
+
+**Cause.** An SDK dates an id ahead only by a certificate, and only the stopped shard served one with that time. The gateway also read inherited times only if it already knew a lead.
+
+**Fix.** From protocol 4 each shard keeps, in its replicated state, the certificate with the highest ledger time among the bundles that were over `max_id_lead_ms` ahead of it.
+The bundle of a handoff is among them. The answer with the inherited times includes that certificate, and a gateway reads it from every shard.
+
+**Cost.** One more read per gateway, shard and second. A restore drops the certificate, and a shard has none from before the activation: it gets one with the next bundle of the shard that is ahead.
+
+**Tests.** `account_that_leaves_a_shard_that_is_two_days_ahead_can_send_a_request`, `inherited_time_is_a_lead_without_an_answer_of_the_shard_that_was_ahead`
+and `inherited_time_is_reported_while_the_shard_that_was_ahead_is_down`.
