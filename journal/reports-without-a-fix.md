@@ -18,8 +18,8 @@ These ran on 32 cores at load averages of about 100 to 270. Each `bench` run had
 
 | Report | Attempt | Result |
 |---|---|---|
-| `collude` stalls a shard | 2 of 7 validators, for 540 s | Shown, and [a cause is fixed](offer-exceeded-its-charge.md). Two later runs of 300 s with different seeds ran at once. Both had a p99 of 16 to 20 s in the same first 40 s, which their reports attribute to CPU and I/O pressure, and at most 2.1 s afterwards. One of them was repeated alone, and had at most 0.6 s in that period. |
+| `collude` stalls a shard | 2 of 7 validators, for 540 s | Shown, and [a cause is fixed](offer-exceeded-its-charge.md). Two later runs of 300 s with different seeds ran at once. Both had a p99 of 16 to 20 s in the same first 40 s, which their reports attribute to CPU and I/O pressure, and at most 2.1 s afterwards. One of them was repeated alone, and had 1.1 s in its worst window. |
 | Memory does not level off under `collude` | The same runs | The largest validator had at most 1.20 GiB resident in 540 s. Correct ones had about 0.6 GiB after 230 s and 0.5 GiB after the fault's end. |
-| The recovery after `collude` takes about 100 s | The same runs | Shown: 0.9, 29, 89 and 105 s. In the two runs that were traced, a faulty validator had fallen behind during its attack and needed a snapshot, which took 17 and 97 s to download. The other six were ready, and latency was normal. The likely cause is that peers charge repeated reads 64 times, and it had flooded them with those; that was not tested. |
+| The recovery after `collude` takes about 100 s | The same runs | Shown: 0.9, 29, 89, 105 and 141 s. In the two runs that were traced, a faulty validator had fallen behind during its attack and needed a snapshot, which took 17 and 97 s to download. The other six were ready, and latency was normal. The likely cause is that peers charge repeated reads 64 times, and it had flooded them with those; that was not tested. |
 | A stall of 10 s after a one-way partition | `scripts/test-partition`, with 8 inbound and 8 outbound partitions of 10 to 24 s | Not shown. Traffic resumed within 1.4 s, and execution caught up within 1.7 s. `scripts/test` now runs one partition in each direction. |
 | A restart takes 30 s, or a machine is not ready after 60 s | Two runs, each with 20 kills of one validator in each of two shards, 15 s apart | Not shown. The median was 2.9 s, and 38 of 40 recoveries took under 10 s. One had not ended at the next kill, 10 s later, and counts as 22 s. It was not traced, and the second run took at most 5.7 s. |
