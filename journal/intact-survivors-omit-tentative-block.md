@@ -18,6 +18,7 @@
 | Question | Answer |
 |---|---|
 | Do all f+1 get the block? | The signer has the leaders of its round, their certificates and their batches on disk, and the others fetch them. The block follows from those alone, whatever the others' own proposals link. |
+| What if a survivor has predicted a block wrongly? | It [rolls back](refuted-survivor-loses-blocks.md) without waiting for certificates. |
 | Can f faulty validators invent one? | No. They are one signature short, and the restore verifies the signatures itself. |
 | Do hosts reach the same cut? | Yes. It still depends only on the archive. |
 | What if a stored block is rolled back? | A certified block at its height takes precedence, and otherwise the last stored one, since survivors converge. A block that does not continue the chain is ignored. |

@@ -270,10 +270,17 @@ impl Pipeline {
     }
 
     /// Reopens a refuted executor if the store holds the newest snapshot of its decided blocks. Returns whether it did;
-    /// commits must then continue from [`Self::get_position`].
-    pub fn start_rollback(&mut self, sync: &SyncService, outbox: &mut Outbox, now: Micros) -> bool {
+    /// commits must then continue from [`Self::get_position`]. With `is_stalled`, it does not wait for their certificates,
+    /// since a restore may need the blocks after them.
+    pub fn start_rollback(
+        &mut self,
+        sync: &SyncService,
+        is_stalled: bool,
+        outbox: &mut Outbox,
+        now: Micros,
+    ) -> bool {
         let Stage::Refuted(header) = &self.speculation.stage else { return false };
-        if self.chain.get_height() < header.height
+        if self.chain.get_height() < header.height && !is_stalled
             || sync.count_pending_flushes() > 0
             || sync.is_execution_blocked()
         {
@@ -291,7 +298,7 @@ impl Pipeline {
         let resume_at = self.postponed_until.or_else(|| {
             let deadlines = [
                 self.execute_at,
-                self.certification.next_deadline(),
+                self.certification.next_deadline().filter(|_| !self.speculation.is_replaying()),
                 self.verification.get_deferred_deadline(),
             ];
             deadlines.into_iter().flatten().min()

@@ -46,9 +46,11 @@ pub(crate) enum Stage {
     #[default]
     Decided,
     Tentative(Box<Tentative>),
-    /// The executor is wrong. It is reopened once the blocks up to this last decided one are certified and flushed.
+    /// The executor is wrong. It is reopened once the blocks up to this last decided one are certified and flushed,
+    /// or once certification has stalled.
     Refuted(BlockHeader),
-    /// The executor repeats the commits up to this block, which is certified.
+    /// The executor repeats the commits up to this block. No block is published meanwhile, since its flush could put the store
+    /// ahead of the executor.
     Replaying(BlockHeader),
 }
 
@@ -72,6 +74,10 @@ impl Speculation {
     /// Returns whether the executor is wrong, or lags behind blocks that this validator has signed.
     pub fn is_rolling_back(&self) -> bool {
         matches!(self.stage, Stage::Refuted(_) | Stage::Replaying(_))
+    }
+
+    pub fn is_replaying(&self) -> bool {
+        matches!(self.stage, Stage::Replaying(_))
     }
 
     /// Returns the height of the last decided block, if that is not the executor's.
@@ -120,12 +126,12 @@ impl Speculation {
 
     /// Ends a rollback once the header of its replay, `own`, has reached the last decided block.
     pub fn observe_replay(&mut self, own: &BlockHeader, outbox: &mut Outbox) {
-        if let Stage::Replaying(certified) = &self.stage
-            && own.height >= certified.height
+        if let Stage::Replaying(decided) = &self.stage
+            && own.height >= decided.height
         {
-            if own != certified {
+            if own != decided {
                 let reason =
-                    format!("the replayed header {own:?} differs from the certified header {certified:?}");
+                    format!("the replayed header {own:?} differs from the decided header {decided:?}");
                 outbox.halt(HaltCause::Divergence, reason);
             }
             self.stage = Stage::Decided;

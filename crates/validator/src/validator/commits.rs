@@ -119,7 +119,8 @@ impl Validator {
         {
             pipeline.speculation.resolve(None);
         }
-        if pipeline.start_rollback(&self.sync, &mut self.outbox, now) {
+        let is_stalled = self.certification_stall.is_stalled_at(pipeline.chain.get_height());
+        if pipeline.start_rollback(&self.sync, is_stalled, &mut self.outbox, now) {
             let is_logged = consensus.rewind_position(pipeline.get_position());
             assert!(is_logged, "the log is retained from the newest snapshot on");
         }
@@ -177,6 +178,9 @@ impl Validator {
 
     /// Returns whether a block was certified.
     pub(super) fn certify_blocks(&mut self, now: Micros) -> bool {
+        if self.pipeline.speculation.is_replaying() {
+            return false;
+        }
         self.sign_blocks();
         let certified = self.pipeline.certification.poll(&mut *self.log, &mut self.outbox, now);
         if certified.is_empty() {

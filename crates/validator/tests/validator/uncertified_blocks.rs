@@ -7,6 +7,8 @@ use mojave_types::archive::ArchiveReply;
 use mojave_types::testing::build_genesis;
 use mojave_types::*;
 use mojave_validator::{PeerMessage, Tuning};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha20Rng;
 
 use crate::committee::Committee;
 
@@ -254,4 +256,64 @@ fn prepare_phase_ends_once_the_absent_member_has_caught_up() {
     committee.run_for_ms(3000);
     has_prepare_signatures(&mut committee);
     assert!(!(0..8).any(|_| has_prepare_signatures(&mut committee)));
+}
+
+/// Settles transfers over links that stall at random, while members 0 and 1 receive no signature or certificate. Returns `None`
+/// unless member 1 has then executed a tentative block that was not decided, after a decided one.
+fn refute_tentative_block(seed: u64) -> Option<Committee> {
+    let mut committee = Committee::start(ProtocolVersion::LATEST, [ProtocolVersion::LATEST; 4]);
+    let (mut rng, mut stalled_until_ms, mut delayed) =
+        (ChaCha20Rng::seed_from_u64(seed), [[0; 4]; 4], Vec::new());
+    let is_dropped = |to, message: &PeerMessage| {
+        to < 2 && (is_block_signature(message) || matches!(message, PeerMessage::Certificate(_)))
+    };
+    let count_rollbacks = |committee: &Committee, index: usize| {
+        committee.members[index].validator.as_ref().unwrap().count_tentative_commits().1
+    };
+    for elapsed_ms in 0..1000 {
+        if elapsed_ms % 30 == 0 {
+            committee.submit_operation(Operation::Transfer { to: AccountId([2; 16]), amount: 1 });
+        }
+        if rng.random_ratio(1, 15) {
+            stalled_until_ms[rng.random_range(0..4)][rng.random_range(0..4)] =
+                elapsed_ms + rng.random_range(0..150);
+        }
+        committee.run_for_ms(1);
+        delayed.extend(committee.in_flight.drain(..).filter(|(_, to, message)| !is_dropped(*to, message)));
+        committee
+            .in_flight
+            .extend(delayed.extract_if(.., |(from, to, _)| stalled_until_ms[*from][*to] <= elapsed_ms));
+    }
+    committee.in_flight.append(&mut delayed);
+    collect_messages(&mut committee, 500, is_dropped);
+    let [own_height, peer_height] = [1, 0].map(|index| committee.get_status(index).executed_height);
+    (count_rollbacks(&committee, 1) > 0 && own_height < peer_height).then_some(committee)
+}
+
+#[test]
+fn survivor_whose_tentative_block_was_refuted_executes_the_later_blocks_without_a_certificate() {
+    let mut committee = (0..300).find_map(refute_tentative_block).expect("no seed has refuted a block");
+    let lost_height = committee.get_status(2).certified_height;
+    (2..4).for_each(|index| committee.members[index].validator = None);
+    committee.in_flight.clear();
+    assert!(poll_stored_hashes(&mut committee).len() as u64 >= lost_height.0, "a certified block is lost");
+
+    (2..4).for_each(|index| committee.restart_member(index, ProtocolVersion::LATEST));
+    committee.run_for_ms(5000);
+    committee.members[3].validator = None;
+    committee.open_accounts(0..1);
+}
+
+#[test]
+fn both_survivors_report_a_certified_block_without_tentative_signatures() {
+    let mut case_count = 0;
+    for isolation_ms in 0..200 {
+        let mut committee = Committee::start(ProtocolVersion::V2, [ProtocolVersion::LATEST; 4]);
+        committee.members[1].validator = None;
+        let Some(expected) = lose_quorum(&mut committee, isolation_ms) else { continue };
+        case_count += 1;
+        committee.restart_member(1, ProtocolVersion::LATEST);
+        assert!(poll_stored_hashes(&mut committee).contains(&expected), "isolation at {isolation_ms} ms");
+    }
+    assert!(case_count > 0, "no case has lost a certificate");
 }
