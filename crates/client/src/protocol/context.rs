@@ -304,8 +304,14 @@ impl Context {
 
     /// Returns whether `id` is within the retention period by the local clock.
     pub fn is_id_current(&self, id: RequestId) -> bool {
-        id.timestamp_ms().saturating_add(self.network.genesis.parameters.record_retention_ms)
-            > self.now / 1000
+        self.compute_id_expiry(id) > self.now
+    }
+
+    /// Returns the end of the retention period of `id` by the local clock.
+    pub fn compute_id_expiry(&self, id: RequestId) -> Micros {
+        id.timestamp_ms()
+            .saturating_add(self.network.genesis.parameters.record_retention_ms)
+            .saturating_mul(1000)
     }
 
     /// Returns when to stop waiting for the outcome of an earlier request `id`, which the counterparty's `shard` has pruned.

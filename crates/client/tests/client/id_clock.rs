@@ -121,6 +121,18 @@ fn resend_and_look_up_end_as_outcome_unknown_if_the_recipient_has_pruned_the_onl
 }
 
 #[test]
+fn first_submission_ends_with_the_retention_of_its_id_if_the_recipient_has_pruned_the_outcome() {
+    let mut world = World::new();
+    let request = world.sign_transfer(build_account(1, 0), build_account(2, 1));
+    // Its id expires 5 s from now.
+    world.now += world.network.genesis.parameters.record_retention_ms * 1000 - 5_000_000;
+    world.set_behavior(10, Behavior::Refuse(Refusal::OutcomeUnknown));
+    world.behaviors.retain(|validator, _| validator.shard == ShardId(1));
+    let call = world.core.submit(request, world.now).unwrap();
+    assert_eq!(world.wait_for_outcome(call).err(), Some(ClientError::Refused(Refusal::OutcomeUnknown)));
+}
+
+#[test]
 fn bucket_of_the_sdk_test_account_is_the_one_that_the_sdks_compute() {
     assert_eq!(mojave_types::AccountId([0xa1; 16]).bucket().0, 1925);
 }

@@ -39,8 +39,13 @@ impl Submission {
         if self.is_refusal_confirmed(role, from, refusal, context) {
             if role == Role::Recipient && context.is_id_current(self.key.id) {
                 // The recipient's ledger time is ahead, so its shard returns the outcome to the sender's record.
-                if self.has_recipient && self.is_replay {
-                    self.outcome_deadline = context.compute_outcome_deadline(self.key.id, from.shard);
+                if self.has_recipient {
+                    // The last hop of a first execution may be late, but it too may have preceded the pruning.
+                    self.outcome_deadline = if self.is_replay {
+                        context.compute_outcome_deadline(self.key.id, from.shard)
+                    } else {
+                        context.compute_id_expiry(self.key.id)
+                    };
                     context.timers.schedule(self.outcome_deadline, Timer::Submission(self.call));
                 }
                 self.stop_recipient_leg();
