@@ -67,6 +67,18 @@ The slow transfers were all in the flood's first second. We blamed the gateway's
 
 ## Open
 
-With `bots.toml` scaled to 1,000 fans/s and 30,000 bots/s through one gateway, at load averages of 87 to 115, three runs had nothing unresolved and a p99 of 1.0 to 1.4 s.
-In each, the slowest request took 8 to 11 s. Moving the bots' first requests to their current rank did not remove that. A returning fan may be waiting in the
-busy client's send queue, behind the bots' early requests of the same rank; that was not traced.
+`mojave bench --gateways 1 --no-planner` with `bots.toml` scaled to 2 shards of 4, 2,000 bots and a flood of 25 s. The data was on tmpfs, and the 32 cores were shared. One run per row:
+
+| Fans/s | Bots/s | Load average | Cores of the gateway and the archiver | p99 of fans | Slowest transfer | Slowest purchase |
+|---|---|---|---|---|---|---|
+| 1,000 | 0 | 120 | 0.4 | 0.42 s | 0.47 s | 0.49 s |
+| 300 | 9,000 | 78 | 1.0 | 0.45 s | 0.42 s | 0.69 s |
+| 300 | 9,000 | 37 | 0.9 | 0.47 s | 0.47 s | 0.88 s |
+| 1,000 | 30,000 | 53 | 2.8 | 0.45 s | 0.41 s | 2.0 s |
+| 1,000 | 30,000 | 42 | 2.9 | 0.58 s | 0.63 s | 5.4 s |
+| 1,000 | 30,000 | 112 | 0.7 | 7.3 s | 7.7 s | 15 s |
+
+Nothing was unresolved in these. Two more runs of the last row, with the planner and at load averages of 114 to 240, left requests unresolved; their commits alone took 1 s.
+
+The slowest request took 8 to 11 s before cancelled calls left the send queue, at load averages of 87 to 115. Now only purchases are slow, unless the gateway lacks CPU time.
+A returning fan is not light, so it may wait in the window of orders behind the bots' early requests of the same rank. That was not traced, so no fix was tried and no test shows it.
