@@ -14,13 +14,40 @@ or after the longest fetch delay.
 
 **Test.** `validator_catches_up_with_less_than_twice_the_bandwidth_of_its_shard`, at 1.3 times.
 
-**Not fixed on a link that drops packets.** The simulator's queue is unlimited. With real processes, 3,200 transfers/s (1 MB/s), 15 s of downtime
-and a downlink limited by `tc tbf` with a queue of 100 ms, the change did not help. One run each:
+## On a link that drops packets
 
-| Bandwidth, relative to the shard's | Before | After |
+The simulator's queue is unlimited, and shared by all lanes. On a real link each connection has its own, so votes and pongs pass proposals and replies.
+With real processes behind `tc tbf`, the validator still fell behind without end. A count of received bytes by message showed what crossed the link twice:
+
+| Waste | Measured, of a link of 1,500 kB/s | Fix |
 |---|---|---|
-| 1.5 (also with `--no-datagrams`), 1.9, 2.5 | Not ready after 100 s | The same |
-| 4, polled every 5 s | Ready after 5 s | Ready after 10 s |
+| Parity for the packets that the full queue dropped, which kept it full | About 500 kB/s, by subtraction | A loss under congestion and queueing delay turns parity off |
+| Vertices and batches that were fetched because of their votes, while the pushed copy was queued | Up to 500 kB/s | Votes cause no fetch of a vertex over 6 rounds ahead |
+| Rounds that were requested from a second peer after 100 ms, or up to 16 replies at once | Up to 400 kB/s | The timeout follows the size of the reply, and restarts with each. Requests overlap only on a long round trip. |
+| 192 open requests for batches, whose replies filled the queue | Not separable | A window that follows the delay of the replies |
 
-Each failed run also made a state sync, which competes for the link. In one, the DAG became level and then fell behind again. Fetches are not
-limited to the bandwidth that live traffic leaves, which is the likely cause. No automated test shows this case.
+Four validators took 3,200 transfers/s (1 MB/s), and one was down for 15 s. Its downlink was an `ifb` device with `tbf` and a queue of 100 ms. The load average was 100 to 280 on 32 cores.
+
+| Bandwidth, relative to the shard's | Before: level after | After |
+|---|---|---|
+| 2.5 | 9 s. An earlier run with another set-up was not ready after 100 s. | 9 s |
+| 1.9 | That earlier set-up: not after 100 s | 19 s |
+| 1.5 | 12,408 blocks behind after 180 s | 21 and 58 s |
+| 1.5, with `--no-datagrams` | 3,753 blocks behind after 61 s | 96 s |
+| 1.25 | Not run | 10,258 blocks behind after 180 s |
+
+The other rows are from a version that also skipped the batches of held vertices over 6 rounds ahead. It took 59 to 162 s at 1.5, and a survivor then lacked an undecided block.
+A window that started at 64 was level at 1.5 after 27 to 104 s in 6 of 7 runs, but failed the simulator's test above.
+
+**Cost.** A validator that lacks 128 rounds waits 1 s, not 100 ms, for a silent peer. After an overflow, the next random loss needs a repair.
+
+**Tests.** `queued_proposals_are_not_fetched_because_of_their_votes`, `queued_rounds_are_not_requested_from_another_peer`, `packets_that_a_full_queue_drops_cause_no_parity`,
+`window_keeps_the_queue_of_a_slow_link_short`.
+
+**Not fixed at 1.25 times.** Two causes are known:
+
+- A reply with rounds that takes over a second is still requested again, because only time tells a slow peer from a silent one. Timeouts that followed the slowest recent
+  reply instead of the newest showed no clear gain. `rounds_that_are_queued_for_over_a_second_are_requested_once` is expected to fail.
+- Every run at 1.5 and below made a state sync, whose pacer never goes below 4 MB/s, and its rounds fell behind during the download. A lower floor was not tried.
+
+No automated test shows the whole case: the simulator catches up at 1.25 times, also after 45 s of downtime.

@@ -79,6 +79,7 @@ The slow transfers were all in the flood's first second. We blamed the gateway's
 | 1,000 | 30,000 | 112 | 0.7 | 7.3 s | 7.7 s | 15 s |
 
 Nothing was unresolved in these. Two more runs of the last row, with the planner and at load averages of 114 to 240, left requests unresolved; their commits alone took 1 s.
+A run with all 40 validators, during which the load average rose to 183, also left those services only 1.0 core. It resolved every request, with a p99 of 21 s.
 
 The slowest request took 8 to 11 s before cancelled calls left the send queue, at load averages of 87 to 115. Now only purchases are slow, unless the gateway lacks CPU time.
 A returning fan is not light, so it may wait in the window of orders behind the bots' early requests of the same rank. That was not traced, so no fix was tried and no test shows it.

@@ -12,8 +12,8 @@ after a fixed number of retransmissions.
 | Round trip | Other settings | Result |
 |---|---|---|
 | 570 s, 700 s | The listener's `TCP_SYNCNT` is 10, as in a validator | A request and its reply arrived |
-| 1,000 s | The same | The listener never accepted the connection |
-| 1,000 s | The listener's is 127 | It accepted, and read the request |
+| 1,000 s | The same | The listener never accepted the connection, and reset it |
+| 1,000 s | The listener's is 127 | A request and its reply arrived |
 | Any | `TCP_SYNCNT` of 128 | `EINVAL` |
 | 200 s | The largest `TCP_USER_TIMEOUT`, and at most 1 s between retransmissions instead of 120 s | `ETIMEDOUT` after 135 s |
 

@@ -1,6 +1,6 @@
 # Lossy UDP kept traffic off a clean TCP connection
 
-**Found by** the tester of consensus and durability, as a [lead](validator-leads.md).
+**Found by** a tester, as a [lead](validator-leads.md).
 
 **Symptom.** With 30 to 50% of UDP lost and TCP clean, every request settled, but the median took up to 1.1 s instead of 21 ms.
 

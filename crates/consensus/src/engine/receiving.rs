@@ -56,7 +56,7 @@ impl Consensus {
                 cost::MESSAGE
             }
             Message::FetchedBatch { batch, .. } => {
-                fetcher.requester.record_reply(from, Subject::Batch(batch.digest()), context);
+                fetcher.batches.record_reply(from, batch.digest(), &mut fetcher.requester, context);
                 fetcher.batches.receive_batch((from, true), batch, intake, store, context, log);
                 cost::MESSAGE
             }

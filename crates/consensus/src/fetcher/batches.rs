@@ -1,11 +1,13 @@
 //! Batches that a vertex or a decision names and the log lacks.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use mojave_crypto::Digest;
 use mojave_types::storage::Log;
 use mojave_types::{Micros, Round, ValidatorIndex};
 
+use super::batch_window::BatchWindow;
 use super::holders::{is_recent, list_holders, list_sources};
 use super::requester::{Request, Requester, Subject};
 use crate::api::Output;
@@ -20,9 +22,6 @@ use crate::planted::PlantedBug;
 use crate::record::Decision;
 use crate::store::Store;
 use crate::vertex::{Node, VertexId};
-
-/// With this many open requests for batches of decided blocks, those of further blocks wait.
-const MAX_BATCH_REQUESTS: usize = 192;
 
 /// The most decisions that one poll reads from the log in order to fetch their batches.
 const MAX_PREFETCHED_DECISIONS: usize = 128;
@@ -46,11 +45,22 @@ pub(crate) struct BatchFetcher {
     needs_commit_scan: bool,
     /// The missing batches of the decisions up to this round are requested, also of those that are not loaded.
     prefetched_round: Round,
+    /// With this many open requests for batches of decided blocks, those of further blocks wait.
+    window: BatchWindow,
+}
+
+fn get_key_range(digest: Digest) -> Range<(Digest, VertexId)> {
+    (digest, VertexId::first_of(Round(0)))..(digest, VertexId::first_of(Round(u64::MAX)))
 }
 
 impl BatchFetcher {
     pub fn new() -> Self {
-        Self { requests: BTreeMap::new(), needs_commit_scan: true, prefetched_round: Round(0) }
+        Self {
+            requests: BTreeMap::new(),
+            needs_commit_scan: true,
+            prefetched_round: Round(0),
+            window: BatchWindow::new(),
+        }
     }
 
     pub fn evict_before(&mut self, floor: Round) {
@@ -80,6 +90,20 @@ impl BatchFetcher {
         }
     }
 
+    /// Notes a fetched batch, before `receive_batch` takes it.
+    pub fn record_reply(
+        &mut self,
+        sender: ValidatorIndex,
+        digest: Digest,
+        requester: &mut Requester,
+        context: &mut Context,
+    ) {
+        let delay = requester.record_reply(sender, Subject::Batch(digest), context);
+        if self.requests.range(get_key_range(digest)).any(|(_, need)| need.is_committed) {
+            self.window.record_reply(sender, delay, context.size);
+        }
+    }
+
     /// Takes a batch from `sender`, which has sent it as its author unless `is_fetched`.
     pub fn receive_batch(
         &mut self,
@@ -90,9 +114,7 @@ impl BatchFetcher {
         context: &mut Context,
         log: &mut dyn Log,
     ) {
-        let digest = batch.digest();
-        let keys = (digest, VertexId::first_of(Round(0)))..(digest, VertexId::first_of(Round(u64::MAX)));
-        let needs: Vec<_> = self.requests.extract_if(keys, |_, _| true).collect();
+        let needs: Vec<_> = self.requests.extract_if(get_key_range(batch.digest()), |_, _| true).collect();
         let mut proven_author = None;
         for ((_, vertex), need) in &needs {
             if need.is_proven(*vertex, store) {
@@ -128,23 +150,27 @@ impl BatchFetcher {
         }
         // Requests for undecided vertices do not count: a Byzantine author could keep the limit exhausted.
         let mut request_count = self.requests.values().filter(|need| need.is_committed).count();
-        if request_count > MAX_BATCH_REQUESTS / 2 {
+        let max_count = self.window.get_size();
+        if request_count > max_count / 2 {
             return;
         }
         for decision in commits.load_decisions(log) {
             request_count += self.request_decided_batches(decision, batch_store, context.now);
-            if request_count >= MAX_BATCH_REQUESTS {
+            if request_count >= max_count {
                 return;
             }
         }
         // Peers delete their copies long before a consumer that waits for a snapshot has come this far.
         for _ in 0..MAX_PREFETCHED_DECISIONS {
             let Some(decision) = commits.read_unloaded_decision(self.prefetched_round, log) else {
+                if request_count == 0 {
+                    self.window = BatchWindow::new();
+                }
                 return self.needs_commit_scan = false;
             };
             self.prefetched_round = decision.position.round;
             request_count += self.request_decided_batches(&decision, batch_store, context.now);
-            if request_count >= MAX_BATCH_REQUESTS {
+            if request_count >= max_count {
                 return;
             }
         }

@@ -1,5 +1,6 @@
 //! Fetching what did not arrive: single vertices and certificates, batches, and whole rounds.
 
+mod batch_window;
 mod batches;
 mod holders;
 mod queue_probe;
@@ -14,7 +15,7 @@ use self::requester::Requester;
 pub(crate) use self::requester::Subject;
 pub(crate) use self::rounds::LocalView;
 use self::rounds::RoundFetcher;
-use self::vertices::VertexFetcher;
+use self::vertices::{MAX_LINK_GAP_ROUNDS, VertexFetcher};
 use crate::batch_intake::BatchIntake;
 use crate::claims::Claims;
 use crate::context::Context;
@@ -46,6 +47,8 @@ impl Fetcher {
                 self.batches.request_batches(node, &store.batches, context)
             }
             Some(_) => {}
+            // The votes have overtaken several rounds of proposals, which are still queued or will be fetched whole.
+            None if id.round > store.dag.complete_round() + MAX_LINK_GAP_ROUNDS => {}
             None => self.vertices.request_vertex(id, None, context),
         }
     }

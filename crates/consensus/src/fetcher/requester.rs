@@ -7,10 +7,11 @@ use mojave_types::{Micros, RetryTimer, ValidatorIndex, ValidatorSet};
 use rand::RngExt;
 
 use super::queue_probe::QueueProbe;
+use super::round_stream::compute_max_open_requests;
 use crate::context::Context;
 
-/// Per peer. Evidence that was not requested is dropped without verification.
-pub(super) const MAX_EXPECTED_REPLIES: u8 = 16;
+/// Per peer, unless a `RoundStream` needs more. Evidence that was not requested is dropped without verification.
+const MAX_EXPECTED_REPLIES: usize = 16;
 /// Per peer. Further requests are not timed.
 const MAX_TIMED_REQUESTS: usize = 256;
 /// How often an overdue bulk request checks the `QueueProbe`.
@@ -91,7 +92,7 @@ impl Request {
 pub(crate) struct Requester {
     /// Peers whose last request timed out.
     unresponsive: ValidatorSet,
-    expected_reply_counts: Vec<u8>,
+    expected_reply_counts: Vec<usize>,
     /// Per peer.
     request_times: Vec<BTreeMap<Subject, Micros>>,
     pub queue_probe: QueueProbe,
@@ -123,16 +124,22 @@ impl Requester {
         }
     }
 
-    pub fn record_reply(&mut self, peer: ValidatorIndex, subject: Subject, context: &mut Context) {
+    /// Returns the delay of the reply if its request was timed.
+    pub fn record_reply(
+        &mut self,
+        peer: ValidatorIndex,
+        subject: Subject,
+        context: &mut Context,
+    ) -> Option<Micros> {
         self.unresponsive.remove(peer);
-        if let Some(time) = self.request_times[peer.index()].remove(&subject) {
-            context.timeouts.record_reply_time(peer, context.now.saturating_sub(time), context.now);
-        }
+        let delay = context.now.saturating_sub(self.request_times[peer.index()].remove(&subject)?);
+        context.timeouts.record_reply_time(peer, delay, context.now);
+        Some(delay)
     }
 
-    pub(super) fn expect_evidence(&mut self, peer: ValidatorIndex) {
+    pub(super) fn expect_evidence(&mut self, peer: ValidatorIndex, context: &Context) {
         let count = &mut self.expected_reply_counts[peer.index()];
-        *count = MAX_EXPECTED_REPLIES.min(*count + 1);
+        *count = compute_max_open_requests(context).max(MAX_EXPECTED_REPLIES).min(*count + 1);
     }
 
     /// Returns whether evidence from `peer` was requested.

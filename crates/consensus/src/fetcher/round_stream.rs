@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use mojave_types::{CommitteeSize, Micros, Round, ValidatorIndex};
 
-use super::requester::MAX_EXPECTED_REPLIES;
+use crate::context::Context;
 use crate::dag::MAX_LOOKAHEAD_ROUNDS;
 use crate::message::MAX_PROPOSALS_PER_EVIDENCE;
 
@@ -16,11 +16,19 @@ const REQUEST_RATE: u64 = 4;
 /// Only the next reply proves the last round of a reply, and the window starts at the newest proven one.
 const OVERLAP_ROUNDS: u64 = 2;
 
+/// The round trip per further open request.
+const ROUND_TRIP_PER_REQUEST: Micros = 250_000;
+
+/// On a short round trip, late replies show a slow link. Further ones would wait in its queue, and be requested again.
+pub(super) fn compute_max_open_requests(context: &Context) -> usize {
+    1 + (context.timeouts.round_trip() / ROUND_TRIP_PER_REQUEST) as usize
+}
+
 pub(super) struct RoundStream {
     pub peer: ValidatorIndex,
     /// The distance between the first rounds of two requests.
     step: u64,
-    /// The first round and the time of each open request.
+    /// The first round of each open request, and the start of its timeout.
     requests: VecDeque<(Round, Micros)>,
     /// The committee's round at the newest request.
     committee_round: Round,
@@ -46,20 +54,26 @@ impl RoundStream {
 
     /// Returns the first round of a further request, if one is due. It may be above `committee_round`, which the peer will
     /// have passed when the request arrives.
-    pub fn poll_request(&mut self, committee_round: Round, now: Micros) -> Option<Round> {
+    pub fn poll_request(&mut self, committee_round: Round, context: &Context) -> Option<Round> {
         let first_round = self.requests.back()?.0 + self.step;
         let is_due = committee_round.count_since(self.committee_round) >= self.step / REQUEST_RATE;
-        (is_due && self.requests.len() < usize::from(MAX_EXPECTED_REPLIES)).then(|| {
-            self.requests.push_back((first_round, now));
+        (is_due && self.requests.len() < compute_max_open_requests(context)).then(|| {
+            self.requests.push_back((first_round, context.now));
             self.committee_round = committee_round;
             first_round
         })
     }
 
-    /// Takes the progress of a reply. Returns when the request for the following rounds was sent, unless a new one is needed.
-    pub fn record_delivery(&mut self, complete_round: Round) -> Option<Micros> {
-        let has_further_request = self.requests.len() > 1;
+    /// Takes the progress of a reply. Returns when the timeout for the following rounds starts, unless a new request is needed.
+    pub fn record_delivery(&mut self, complete_round: Round, now: Micros) -> Option<Micros> {
+        let open_count = self.requests.len();
         self.requests.retain(|(first_round, _)| complete_round < *first_round + self.step / 2);
-        self.requests.front().filter(|_| has_further_request).map(|(_, sent_at)| *sent_at)
+        // On a slow link the next reply was queued behind this one. A peer that delivers only a few rounds gains no time.
+        let is_answered = self.requests.len() < open_count;
+        let (_, started_at) = self.requests.front_mut().filter(|_| open_count > 1)?;
+        if is_answered {
+            *started_at = now;
+        }
+        Some(*started_at)
     }
 }

@@ -7,6 +7,7 @@ use super::round_stream::RoundStream;
 use crate::api::Output;
 use crate::claims::Claims;
 use crate::context::{Context, IMMEDIATELY};
+use crate::dag::MAX_LOOKAHEAD_ROUNDS;
 use crate::decider::Decider;
 use crate::message::{Message, Progress};
 use crate::store::Store;
@@ -86,7 +87,7 @@ impl RoundFetcher {
             return self.restart_request();
         }
         self.mark_ahead(from);
-        match self.stream.as_mut().and_then(|stream| stream.record_delivery(complete_round)) {
+        match self.stream.as_mut().and_then(|stream| stream.record_delivery(complete_round, context.now)) {
             Some(sent_at) => self.request.restart_timeout(sent_at, context),
             None => self.restart_request(),
         }
@@ -100,9 +101,9 @@ impl RoundFetcher {
         }
         self.stream.take_if(|_| !view.is_catching_up());
         if let Some(stream) = &mut self.stream
-            && let Some(first_round) = stream.poll_request(view.claims.get_committee_round(), context.now)
+            && let Some(first_round) = stream.poll_request(view.claims.get_committee_round(), context)
         {
-            requester.expect_evidence(stream.peer);
+            requester.expect_evidence(stream.peer, context);
             context.send_to(stream.peer, Message::FetchRounds { first_round }, IMMEDIATELY);
         }
         if view.is_catching_up() || !self.peers_ahead.is_empty() {
@@ -148,6 +149,11 @@ impl RoundFetcher {
         };
         self.request.is_bulk = view.is_catching_up();
         self.request.extend_timeout(context.timeouts.compute_fetch_timeout(context.now));
+        // Before any reply is measured, only its size shows how long it may take on a slow link.
+        let round_count =
+            view.claims.get_committee_round().count_since(first_round).min(MAX_LOOKAHEAD_ROUNDS);
+        self.request
+            .extend_timeout(context.timeouts.get_configured_limit() / MAX_LOOKAHEAD_ROUNDS * round_count);
         if let Some(peer) = requester.poll_peer(&mut self.request, preferred, context.peers, context) {
             self.peers_ahead = ValidatorSet::default();
             self.stream = Some(RoundStream::new(
@@ -156,7 +162,7 @@ impl RoundFetcher {
                 view.claims.get_committee_round(),
                 context.size,
             ));
-            requester.expect_evidence(peer);
+            requester.expect_evidence(peer, context);
             requester.record_request(peer, [Subject::Rounds].into_iter(), context);
             context.send_to(peer, Message::FetchRounds { first_round }, IMMEDIATELY);
         }

@@ -15,7 +15,7 @@ use crate::message::{MAX_VERTICES_PER_FETCH, Message};
 use crate::vertex::{Node, VertexId, VertexRef};
 
 /// A Byzantine author can invent links in every round of the window, so those of distant rounds are not fetched.
-const MAX_LINK_GAP_ROUNDS: u64 = 6;
+pub(super) const MAX_LINK_GAP_ROUNDS: u64 = 6;
 
 #[derive(Default)]
 pub(crate) struct VertexFetcher {
@@ -92,7 +92,7 @@ impl VertexFetcher {
         for (peer, mut ids) in ids_by_peer {
             ids.dedup();
             for chunk in ids.chunks(MAX_VERTICES_PER_FETCH) {
-                requester.expect_evidence(peer);
+                requester.expect_evidence(peer, context);
                 context.send_to(peer, Message::FetchVertices(chunk.to_vec()), IMMEDIATELY);
             }
         }

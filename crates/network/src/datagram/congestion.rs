@@ -54,6 +54,10 @@ impl RoundTrip {
         self.minimum = self.minimum.filter(is_valid).or(Some((sample, now)));
     }
 
+    fn is_queued(&self, sample: Duration) -> bool {
+        self.minimum.is_some_and(|(minimum, _)| sample > 2 * minimum + TOLERATED_DELAY)
+    }
+
     /// Returns the time after which an immediate answer is overdue.
     pub fn get_timeout(&self) -> Duration {
         self.smoothed + MIN_ANSWER_DELAY.max(4 * self.variation)
@@ -168,6 +172,10 @@ impl Congestion {
         if self.excess_loss_count > MAX_EXCESS_LOSS_COUNT {
             self.shrink_window(MIN_WINDOW_BYTES, now);
         }
+        // A full queue has dropped them, and parity would keep it full.
+        if lost_count > 0.0 && self.congested_at.is_some() && self.round_trip.is_queued(round_trip) {
+            (self.loss_rate, self.lossless_count) = (0.0, LOSS_SAMPLE_COUNT);
+        }
         if self.flights.front().is_some_and(|flight| flight.first_number < end_number) {
             self.apply_round_trip(round_trip, now);
         }
@@ -184,8 +192,7 @@ impl Congestion {
 
     fn apply_round_trip(&mut self, sample: Duration, now: Instant) {
         self.round_trip.add_sample(sample, now);
-        let is_queued =
-            self.round_trip.minimum.is_some_and(|(minimum, _)| sample > 2 * minimum + TOLERATED_DELAY);
+        let is_queued = self.round_trip.is_queued(sample);
         self.queued_since = is_queued.then(|| self.queued_since.unwrap_or(now));
         // A path that leaves its window unused is not the cause.
         if self.queued_since.is_some_and(|time| time + self.round_trip.smoothed <= now)

@@ -5,6 +5,7 @@ use std::time::Duration;
 use mojave_types::encode;
 use rand::RngExt;
 
+use super::block::Protection;
 use super::congestion::INITIAL_WINDOW_BYTES;
 use super::format::{Body, MissingBlock, Offer, Status, StreamMessage};
 use super::simulation::{Simulation, convert_ms};
@@ -146,6 +147,17 @@ fn window_yields_to_a_bottleneck_with_a_short_or_an_unbounded_queue() {
         simulation.run_for(DELAY);
         assert!(simulation.ends[0].route.path.congestion.window_bytes >= INITIAL_WINDOW_BYTES);
     }
+}
+
+#[test]
+fn packets_that_a_full_queue_drops_cause_no_parity() {
+    let mut simulation = open_validator_paths(0.0);
+    simulation.conditions.bottleneck = (1e6, convert_ms(150));
+    simulation.send_frame(0, &vec![1; 5_000_000], false);
+    simulation.run_for(Duration::from_secs(1));
+    let end = &simulation.ends[0];
+    assert!(end.overflow_count > 100);
+    assert!(matches!(end.route.path.congestion.choose_protection(), Protection::None));
 }
 
 #[test]

@@ -44,8 +44,13 @@ fn distant_validator_catches_up_after_a_restart() {
 }
 
 #[test]
-#[should_panic(expected = "blocks behind after the restart")]
 fn validator_catches_up_at_over_512_blocks_per_round_trip() {
     let lag = measure_lag(15 * SECOND, 15 * SECOND, 240 * SECOND);
+    assert!(lag < 200, "it is {lag} blocks behind after the restart");
+}
+
+#[test]
+fn validator_catches_up_at_over_2048_rounds_per_round_trip() {
+    let lag = measure_lag(30 * SECOND, 15 * SECOND, 480 * SECOND);
     assert!(lag < 200, "it is {lag} blocks behind after the restart");
 }

@@ -12,7 +12,7 @@ use crate::message::PeerMessage;
 use crate::outbox::Outbox;
 
 /// The distance between two collected certificates. It is below the number of blocks that may be uncertified.
-const HEIGHT_STEP: u64 = 32;
+pub(super) const HEIGHT_STEP: u64 = 32;
 /// About 50 MB, and a day of blocks.
 const MAX_HEADERS: usize = 1 << 16;
 /// The replies may exceed `MAX_HEADERS` by this many certificates.

@@ -17,7 +17,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use super::block_signatures::BlockSignatures;
-use super::certificate_prefetcher::CertificatePrefetcher;
+use super::certificate_prefetcher::{CertificatePrefetcher, HEIGHT_STEP};
 use super::certificate_server::{send_certificate, send_reply};
 use super::prepare_phase::PreparePhase;
 use crate::chain::Chain;
@@ -29,8 +29,11 @@ use crate::outbox::Outbox;
 
 /// Execution pauses while this many blocks lack a certificate. Certifying them needs no further rounds.
 const MAX_UNCERTIFIED_BLOCKS: usize = 64;
-/// Signatures further above the certified height are dropped.
+/// Of the signatures further above the certified height, only those of every `HEIGHT_STEP`-th block are kept. They certify
+/// a backlog without a round trip, during which it would grow again.
 const MAX_SIGNATURE_LEAD: u64 = 512;
+/// Signatures further above the certified height are dropped. It is over 20 minutes of blocks.
+const MAX_SAMPLED_SIGNATURE_LEAD: u64 = 4096 * HEIGHT_STEP;
 
 /// The timeout doubles after this many requests, at most `MAX_DOUBLING_COUNT` times.
 const REQUESTS_PER_DOUBLING: u32 = 4;
@@ -174,7 +177,9 @@ impl Certification {
     /// Notes that `from` has signed at `height`, and returns whether to keep that signature.
     fn admit_signature(&mut self, from: ValidatorIndex, height: Height) -> bool {
         self.prepare_phase.observe_signed_height(from, height);
-        (1..=MAX_SIGNATURE_LEAD).contains(&height.count_since(self.certified_height))
+        let is_sampled = height.0.is_multiple_of(HEIGHT_STEP);
+        let max_lead = if is_sampled { MAX_SAMPLED_SIGNATURE_LEAD } else { MAX_SIGNATURE_LEAD };
+        (1..=max_lead).contains(&height.count_since(self.certified_height))
     }
 
     /// Returns the message that repeats the newest own prepare signature up to `max_height`, unless that block is signed.
