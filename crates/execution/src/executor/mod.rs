@@ -77,8 +77,10 @@ pub struct Executor {
     snapshots: SnapshotSchedule,
     history: VersionHistory,
     preloads: PreloadQueue,
-    /// The ledger time of the newest block with entries, or of the snapshot that it was opened on.
+    /// The latest time that both the id and the block of an entry have reached, or that of the snapshot that it was opened on.
+    /// It samples one entry per block, and no commit with restored receipts.
     entry_time_ms: u64,
+    has_commit_restored_receipts: bool,
 
     // The remaining fields are empty between commits.
     finished_blocks: Vec<ExecutedBlock>,
@@ -111,6 +113,7 @@ impl Executor {
             ledger_leads: load_optional_row(&*store, RowKey::for_ledger_leads()),
             restored_receipts: load_optional_row(&*store, RowKey::for_restored_receipt_range()),
             entry_time_ms: header.ledger_time_ms,
+            has_commit_restored_receipts: false,
             system_config: system.config,
             protocol: ProtocolVersion::LATEST.get_config(),
             supported_version: ProtocolVersion::LATEST,
@@ -183,7 +186,8 @@ impl Executor {
         if self.awaits_first_block() {
             self.start_generation();
         }
-        if !self.restored_receipts.is_empty() {
+        self.has_commit_restored_receipts = !self.restored_receipts.is_empty();
+        if self.has_commit_restored_receipts {
             self.deliver_restored_receipts();
         }
         self.resume_early_segments()?;
@@ -409,8 +413,9 @@ impl Executor {
         self.source.capture_changed_rows(&mut self.state, &mut self.channels);
         let block = self.block.finish_block(&mut self.state, &mut self.channels);
         self.snapshots.count_block(&self.network.genesis.parameters, &block);
-        if !block.entries.is_empty() {
-            self.entry_time_ms = block.header.ledger_time_ms;
+        if !block.entries.is_empty() && !self.has_commit_restored_receipts {
+            let id_time_ms = block.entries.get_key(0).id.timestamp_ms();
+            self.entry_time_ms = self.entry_time_ms.max(id_time_ms.min(block.header.ledger_time_ms));
         }
         self.finished_blocks.push(block);
         self.publish_version();
