@@ -21,7 +21,7 @@ pub struct OldPayments {
 }
 
 /// What the ledger says about a request id. The highest value among the ids of a payment holds for the payment.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Evidence {
     NotPaid,
     Expired,
@@ -46,34 +46,50 @@ fn classify_record(request: &Request, digest: Digest, status: Status) -> Evidenc
     }
 }
 
+/// Sets `evidence` at `pruned_indexes`. A request has executed if only the recipient's bucket has pruned its record.
+/// `start_read` reads the payer's record, and returns a function that waits for it. The reads are concurrent.
+fn classify_pruned_requests<Wait: FnOnce() -> Result<(), ClientError>>(
+    evidence: &mut [Option<Evidence>],
+    pruned_indexes: Vec<usize>,
+    start_read: impl Fn(usize) -> Wait,
+) -> Result<(), ClientError> {
+    let reads: Vec<_> = pruned_indexes.into_iter().map(|index| (index, start_read(index))).collect();
+    for (index, wait_for_read) in reads {
+        evidence[index] = Some(match wait_for_read() {
+            Ok(()) => Evidence::Executed,
+            Err(ClientError::Refused(Refusal::OutcomeUnknown)) => Evidence::Expired,
+            Err(error) => return Err(error),
+        });
+    }
+    Ok(())
+}
+
 impl RecordReader<'_> {
     /// Returns `None` for a request without a record.
     fn look_up_requests(&self, requests: &[&Request]) -> Result<Vec<Option<Evidence>>> {
         let lookups: Vec<_> = requests.iter().map(|request| self.client.look_up(request.key)).collect();
-        let classify_lookup = |(request, lookup): (&&Request, mojave_client::Pending<_>)| match lookup.wait()
-        {
-            Ok(None) => Ok(None),
-            Ok(Some(mojave_client::RequestRecord { record, .. })) => {
-                let is_final = record.status.is_final();
-                let status =
-                    if is_final { record.status } else { self.client.prove(request.key).wait()?.status() };
-                Ok(Some(classify_record(request, record.digest, status)))
+        let (mut evidence, mut pruned_indexes) = (vec![None; requests.len()], Vec::new());
+        for (index, (request, lookup)) in requests.iter().zip(lookups).enumerate() {
+            match lookup.wait() {
+                Ok(None) => {}
+                Ok(Some(mojave_client::RequestRecord { record, .. })) => {
+                    let is_final = record.status.is_final();
+                    let status = if is_final {
+                        record.status
+                    } else {
+                        self.client.prove(request.key).wait()?.status()
+                    };
+                    evidence[index] = Some(classify_record(request, record.digest, status));
+                }
+                Err(ClientError::Refused(Refusal::OutcomeUnknown)) => pruned_indexes.push(index),
+                Err(error) => return Err(error.into()),
             }
-            Err(ClientError::Refused(Refusal::OutcomeUnknown)) => {
-                self.classify_pruned_request(request).map(Some)
-            }
-            Err(error) => Err(error.into()),
-        };
-        requests.iter().zip(lookups).map(classify_lookup).collect()
-    }
-
-    /// A request has executed if only the recipient's bucket has pruned its record.
-    fn classify_pruned_request(&self, request: &Request) -> Result<Evidence> {
-        match self.client.read(Query::Record { key: request.key, account: self.payer }).wait() {
-            Ok(_) => Ok(Evidence::Executed),
-            Err(ClientError::Refused(Refusal::OutcomeUnknown)) => Ok(Evidence::Expired),
-            Err(error) => Err(error.into()),
         }
+        classify_pruned_requests(&mut evidence, pruned_indexes, |index| {
+            let read = self.client.read(Query::Record { key: requests[index].key, account: self.payer });
+            || read.wait().map(drop)
+        })?;
+        Ok(evidence)
     }
 
     /// Ends `requests`, which may be in flight, by sending an expired request under each id, and reads their records.
@@ -204,5 +220,28 @@ impl OldPayments {
                 }
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn pruned_requests_are_classified_by_concurrent_reads() {
+        let (started_count, mut evidence) = (&Cell::new(0), [None; 3]);
+        let start_read = |index| {
+            started_count.set(started_count.get() + 1);
+            move || {
+                assert_eq!(started_count.get(), 2, "a read was awaited before all had started");
+                if index == 0 { Ok(()) } else { Err(ClientError::Refused(Refusal::OutcomeUnknown)) }
+            }
+        };
+        classify_pruned_requests(&mut evidence, vec![0, 2], start_read).unwrap();
+        assert_eq!(evidence, [Some(Evidence::Executed), None, Some(Evidence::Expired)]);
+        let result = classify_pruned_requests(&mut evidence, vec![1], |_| || Err(ClientError::Stopped));
+        assert_eq!(result, Err(ClientError::Stopped));
     }
 }
