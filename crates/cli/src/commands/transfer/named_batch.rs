@@ -11,8 +11,8 @@ use super::batch_checks::{BatchChecks, IMPORT_CHECK_INDEX};
 use super::journal_import::ImportState;
 use super::ledger_batch::{LedgerBatch, derive_batch_id, require_payout_protocol};
 use super::old_journal::{OldJournals, RecordReader};
+use super::paid_recipients::list_paid_recipients;
 use super::payout_file::PayoutRow;
-use super::plain_transfers::count_plain_transfers;
 use super::report::{Summary, print_preview};
 use super::restored_credits::wait_for_returns;
 use super::schedule::{RowAction, Schedule, Unconfirmed};
@@ -151,10 +151,10 @@ impl NamedBatch<'_> {
     /// Holds the unpaid rows that a journal may have paid. Only the payer's history tells them from rejected rows.
     fn check_unmarked_import(&self, payer: mojave_types::AccountId, plan: &mut RunPlan) {
         let Session { client, options, .. } = self.session;
-        let transfer_counts = (self.database.locate_database(&options.network))
-            .and_then(|location| count_plain_transfers(client, location, payer, self.rows));
-        match transfer_counts {
-            Ok(counts) => plan.has_new_holds = plan.schedule.hold_rows(self.rows, counts),
+        let paid_recipients = (self.database.locate_database(&options.network))
+            .and_then(|location| list_paid_recipients(client, location, payer, derive_batch_id(self.name)));
+        match paid_recipients {
+            Ok(recipients) => plan.has_new_holds = plan.schedule.hold_rows(self.rows, &recipients),
             Err(error) => {
                 print_notice(format_args!("warning: cannot read the payer's statement: {error:#}"));
                 plan.schedule.report_rows(RowAction::Pay, Unconfirmed::UnmarkedImport, |_| true);

@@ -3,10 +3,11 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Result, bail};
+use mojave_types::AccountId;
 
 use super::ledger_batch::LedgerBatch;
 use super::manifest::Manifest;
@@ -171,20 +172,13 @@ impl Schedule {
         Ok(())
     }
 
-    /// Holds one row per transfer in `transfer_counts`, preferring rows that are held already. Returns whether it has
-    /// changed an action.
-    pub fn hold_rows(&mut self, rows: &[PayoutRow], mut transfer_counts: BTreeMap<Payment, usize>) -> bool {
-        let candidates: Vec<_> =
-            self.list_rows(RowAction::Hold).chain(self.list_rows(RowAction::Pay)).collect();
-        let mut has_changed = false;
-        for row_index in candidates {
-            if let Some(count @ 1..) = transfer_counts.get_mut(&rows[row_index].payment) {
-                *count -= 1;
-                has_changed |=
-                    std::mem::replace(&mut self.actions[row_index], RowAction::Hold) == RowAction::Pay;
-            }
-        }
-        has_changed
+    /// Holds the unpaid rows of `recipients`. Returns whether there is one.
+    pub fn hold_rows(&mut self, rows: &[PayoutRow], recipients: &BTreeSet<AccountId>) -> bool {
+        let row_indexes: Vec<_> = (self.list_rows(RowAction::Pay))
+            .filter(|row_index| recipients.contains(&rows[*row_index].payment.to))
+            .collect();
+        row_indexes.iter().for_each(|row_index| self.actions[*row_index] = RowAction::Hold);
+        !row_indexes.is_empty()
     }
 
     /// Reports the rows with `action` for whose indexes in the file `is_selected` holds. Returns whether there is one.

@@ -333,6 +333,39 @@ fn row_that_is_to_be_paid_in_a_new_batch_is_not_paid_by_the_machine_with_the_jou
 }
 
 #[test]
+fn edited_row_of_an_unmarked_import_is_not_paid_again() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = start_upgraded_network(&shell, &[Progress::Confirmed, Progress::Sent]);
+    begin_unmarked_batch(&shell, "march", &[("a", 1), ("a", 10), ("b", 5)]);
+    let _indexer = start_indexer(&shell);
+    shell.write("copy.csv", "to,amount\na,1\na,12\nb,5\n");
+    let command = format!("{PAY_FILE} copy.csv --batch march --amend --journal-directory other");
+    shell.expect_error(&command, "line 3: an older release may have");
+    assert_eq!(get_balances(&shell), [11, 5, 0]);
+}
+
+#[test]
+fn row_of_an_unmarked_import_that_a_new_batch_has_paid_is_not_paid_again() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = start_upgraded_network(&shell, &[Progress::Confirmed]);
+    begin_unmarked_batch(&shell, "march", &[("a", 1), ("b", 5), ("c", 7)]);
+    shell.write("rest.csv", "to,amount\nb,5\n");
+    shell.run(&format!("{PAY_FILE} rest.csv --batch march-rest"));
+    let _indexer = start_indexer(&shell);
+    shell.write("copy.csv", "to,amount\na,1\nb,5\nc,7\n");
+    let command = format!("{PAY_FILE} copy.csv --batch march --amend --journal-directory other");
+    shell.expect_error(&command, "line 3: an older release may have");
+    assert_eq!(get_balances(&shell), [1, 5, 7]);
+
+    // The batch's own payout to `c` is no payment of another row.
+    shell.write("copy.csv", &(shell.read("copy.csv") + "c,7\n"));
+    shell.expect_error(&command, "1 of 4 rows are not confirmed");
+    assert_eq!(get_balances(&shell), [1, 5, 14]);
+}
+
+#[test]
 fn unfinished_batch_of_protocol_3_continues_under_a_name_that_is_a_request_id() {
     let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
     let shell = Shell(directory.path());
