@@ -2,6 +2,7 @@
 //!
 //! The saved copies are a cache: without one, a file that was reordered is refused, and nothing is paid twice.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -47,6 +48,15 @@ pub fn list_saved_hashes(directory: &Path) -> Vec<u64> {
 impl Manifest {
     pub fn new(payments: Vec<Payment>) -> Self {
         Self { hash: truncate_digest(hash_value("mojave/payout-manifest:", &payments)), payments }
+    }
+
+    /// Returns a copy in which the payments that `earlier` has too are at their indexes in `earlier`.
+    pub fn merge_earlier(&self, earlier: &Self) -> Self {
+        let known_payments: BTreeSet<_> = self.payments.iter().collect();
+        let choose_payment = |(index, payment): (usize, &Payment)| {
+            *earlier.payments.get(index).filter(|other| known_payments.contains(other)).unwrap_or(payment)
+        };
+        Self::new(self.payments.iter().enumerate().map(choose_payment).collect())
     }
 
     /// Returns `None` unless `directory` has an intact copy.

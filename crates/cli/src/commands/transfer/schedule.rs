@@ -110,6 +110,10 @@ impl Schedule {
         let is_matching =
             |manifest: &Manifest| batch.matches_manifest(manifest) && unresolved.matches_manifest(manifest);
         let load_manifest = |batch: &LedgerBatch| batch.load_manifests(directory).find(is_matching);
+        // A run without the previous manifest may have swapped paid rows, after which a return invalidates both manifests.
+        let find_merged_manifest = || {
+            batch.load_manifests(directory).map(|earlier| manifest.merge_earlier(&earlier)).find(is_matching)
+        };
         let manifest = if is_matching(&manifest) {
             // A return frees the index under which its row was paid, so paid rows keep theirs wherever those are known.
             let has_other_order = |previous: &Manifest| {
@@ -130,7 +134,9 @@ impl Schedule {
             && batch.matches_payments(manifest.payments.iter().copied())
         {
             return Ok(Self { manifest, indexes, actions: vec![RowAction::Skip; rows.len()] });
-        } else if let Some(previous) = load_manifest(batch).or_else(|| load_manifest(unresolved)) {
+        } else if let Some(previous) =
+            load_manifest(batch).or_else(|| load_manifest(unresolved)).or_else(find_merged_manifest)
+        {
             drop(manifest);
             amend_manifest(rows, batch, unresolved, previous.payments, &mut indexes)?
         } else {

@@ -266,6 +266,38 @@ fn returned_row_is_paid_after_its_file_was_reordered_and_extended() {
     assert_eq!(run_batch(&mut batch, &[2, 1, 3]).0, [Skip, Pay, Skip]);
 }
 
+/// Pays each of `files` on a machine of its own, except the amount 0, which is rejected. The first payment then returns,
+/// and a machine with all manifests repeats the last file.
+fn repeat_last_file_after_return(files: &[&[u64]]) {
+    let (mut model, directory) = (BatchModel::default(), tempfile::tempdir().unwrap());
+    for (run_index, amounts) in files.iter().enumerate() {
+        assert!(model.start_run(amounts, Path::new("missing")));
+        model.runs[run_index].0.manifest.save(directory.path()).unwrap();
+        (0..amounts.len())
+            .filter(|row_index| amounts[*row_index] != 0)
+            .for_each(|row_index| model.send_row(run_index, row_index, true));
+    }
+    let (amounts, expected) = (files[files.len() - 1], model.list_paid_amounts());
+    assert!(model.return_payment(0));
+    assert!(model.start_run(amounts, directory.path()), "the last of {files:?} is refused");
+    (0..amounts.len()).for_each(|row_index| model.send_row(files.len(), row_index, true));
+    assert_eq!(model.list_paid_amounts(), expected);
+}
+
+#[test]
+fn returned_row_is_paid_after_a_machine_without_the_manifest_reordered_its_file() {
+    repeat_last_file_after_return(&[&[1, 2], &[2, 1, 3]]);
+    repeat_last_file_after_return(&[&[1, 2, 0], &[2, 1, 3]]);
+    repeat_last_file_after_return(&[&[1, 2], &[1, 2, 2], &[2, 2, 1, 3], &[2, 2, 1, 3, 4]]);
+}
+
+/// The bug is open: `journal/reordered-batch-refused-after-return.md`.
+#[test]
+#[should_panic(expected = "is refused")]
+fn returned_row_is_paid_after_two_machines_without_the_manifests_reordered_its_file() {
+    repeat_last_file_after_return(&[&[1, 2], &[2, 1, 3], &[3, 2, 1, 4]]);
+}
+
 #[test]
 fn return_invalidates_a_manifest_that_has_swapped_paid_rows() {
     let (mut model, directory) = (BatchModel::default(), tempfile::tempdir().unwrap());
