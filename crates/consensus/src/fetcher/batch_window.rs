@@ -49,7 +49,7 @@ impl BatchWindow {
         if self.reply_count < self.size {
             return;
         }
-        // It takes f+1 late peers to shrink the window.
+        // The window shrinks only if nearly all peers are late, as they are behind a full link.
         let percentages =
             self.delays.values().map(|delays| 100 * delays.newest / (2 * delays.lowest + TOLERATED_DELAY));
         let percentage = select_common_delay(percentages, committee_size).clamp(50, 200);

@@ -48,6 +48,22 @@ fn payment_to_a_shard_that_is_two_days_ahead_has_an_outcome() {
     test.verify_history();
 }
 
+/// See journal/resend-after-recipient-clock-jump.md.
+#[test]
+#[should_panic(expected = "no bucket has the final record")]
+fn settled_payment_keeps_its_outcome_after_the_recipients_shard_jumps_ahead() {
+    let mut test = TestNetwork::new(3);
+    let [sender, to] = test.get_wallets();
+    let signed = test.sign(sender, Operation::Transfer { to, amount: 7 });
+    assert_eq!(test.settle(&signed).status, Settled);
+    advance_shard(&mut test, 1);
+    test.drain();
+    let answers = [sender, to].map(|account| test.read(Query::Record { key: signed.request.key, account }));
+    let is_settled =
+        |answer: &Answer| matches!(answer, Answer::Record(Some(record)) if record.status == Settled);
+    assert!(answers.iter().any(is_settled), "no bucket has the final record: {answers:?}");
+}
+
 #[test]
 fn every_operation_on_a_shard_that_is_ahead_has_an_outcome() {
     let mut test = TestNetwork::new(3);
