@@ -351,8 +351,10 @@ impl Context {
     /// Requests the ownership map from any shard but `silent_shard`, in case a bucket has moved.
     pub fn refresh_routes(&mut self, silent_shard: Option<ShardId>) {
         let shards = self.network.shards().filter(|shard| Some(*shard) != silent_shard);
-        if let Some(shard) = shards.choose(&mut self.rng) {
-            self.routes.request_refresh(shard);
+        let mut shards: Vec<_> = shards.collect();
+        if let Some(first_index) = (0..shards.len()).choose(&mut self.rng) {
+            shards.rotate_left(first_index);
+            self.routes.request_refresh_from_any(shards);
         }
     }
 

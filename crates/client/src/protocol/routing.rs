@@ -16,6 +16,8 @@ pub struct Routes {
     pub id_clock: IdClock,
     /// The shard to read the map from, and the epoch that it is known to have reached, if any.
     requested: Option<(ShardId, Option<Epoch>)>,
+    /// The shards to ask next while no refresh is answered.
+    fallback_shards: Vec<ShardId>,
     /// The reads in flight, so that a silent shard does not delay one on another. Their ids count down from the top,
     /// apart from the caller's ids.
     refreshes: BTreeMap<CallId, ShardId>,
@@ -30,6 +32,7 @@ impl Routes {
             ownership: Ownership::for_genesis(shard_count),
             id_clock: IdClock::new(shard_count),
             requested: None,
+            fallback_shards: Vec::new(),
             refreshes: BTreeMap::new(),
             refresh_count: 0,
             refresh_started_at: None,
@@ -46,6 +49,19 @@ impl Routes {
         }
     }
 
+    /// Requests a refresh from the first of `shards`, and from one more per interval until one answers.
+    pub fn request_refresh_from_any(&mut self, shards: Vec<ShardId>) {
+        if let Some(first) = shards.first().filter(|_| self.shard_count > 1) {
+            self.request_refresh(*first);
+            self.fallback_shards = shards;
+        }
+    }
+
+    fn find_next_shard(&self) -> Option<ShardId> {
+        let mut shards = self.requested.iter().map(|(shard, _)| shard).chain(&self.fallback_shards);
+        shards.find(|shard| !self.refreshes.values().any(|other| other == *shard)).copied()
+    }
+
     /// Requests a refresh if a certified header of `shard` is ahead of the table.
     pub fn observe_epoch(&mut self, shard: ShardId, epoch: Epoch) {
         if epoch > self.ownership.epoch {
@@ -56,15 +72,15 @@ impl Routes {
     pub fn next_deadline(&self) -> Option<Micros> {
         let interval =
             if self.refreshes.is_empty() { MIN_REFRESH_INTERVAL } else { PARALLEL_REFRESH_INTERVAL };
-        self.requested
-            .filter(|(shard, _)| !self.refreshes.values().any(|other| other == shard))
+        self.find_next_shard()
             .map(|_| self.refresh_started_at.map_or(0, |time| time.saturating_add(interval)))
     }
 
     /// Returns the id and the shard of a refresh that is due.
     pub fn start_refresh(&mut self, now: Micros) -> Option<(CallId, ShardId)> {
         self.next_deadline().filter(|deadline| *deadline <= now)?;
-        let (shard, _) = self.requested.take()?;
+        let shard = self.find_next_shard()?;
+        self.requested.take_if(|(requested, _)| *requested == shard);
         let call = CallId(u64::MAX - self.refresh_count);
         self.refresh_count += 1;
         self.refresh_started_at = Some(now);
@@ -78,6 +94,7 @@ impl Routes {
 
     pub fn finish_refreshes(&mut self) {
         self.refreshes.clear();
+        self.fallback_shards.clear();
     }
 
     /// Takes the result of a quorum read. Returns whether the table changed.

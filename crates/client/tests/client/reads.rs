@@ -165,3 +165,20 @@ fn look_up_without_a_witness_blocks_no_other_read() {
     world.run_for(2_000_000);
     assert_eq!(count_answers(&world), 2);
 }
+
+#[test]
+fn unanswered_refresh_of_the_routes_reaches_every_shard() {
+    const SHARD_COUNT: u16 = 8;
+    let network = std::sync::Arc::new(Network::new(testing::build_genesis(SHARD_COUNT, 4)).unwrap());
+    let config = mojave_client::ClientConfig { timeout: 20_000_000, ..Default::default() };
+    let mut core = mojave_client::ClientCore::new(network, config, [7; 32]);
+    let (started_at, mut asked_shards) = (1_000_000_000, std::collections::BTreeSet::new());
+    core.read(Query::Account(build_account(1, 0)), started_at).unwrap();
+    for now in (started_at..started_at + 20_000_000).step_by(1000) {
+        if core.next_deadline().is_some_and(|deadline| deadline <= now) {
+            core.poll(now);
+        }
+        core.drain_frames(|to, _| _ = asked_shards.insert(to.shard));
+    }
+    assert_eq!(asked_shards.len(), usize::from(SHARD_COUNT));
+}
