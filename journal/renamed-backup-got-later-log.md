@@ -6,6 +6,6 @@
 
 **Fix.** A starting indexer checkpoints its new `user_version` into the file. No log then continues a copy that was made while it was stopped.
 
-**Cost.** A start waits for open transactions, for at most the write timeout. If one outlasts that, the indexer starts without the checkpoint.
+**Cost.** A start waits up to 1 s for open transactions, and otherwise [retries the checkpoint later](open-query-prevented-start-checkpoint.md).
 
 **Test.** `backup_from_the_last_stop_does_not_get_the_log_of_a_killed_indexer`.

@@ -111,6 +111,7 @@ fn follow_logs(
             return Err(error);
         }
         writer.require_same_file()?;
+        writer.retry_checkpoint()?;
         let started_at = Instant::now();
         let mut blocks = Vec::new();
         let result = collect_blocks(&mut sequencer, &mut feeds, &mut blocks);

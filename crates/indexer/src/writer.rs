@@ -82,6 +82,10 @@ impl IndexWriter {
         self.connection.require_same_file()
     }
 
+    pub(crate) fn retry_checkpoint(&self) -> Result<(), IndexError> {
+        self.connection.retry_checkpoint()
+    }
+
     pub(crate) fn has_lost_block(&self) -> bool {
         self.progress.chain.lost_block.is_some()
     }

@@ -17,7 +17,7 @@ pub(crate) use self::chunks::run_in_chunks;
 pub use self::location::DatabaseLocation;
 use self::postgres::PostgresConnection;
 use self::schema::{POSTGRES_SCHEMA, SQLITE_SCHEMA};
-use self::sqlite_file::{LOCK_SUFFIX, SqliteFile};
+use self::sqlite_file::{CHECKPOINT_TIMEOUT, LOCK_SUFFIX, SqliteFile};
 pub(crate) use self::values::{Parameter, Row};
 pub(crate) use self::writer_lock::WriterLock;
 use crate::IndexError;
@@ -53,7 +53,7 @@ impl Connection {
             DatabaseLocation::Sqlite(path) => {
                 let (connection, file) = SqliteFile::open_connection(path, true, timeout)?;
                 let lock = WriterLock::acquire_file(&file.build_path(LOCK_SUFFIX))?;
-                file.store_new_version(&connection)?;
+                file.store_new_version(&connection, CHECKPOINT_TIMEOUT)?;
                 (Backend::Sqlite(connection, file), lock)
             }
             DatabaseLocation::Postgres(location) => (
@@ -83,6 +83,14 @@ impl Connection {
             file.require_same_contents(connection)
         } else {
             Ok(())
+        }
+    }
+
+    /// Call it outside a transaction.
+    pub fn retry_checkpoint(&self) -> Result<(), IndexError> {
+        match &self.backend {
+            Backend::Sqlite(connection, file) => file.retry_checkpoint(connection),
+            Backend::Postgres(_) => Ok(()),
         }
     }
 

@@ -39,8 +39,8 @@ const RECORD_SUFFIX: &str = "-files";
 pub(super) const LOCK_SUFFIX: &str = "-lock";
 /// A `user_version` that is lower by up to this is an earlier state. Another writer's is random.
 const MAX_VERSION_DISTANCE: i32 = 1 << 20;
-/// How long a writer that closes waits for readers of the log.
-const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a writer that starts or closes waits for readers of the log.
+pub(super) const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// An inode number, which may be reused, and its creation time in nanoseconds, or 0 if the file system has none.
 type FileId = (u64, u128);
@@ -55,6 +55,9 @@ pub(crate) struct SqliteFile {
     is_writer: bool,
     /// The versions in the file, without its log, at the writer's last check.
     checked_versions: Cell<Versions>,
+    /// Whether an open transaction has kept the log from being emptied since the writer's start.
+    is_checkpoint_pending: Cell<bool>,
+    busy_timeout: Duration,
 }
 
 fn ignore_missing<T>(path: &Path, result: io::Result<T>) -> Result<Option<T>, IndexError> {
@@ -96,6 +99,8 @@ impl SqliteFile {
             log_id: None,
             is_writer,
             checked_versions: Cell::default(),
+            is_checkpoint_pending: Cell::default(),
+            busy_timeout: timeout,
         };
         if is_writer || !file.list_foreign_files()?.is_empty() {
             // The lock keeps a process from deleting the log that another has just created.
@@ -112,7 +117,7 @@ impl SqliteFile {
             if is_writer {
                 connection.execute_batch(WRITER_SETTINGS)?;
                 // No log can be matched with a file that has the `user_version` 0.
-                if file.read_own_versions()?.0 == 0 && !file.store_new_version(&connection)? {
+                if file.read_own_versions()?.0 == 0 && !file.store_new_version(&connection, timeout)? {
                     let message =
                         format!("cannot upgrade {}: another process has an open transaction", path.display());
                     return Err(IndexError::Database(message));
@@ -126,13 +131,34 @@ impl SqliteFile {
     }
 
     /// Writes a random `user_version` to the file and empties the log, so that the log continues no earlier copy. Returns
-    /// false if an open transaction has prevented the latter.
-    pub fn store_new_version(&self, connection: &rusqlite::Connection) -> Result<bool, IndexError> {
+    /// false if an open transaction has prevented the latter for `timeout`; [`Self::retry_checkpoint`] then does it.
+    pub fn store_new_version(
+        &self,
+        connection: &rusqlite::Connection,
+        timeout: Duration,
+    ) -> Result<bool, IndexError> {
         randomize_version(connection)?;
+        self.truncate_log(connection, timeout)
+    }
+
+    /// Completes [`Self::store_new_version`] if no transaction prevents that any more. It does not wait.
+    pub fn retry_checkpoint(&self, connection: &rusqlite::Connection) -> Result<(), IndexError> {
+        if self.is_checkpoint_pending.get() {
+            self.truncate_log(connection, Duration::ZERO)?;
+        }
+        Ok(())
+    }
+
+    fn truncate_log(&self, connection: &rusqlite::Connection, timeout: Duration) -> Result<bool, IndexError> {
+        connection.busy_timeout(timeout)?;
         let is_busy: bool = connection.query_row("PRAGMA wal_checkpoint(TRUNCATE)", [], |row| row.get(0))?;
+        connection.busy_timeout(self.busy_timeout)?;
+        self.is_checkpoint_pending.set(is_busy);
         self.checked_versions.set(self.read_own_versions()?);
-        // It links the new log to the file, also if the next transaction changes the schema.
-        increment_version(connection)?;
+        if !is_busy {
+            // It links the new log to the file, also if the next transaction changes the schema.
+            increment_version(connection)?;
+        }
         Ok(!is_busy)
     }
 

@@ -301,8 +301,8 @@ fn backup_overwrites_the_file_while_another_program_has_a_transaction() {
     assert!(std::fs::read(path).unwrap() == backup, "the other program has written to the backup");
 }
 
-#[test]
-fn backup_from_the_last_stop_does_not_get_the_log_of_a_killed_indexer() {
+/// A transaction is open until the restarted indexer has reached `closing_height`, and it is killed at height 4.
+fn restore_backup_from_the_last_stop(closing_height: u64) {
     let harness = Harness::new(1);
     let (path, backup_path) =
         (harness.get_database_path(), harness.get_database_path().with_extension("backup"));
@@ -311,12 +311,45 @@ fn backup_from_the_last_stop_does_not_get_the_log_of_a_killed_indexer() {
     harness.wait_for_heights(&[1]);
     drop(indexer);
     std::fs::copy(&path, &backup_path).unwrap();
-    harness.append_freezes(0, 2..4);
+    let mut connection = (closing_height > 0).then(|| harness.open_sqlite());
+    if let Some(connection) = &connection {
+        connection.execute_batch("BEGIN; SELECT count(*) FROM entries").unwrap();
+        connection.set_db_config(rusqlite::config::DbConfig::SQLITE_DBCONFIG_NO_CKPT_ON_CLOSE, true).unwrap();
+    }
     let indexer = harness.start_indexer(FollowerOptions::default());
-    harness.wait_for_heights(&[3]);
+    let log_path = format!("{}-wal", path.display());
+    let read_log_header = || std::fs::read(&log_path).unwrap().first_chunk::<32>().copied();
+    let initial_header = read_log_header();
+    for height in 2..=4 {
+        harness.append_freezes(0, height..height + 1);
+        harness.wait_for_heights(&[height]);
+        connection.take_if(|_| height == closing_height);
+    }
+    if closing_height == 2 {
+        // The salt in the log's header changes when the log restarts. A reader of this test may have delayed that.
+        wait_until(|| read_log_header().is_some_and(|header| Some(header) != initial_header));
+    }
     stop_without_checkpoint(&harness, indexer);
+    drop(connection);
     std::fs::rename(backup_path, path).unwrap();
     assert_backup_is_intact(&harness);
+}
+
+#[test]
+fn backup_from_the_last_stop_does_not_get_the_log_of_a_killed_indexer() {
+    restore_backup_from_the_last_stop(0);
+}
+
+#[test]
+fn checkpoint_of_a_start_is_retried_after_an_open_transaction() {
+    restore_backup_from_the_last_stop(2);
+}
+
+/// The bug is open: `journal/open-query-prevented-start-checkpoint.md`.
+#[test]
+#[should_panic(expected = "the backup is read with the former log")]
+fn transaction_stays_open_from_the_start_of_an_indexer_until_it_is_killed() {
+    restore_backup_from_the_last_stop(u64::MAX);
 }
 
 #[test]
