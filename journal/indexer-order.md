@@ -36,4 +36,4 @@ down delays only blocks that depend on blocks of it that the indexer has not fet
 
 A missing block stops the indexer. Without an override, though, no index could ever be started on a network older than
 the validators' retention. `--skip-gaps` is that override, and is off because it makes statements incomplete. A receipt
-whose request could have had a hop in the gap (by the time in its id) then waits for nothing.
+then stops waiting [once no shard can provide its emitting entry](refund-paid-reordered-resale.md).

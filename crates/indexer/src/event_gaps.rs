@@ -4,14 +4,16 @@
 
 use std::collections::BTreeMap;
 
-use foldhash::HashSet;
+use foldhash::{HashMap, HashSet};
 use mojave_types::{Epoch, EventId, Height, Operation, ReceiptBody, ShardId, Status, Step};
 
 use crate::database::Connection;
 use crate::entries::{IndexedEntry, read_entry_range};
+use crate::holdings::find_new_state;
 use crate::key_search::KeySearch;
 use crate::postings::PostingKey;
 use crate::progress::Progress;
+use crate::sequencer::get_hop;
 use crate::{Gap, IndexError};
 
 const PAGE_SIZE: u64 = 1000;
@@ -28,6 +30,8 @@ struct SeatLocations {
     first_heights: BTreeMap<ShardId, Height>,
     /// Whether a ticket has left for another holder, and its arrival is not indexed.
     lacks_arrival: bool,
+    /// Whether a ticket's arrival precedes its departure, because the indexer took the departure for a skipped one.
+    has_reordered_hops: bool,
 }
 
 impl SeatLocations {
@@ -35,6 +39,7 @@ impl SeatLocations {
         let mut search = KeySearch { connection, progress, key: PostingKey::for_event(event) };
         let (mut locations, mut start) = (Self::default(), 0);
         let (mut departures, mut arrivals) = (HashSet::default(), HashSet::default());
+        let mut last_hop_indexes = HashMap::default();
         loop {
             let (entries, end) = search.read_oldest(start, PAGE_SIZE as usize)?;
             if entries.is_empty() {
@@ -42,6 +47,9 @@ impl SeatLocations {
             }
             start = end;
             for indexed @ IndexedEntry { shard, height, entry, .. } in &entries {
+                if let Some((key, index)) = find_new_state(entry).and(get_hop(entry)) {
+                    locations.has_reordered_hops |= last_hop_indexes.insert(key, index) > Some(index);
+                }
                 match (&entry.step, entry.status) {
                     (
                         Step::Request { operation: Operation::IssueTickets { range, .. }, .. },
@@ -115,7 +123,7 @@ pub(crate) fn has_complete_history(
         return Ok(true);
     }
     let locations = SeatLocations::read(connection, progress, event)?;
-    if locations.issued_count != seat_count {
+    if locations.issued_count != seat_count || locations.has_reordered_hops {
         return Ok(false);
     }
     let gaps: Vec<_> =

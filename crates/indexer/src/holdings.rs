@@ -61,7 +61,7 @@ fn convert_row(row: &Row<'_>) -> Result<Holding, IndexError> {
 }
 
 /// Returns the state in which `entry` leaves the tickets that it names, if it changes them.
-fn find_new_state(entry: &Entry) -> Option<HoldingState> {
+pub(crate) fn find_new_state(entry: &Entry) -> Option<HoldingState> {
     use {HoldingState as State, Operation::*, ReceiptBody::*};
     let is_settled = entry.status == Status::Settled;
     match &entry.step {

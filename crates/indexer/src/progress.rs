@@ -41,7 +41,7 @@ pub(crate) struct LogCut {
     /// The source and the epoch of each move that is switched and not yet activated.
     pub switched_moves: BTreeMap<MoveId, (ShardId, Epoch)>,
     pub gaps: Vec<Gap>,
-    /// A request whose id has an earlier time may have had hops in a gap, so its other hops do not wait for them.
+    /// A request whose id has an earlier time may have had hops in a gap.
     pub ordered_from_ms: u64,
 }
 

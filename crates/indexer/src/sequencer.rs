@@ -12,11 +12,14 @@ use mojave_types::{
 
 use crate::progress::{Gap, LogCut, ShardProgress};
 
+/// Bounds `Sequencer::gap_hops`, whose hops may never be applied.
+const MAX_GAP_HOP_COUNT: usize = 1 << 18;
+
 /// A request and the number of hops before this one.
 type Hop = (RequestKey, u8);
 
 /// Returns the hop that `entry` is, unless it is outside the request's route.
-fn get_hop(entry: &Entry) -> Option<Hop> {
+pub(crate) fn get_hop(entry: &Entry) -> Option<Hop> {
     use ReceiptBody::*;
     let index = match &entry.step {
         Step::Request { .. } => 0,
@@ -82,21 +85,51 @@ pub(crate) struct Sequencer {
     queues: Vec<VecDeque<PreparedBlock>>,
     /// The emitted hops that are not applied yet, with a sequence number at or before the emitting entry.
     open_hops: HashMap<Hop, u64>,
+    /// Like `open_hops`, for ids before `ordered_from_ms`. They may have been applied in a gap, so the set is bounded and
+    /// does not lower `oldest_open_sequence`. A hop that it has lost is released like a skipped one.
+    gap_hops: HashSet<Hop>,
+    /// By shard, the hops that its current page emits. It is computed only in a deadlock.
+    page_hops: Vec<Option<HashSet<Hop>>>,
 }
 
 impl Sequencer {
     /// The caller then passes the entries from `cut.oldest_open_sequence` to [`Self::restore_entry`].
     pub fn new(cut: LogCut, max_id_lead_ms: u64) -> Self {
         let queues = cut.shards.iter().map(|_| VecDeque::new()).collect();
-        Self { cut, max_id_lead_ms, queues, open_hops: HashMap::default() }
+        let page_hops = vec![None; cut.shards.len()];
+        Self {
+            cut,
+            max_id_lead_ms,
+            queues,
+            open_hops: HashMap::default(),
+            gap_hops: HashSet::default(),
+            page_hops,
+        }
     }
 
     pub fn restore_entry(&mut self, sequence: u64, entry: &Entry) {
         if let Some(hop) = get_hop(entry) {
-            self.open_hops.remove(&hop);
+            self.close_hop(&hop);
         }
-        if entry.key.id.timestamp_ms() >= self.cut.ordered_from_ms {
-            self.open_hops.extend(get_next_hop(entry).map(|hop| (hop, sequence)));
+        if let Some(hop) = get_next_hop(entry) {
+            self.open_hop(hop, sequence);
+        }
+    }
+
+    fn open_hop(&mut self, hop: Hop, sequence: u64) {
+        if hop.0.id.timestamp_ms() >= self.cut.ordered_from_ms {
+            self.open_hops.insert(hop, sequence);
+            return;
+        }
+        if self.gap_hops.len() >= MAX_GAP_HOP_COUNT {
+            self.gap_hops.clear();
+        }
+        self.gap_hops.insert(hop);
+    }
+
+    fn close_hop(&mut self, hop: &Hop) {
+        if self.open_hops.remove(hop).is_none() {
+            self.gap_hops.remove(hop);
         }
     }
 
@@ -130,20 +163,23 @@ impl Sequencer {
                 blocks[0].block.events.iter().any(|event| matches!(event, ShardEvent::EpochStarted { .. }));
             progress.epoch = header.epoch.saturating_sub(has_cut.into());
             let newest_id_ms = header.ledger_time_ms.saturating_add(self.max_id_lead_ms);
-            let ordered_from_ms = self.cut.ordered_from_ms.max(newest_id_ms.saturating_add(1));
-            self.cut.ordered_from_ms = ordered_from_ms;
-            self.open_hops.retain(|(key, _), _| key.id.timestamp_ms() >= ordered_from_ms);
+            self.cut.ordered_from_ms = self.cut.ordered_from_ms.max(newest_id_ms.saturating_add(1));
+            for (hop, sequence) in std::mem::take(&mut self.open_hops) {
+                self.open_hop(hop, sequence);
+            }
         }
+        self.page_hops[shard.index()] = None;
         self.queues[shard.index()].extend(blocks);
     }
 
     /// Removes the oldest block whose dependencies are in the order.
     pub fn pop_block(&mut self) -> Option<CertifiedBlock> {
         let mut oldest: Option<(u64, usize)> = None;
+        let is_emitted = |hop: &Hop| self.open_hops.contains_key(hop) || self.gap_hops.contains(hop);
         for (index, queue) in self.queues.iter_mut().enumerate() {
             let Some(head) = queue.front_mut() else { continue };
             let candidate = (head.block.certificate.header.ledger_time_ms, index);
-            if oldest.is_none_or(|oldest| candidate < oldest) && is_ready(head, &self.cut, &self.open_hops) {
+            if oldest.is_none_or(|oldest| candidate < oldest) && is_ready(head, &self.cut, is_emitted) {
                 oldest = Some(candidate);
             }
         }
@@ -152,33 +188,38 @@ impl Sequencer {
         Some(prepared.block)
     }
 
-    /// Ends the wait for one hop that was emitted in a gap, and whose id is later than `ordered_from_ms` because another
-    /// shard's clock dated it. Call it only in a deadlock. Returns whether there was one.
+    /// Ends the wait for one hop that was emitted in a gap. Call it only in a deadlock. Returns whether there was one.
     pub fn release_skipped_hop(&mut self) -> bool {
+        if self.cut.gaps.is_empty() {
+            return false;
+        }
+        for (hops, queue) in self.page_hops.iter_mut().zip(&self.queues) {
+            hops.get_or_insert_with(|| {
+                queue.iter().flat_map(|block| &block.outgoing_hops).copied().collect()
+            });
+        }
         let get_previous_hop = |(key, index): Hop| (key, index - 1);
-        let heads =
-            self.queues.iter_mut().filter_map(VecDeque::front_mut).filter(|_| !self.cut.gaps.is_empty());
+        let heads = self.queues.iter_mut().filter_map(VecDeque::front_mut);
         let waits = heads.filter_map(|head| Some((*head.incoming_hops.get(head.satisfied_count)?, head)));
-        // The other blocks wait for later ones, so the skipped hop follows the oldest one that was never applied.
         let oldest = waits.min_by_key(|(hop, head)| {
+            let is_fetched = self.page_hops.iter().flatten().any(|hops| hops.contains(hop));
+            // Such a hop is in a gap only if another shard's clock has dated its id.
+            let is_after_gaps = hop.0.id.timestamp_ms() >= self.cut.ordered_from_ms;
+            // The other blocks wait for later ones, so that hop follows the oldest one that was never applied.
             let sequence = self.open_hops.get(&get_previous_hop(*hop)).copied().unwrap_or(u64::MAX);
-            (sequence, head.block.certificate.header.ledger_time_ms)
+            (is_fetched, is_after_gaps, sequence, head.block.certificate.header.ledger_time_ms)
         });
         let Some((hop, head)) = oldest else { return false };
         head.satisfied_count += 1;
-        self.open_hops.remove(&get_previous_hop(hop));
+        self.close_hop(&get_previous_hop(hop));
         true
     }
 
     fn apply_block(&mut self, prepared: &PreparedBlock) {
+        prepared.incoming_hops.iter().for_each(|hop| self.close_hop(hop));
+        prepared.outgoing_hops.iter().for_each(|hop| self.open_hop(*hop, self.cut.entry_count));
         let cut = &mut self.cut;
         let header = &prepared.block.certificate.header;
-        for hop in &prepared.incoming_hops {
-            self.open_hops.remove(hop);
-        }
-        let ordered =
-            prepared.outgoing_hops.iter().filter(|(key, _)| key.id.timestamp_ms() >= cut.ordered_from_ms);
-        self.open_hops.extend(ordered.map(|hop| (*hop, cut.entry_count)));
         for event in &prepared.block.events {
             match event {
                 ShardEvent::EpochStarted { moves } => {
@@ -199,11 +240,9 @@ impl Sequencer {
     }
 }
 
-fn is_ready(head: &mut PreparedBlock, cut: &LogCut, open_hops: &HashMap<Hop, u64>) -> bool {
-    let is_satisfied =
-        |hop: &&Hop| open_hops.contains_key(*hop) || hop.0.id.timestamp_ms() < cut.ordered_from_ms;
+fn is_ready(head: &mut PreparedBlock, cut: &LogCut, is_emitted: impl Fn(&Hop) -> bool) -> bool {
     head.satisfied_count +=
-        head.incoming_hops[head.satisfied_count..].iter().take_while(is_satisfied).count();
+        head.incoming_hops[head.satisfied_count..].iter().take_while(|hop| is_emitted(hop)).count();
     head.satisfied_count == head.incoming_hops.len() && are_sources_cut(&head.block, cut)
 }
 

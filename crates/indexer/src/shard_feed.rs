@@ -1,7 +1,7 @@
 //! Passes one shard's pages to the sequencer, and tells when that shard can no longer release a waiting block.
 //!
 //! The block that emitted a hop is older than the block that applies it. So once a shard is sequenced up to a height that
-//! was read after the waiting block had arrived, that shard has not emitted the hop, except in a gap.
+//! was read after the waiting block existed, that shard has not emitted the hop, except in a gap.
 
 use std::sync::mpsc::Receiver;
 use std::time::Instant;
@@ -19,8 +19,8 @@ pub(crate) struct ShardFeed {
     shard: ShardId,
     pages: Receiver<Page>,
     samples: Receiver<HeightSample>,
-    /// The sample that the sequencer has not reached.
-    pending_sample: Option<HeightSample>,
+    /// The sample that the sequencer has not reached, and when it was received. The next block is older than that.
+    pending_sample: Option<(HeightSample, Instant)>,
     /// Every block that was certified before it is sequenced.
     sequenced_until: Option<Instant>,
     /// When the sequencer got the last page.
@@ -43,13 +43,19 @@ impl ShardFeed {
     }
 
     fn check_samples(&mut self, sequencer: &Sequencer) {
-        while let Some((time, height)) = self.pending_sample.take().or_else(|| self.samples.try_recv().ok()) {
+        let receive_sample = || Some((self.samples.try_recv().ok()?, Instant::now()));
+        while let Some(sample @ ((time, height), _)) = self.pending_sample.take().or_else(receive_sample) {
             if sequencer.get_height(self.shard) < height {
-                self.pending_sample = Some((time, height));
+                self.pending_sample = Some(sample);
                 return;
             }
             self.sequenced_until = Some(time);
         }
+    }
+
+    /// Returns a time at which the next queued block existed.
+    fn get_head_time(&self) -> Option<Instant> {
+        self.pending_sample.map(|(_, received_at)| received_at).into_iter().chain(self.pushed_at).min()
     }
 }
 
@@ -58,6 +64,6 @@ pub(crate) fn is_deadlocked(feeds: &mut [ShardFeed], sequencer: &Sequencer) -> b
     feeds.iter_mut().for_each(|feed| feed.check_samples(sequencer));
     let (drained, waiting): (Vec<_>, Vec<_>) =
         feeds.iter().partition(|feed| sequencer.needs_blocks(feed.shard));
-    let pushed_at = waiting.iter().filter_map(|feed| feed.pushed_at).max();
-    pushed_at.is_some() && drained.iter().all(|feed| feed.sequenced_until > pushed_at)
+    let head_time = waiting.iter().filter_map(|feed| feed.get_head_time()).max();
+    head_time.is_some() && drained.iter().all(|feed| feed.sequenced_until > head_time)
 }

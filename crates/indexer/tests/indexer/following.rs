@@ -85,8 +85,8 @@ fn gap_is_an_error_unless_it_is_skipped_and_listed() {
     let gaps = harness.open_reader().get_status().unwrap().gaps;
     assert_eq!(gaps, [Gap { shard: ShardId(1), first_height: Height(1), last_height: Height(1) }]);
     let expected = [
-        build_credit(1, Status::Settled),
         build_debit(late_number),
+        build_credit(1, Status::Settled),
         build_credit(late_number, Status::Settled),
     ];
     assert_eq!(harness.list_feed(), expected);
@@ -106,10 +106,12 @@ fn stop_indexer_after_gap() -> Harness {
     harness.prune_blocks(0, 3);
     // Its debit is in no block, so it is ready only once the gap is known.
     harness.append_block(1, vec![], vec![build_credit(4, Status::Settled)]);
+    harness.append_block(1, vec![], vec![build_debit(late_number)]);
+    harness.withhold_blocks(1, 1);
     let indexer = harness.start_indexer(FollowerOptions { skip_gaps: true });
     wait_until(|| !harness.open_reader().get_status().unwrap().gaps.is_empty());
     drop(indexer);
-    harness.append_block(1, vec![], vec![build_debit(late_number)]);
+    harness.withhold_blocks(1, 0);
     harness
 }
 
@@ -198,4 +200,22 @@ fn skipped_hop_whose_id_is_later_than_its_gap_stops_no_shard() {
     let _indexer = harness.start_indexer(FollowerOptions { skip_gaps: true });
     harness.wait_for_heights(&[4, 2, 1]);
     assert_eq!(harness.list_feed(), [&skipped[..1], &skipped[2..], &later].concat());
+}
+
+#[test]
+fn indexed_hops_stay_in_order_right_after_a_gap() {
+    let harness = Harness::new(2);
+    let [request, order, refund] = build_failed_purchase(2, RejectCode::SeatUnavailable);
+    harness.append_block(0, vec![], vec![build_debit(1)]);
+    harness.append_block(0, vec![], vec![order.clone()]);
+    // The clock of shard 1 is ahead, and its first block waits for the skipped debit.
+    harness.ledger_time_ms.set(5000);
+    let credit = build_credit(1, Status::Settled);
+    for entry in [&credit, &request, &refund] {
+        harness.append_block(1, vec![], vec![entry.clone()]);
+    }
+    harness.prune_blocks(0, 1);
+    let _indexer = harness.start_indexer(FollowerOptions { skip_gaps: true });
+    harness.wait_for_heights(&[2, 3]);
+    assert_eq!(harness.list_feed(), [credit, request, order, refund]);
 }

@@ -20,6 +20,8 @@ struct ShardLog {
     blocks: Vec<CertifiedBlock>,
     pruned_count: usize,
     is_hidden: bool,
+    /// The number of newest blocks that only their header shows.
+    withheld_count: usize,
 }
 
 pub struct Logs(Mutex<Vec<ShardLog>>);
@@ -35,7 +37,8 @@ impl BlockSource for Logs {
                 next_height: Some(Height(log.pruned_count as u64 + 1)),
             });
         }
-        match log.blocks.get(height.0 as usize - 1..).unwrap_or_default() {
+        match log.blocks.get(height.0 as usize - 1..log.blocks.len() - log.withheld_count).unwrap_or_default()
+        {
             blocks if log.is_hidden || blocks.is_empty() => Err(ClientError::Timeout { last_refusal: None }),
             blocks => Ok(blocks.to_vec()),
         }
@@ -141,6 +144,10 @@ impl Harness {
 
     pub fn set_hidden(&self, shard: usize, is_hidden: bool) {
         self.logs.0.lock().unwrap()[shard].is_hidden = is_hidden;
+    }
+
+    pub fn withhold_blocks(&self, shard: usize, withheld_count: usize) {
+        self.logs.0.lock().unwrap()[shard].withheld_count = withheld_count;
     }
 
     pub fn prune_blocks(&self, shard: usize, pruned_count: usize) {

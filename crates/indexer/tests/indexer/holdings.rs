@@ -204,3 +204,16 @@ fn gap_after_a_move_is_harmless_only_if_a_receipt_orders_it_before_the_issue() {
         assert_eq!(is_complete, has_receipt);
     }
 }
+
+#[test]
+fn history_with_a_delivery_before_its_sale_is_incomplete() {
+    let is_complete = check_history_after_gap(|append_block, issue| {
+        let [purchase, order, delivery] = build_sale(2, build_ticket(1, 0), ISSUER, 1).try_into().unwrap();
+        (0..2).for_each(|_| append_block(1, vec![], vec![]));
+        // One shard's log fixes the order that an older indexer could give to the hops of two shards.
+        for entry in [issue, purchase, delivery, order] {
+            append_block(0, vec![], vec![entry]);
+        }
+    });
+    assert!(!is_complete);
+}
