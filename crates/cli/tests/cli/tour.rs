@@ -11,7 +11,7 @@ use rustix::process::Signal;
 use serde_json::json;
 
 use crate::support::{
-    Background, Shell, create_command, expect_success, lock_machine, send_signal, wait_until,
+    Background, Shell, create_command, expect_success, lock_machine, send_signal, split_words, wait_until,
 };
 
 #[test]
@@ -272,8 +272,8 @@ fn open_account_on_shard(shell: &Shell, shard: u16) -> String {
     (0..).map(|index| format!("user-{shard}-{index}")).find(is_on_shard).unwrap()
 }
 
-#[test]
-fn repeated_refund_takes_the_money_of_a_recall_in_transit_once() {
+/// `run_refunds` gets a `refund-event` command for one ticket at 100, whose holder's shard is paused.
+fn assert_one_recall_is_in_transit(run_refunds: impl FnOnce(&Shell, &Background, &str)) {
     let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
     let shell = Shell(directory.path());
     let localnet = Background::start_localnet(shell.0, &["--shards", "2", "--no-planner"]);
@@ -290,13 +290,42 @@ fn repeated_refund_takes_the_money_of_a_recall_in_transit_once() {
         (shell.get_balance(&promoter), format!("ticket refund-event --from {promoter} --event 1"));
 
     let paused_shard = PausedShard::pause_validators(&localnet, 1);
-    for _ in 0..2 {
-        shell.expect_error(&format!("{refund} --timeout 10"), "1 tickets are not refunded");
-    }
-    assert_eq!(shell.get_balance(&promoter), initial_balance - 100);
+    run_refunds(&shell, &localnet, &format!("{refund} --timeout 10"));
+    let balance = shell.get_balance(&promoter);
+    assert!(balance >= initial_balance - 100, "the issuer has paid for two recalls");
+    assert_eq!(balance, initial_balance - 100);
     drop(paused_shard);
     shell.run(&refund);
     assert_eq!(shell.get_balance(&fan), 1000);
+}
+
+#[test]
+fn repeated_refund_takes_the_money_of_a_recall_in_transit_once() {
+    assert_one_recall_is_in_transit(|shell, _, refund| {
+        (0..2).for_each(|_| shell.expect_error(refund, "1 tickets are not refunded"));
+    });
+}
+
+#[test]
+fn concurrent_refunds_of_one_event_send_one_recall() {
+    assert_one_recall_is_in_transit(|shell, _, refund| {
+        let runs = [(); 2].map(|()| Background::start(shell.0, &split_words(refund)));
+        runs.into_iter().for_each(|mut run| assert!(!run.wait().0));
+    });
+}
+
+/// The bug is open: `journal/concurrent-refunds-repeated-recalls.md`. To a run on another machine, the index is as
+/// outdated as a paused indexer makes it here.
+#[test]
+#[should_panic(expected = "the issuer has paid for two recalls")]
+fn refund_does_not_repeat_a_recall_that_is_not_indexed() {
+    assert_one_recall_is_in_transit(|shell, localnet, refund| {
+        // The indexer runs in this process, and the validators in its children.
+        send_signal(localnet.child.id(), Signal::STOP);
+        let refund = refund.replace("--timeout 10", "--timeout 4");
+        (0..2).for_each(|_| shell.expect_error(&refund, "1 tickets are not refunded"));
+        send_signal(localnet.child.id(), Signal::CONT);
+    });
 }
 
 #[test]

@@ -17,7 +17,7 @@ use serde_json::json;
 
 use super::EventNumberArgument;
 use super::final_prices::{wait_for_final_prices, wait_for_holdings};
-use super::open_recalls::OpenRecalls;
+use super::open_recalls::{OpenRecalls, lock_event};
 use super::premiums::Premiums;
 use super::sale::read_sale;
 use crate::commands::index_wait::wait_for_block;
@@ -175,6 +175,7 @@ pub fn refund_event(network: NetworkArguments, arguments: RefundArguments) -> Re
         failure_counts: BTreeMap::new(),
     };
     let timeout = Duration::from_micros(session.client.get_timeout());
+    let _lock = lock_event(session, event, timeout)?;
     let mut unpaid_count = refund.count_unpaid_tickets()?;
     if unpaid_count > 0 {
         wait_for_holdings(&session.client, &index, event)?;
