@@ -8,8 +8,7 @@ use anyhow::Result;
 use mojave_crypto::Signature;
 use mojave_types::archive::UncertifiedSignature;
 use mojave_types::{
-    BlockId, Height, MAX_CERTIFICATE_DESCENDANTS, Network, PreparedCertificate, ValidatorId, ValidatorIndex,
-    ValidatorSet,
+    BlockId, Height, Network, PreparedCertificate, ValidatorId, ValidatorIndex, ValidatorSet,
 };
 
 use super::committee::Committee;
@@ -23,25 +22,34 @@ struct ReportedBlock {
     signatures: BTreeMap<ValidatorIndex, Signature>,
 }
 
-/// Returns the blocks with valid signatures of f+1 validators in `lists`.
+/// Returns the blocks from `min_height` on with valid signatures of f+1 validators in `lists`. A list starts at its signer's
+/// last stored certificate, so its length has no fixed limit. Only the signatures of a block that f+1 lists name are verified.
 fn select_signed_blocks(
     network: &Network,
     lists: BTreeMap<ValidatorId, Vec<UncertifiedSignature>>,
+    min_height: Height,
 ) -> BTreeMap<BlockId, ReportedBlock> {
     let mut blocks = BTreeMap::<BlockId, ReportedBlock>::new();
     for (signer, list) in lists {
-        let Some(info) = network.get_validator(signer) else { continue };
-        for UncertifiedSignature { height, header_hash, signature } in
-            list.into_iter().take(MAX_CERTIFICATE_DESCENDANTS)
-        {
-            if info.public_key.verify(&network.uncertified_block_domain, &header_hash, &signature) {
+        for UncertifiedSignature { height, header_hash, signature } in list {
+            if height >= min_height {
                 let block = blocks.entry(BlockId { shard: signer.shard, height, header_hash }).or_default();
-                block.sources.insert(signer.index);
                 block.signatures.insert(signer.index, signature);
             }
         }
     }
-    blocks.retain(|_, block| block.signatures.len() >= network.committee_size.weak_quorum());
+    let weak_quorum = network.committee_size.weak_quorum();
+    blocks.retain(|id, block| {
+        if block.signatures.len() >= weak_quorum {
+            block.signatures.retain(|&index, signature| {
+                network.get_validator(ValidatorId { shard: id.shard, index }).is_some_and(|info| {
+                    info.public_key.verify(&network.uncertified_block_domain, &id.header_hash, signature)
+                })
+            });
+        }
+        block.sources = block.signatures.keys().copied().collect();
+        block.signatures.len() >= weak_quorum
+    });
     blocks
 }
 
@@ -56,7 +64,6 @@ fn add_prepared_blocks(
     for (source, certificate) in certificates {
         let signed = certificate.get_signed_header();
         if (signed.shard, signed.epoch.get_generation()) != (source.shard, network.get_generation())
-            || certificate.0.descendants.len() > MAX_CERTIFICATE_DESCENDANTS
             || !certificate.is_valid(network)
         {
             continue;
@@ -90,9 +97,10 @@ impl UncertifiedBlocks {
 
     pub fn run_round(&mut self, committee: &mut Committee) -> Result<()> {
         let Self { context, stored_ids, waiting_certificates } = self;
-        let mut blocks = select_signed_blocks(context.get_network(), committee.take_uncertified_signatures());
-        let certificates = std::mem::replace(waiting_certificates, committee.take_prepared_certificates());
         let next_height = Height(context.next_height.load(Ordering::Relaxed));
+        let mut blocks =
+            select_signed_blocks(context.get_network(), committee.take_uncertified_signatures(), next_height);
+        let certificates = std::mem::replace(waiting_certificates, committee.take_prepared_certificates());
         add_prepared_blocks(context.get_network(), certificates, next_height, &mut blocks);
         stored_ids.retain(|id| blocks.contains_key(id));
         for (id, ReportedBlock { sources, signatures }) in blocks {
@@ -115,10 +123,46 @@ impl UncertifiedBlocks {
 
 #[cfg(test)]
 mod tests {
-    use mojave_types::testing::{build_genesis, certify_header};
+    use mojave_types::testing::{build_genesis, certify_header, derive_validator_key};
     use mojave_types::{BlockHeader, ShardId};
 
     use super::*;
+
+    #[test]
+    fn blocks_after_the_archived_ones_are_selected_from_a_long_report() {
+        let network = Network::new(build_genesis(1, 4)).unwrap();
+        let create_child = |parent: &BlockHeader| {
+            Some(BlockHeader { height: parent.height + 1, parent: parent.compute_hash(), ..parent.clone() })
+        };
+        let headers =
+            Vec::from_iter(std::iter::successors(Some(BlockHeader::default()), create_child).take(400));
+        let expected = Vec::from_iter(headers[398..].iter().map(BlockHeader::compute_id));
+        let get_id = |index| ValidatorId { shard: ShardId(0), index: ValidatorIndex(index) };
+        let sign_headers = |index| {
+            let secret_key = derive_validator_key(get_id(index));
+            Vec::from_iter(headers.iter().map(BlockHeader::compute_id).map(
+                |BlockId { height, header_hash, .. }| {
+                    let signature = secret_key.sign(&network.uncertified_block_domain, &header_hash);
+                    UncertifiedSignature { height, header_hash, signature }
+                },
+            ))
+        };
+        // The second list has the signatures of `key_index`.
+        for (key_index, expected) in [(1, &expected[..]), (0, &[])] {
+            let lists = [(get_id(0), sign_headers(0)), (get_id(1), sign_headers(key_index))].into();
+            assert_eq!(
+                Vec::from_iter(select_signed_blocks(&network, lists, Height(398)).into_keys()),
+                expected
+            );
+        }
+
+        let mut certificate = certify_header(&network, headers[399].clone());
+        (certificate.header, certificate.descendants) = (headers[0].clone(), headers[1..].to_vec());
+        let (certificates, mut blocks) =
+            ([(get_id(0), PreparedCertificate(certificate))].into(), BTreeMap::new());
+        add_prepared_blocks(&network, certificates, Height(398), &mut blocks);
+        assert_eq!(Vec::from_iter(blocks.into_keys()), expected);
+    }
 
     #[test]
     fn one_validator_adds_only_blocks_that_2f_plus_1_signatures_prove() {

@@ -125,6 +125,12 @@ impl Certification {
         self.pending.len() >= MAX_UNCERTIFIED_BLOCKS
     }
 
+    /// Counts the snapshots among the pending blocks that must be certified before `is_full` returns false.
+    pub fn count_excess_snapshots(&self) -> usize {
+        let excess = self.iter_pending().take(self.pending.len().saturating_sub(MAX_UNCERTIFIED_BLOCKS - 1));
+        excess.filter(|pending| pending.snapshot.is_some()).count()
+    }
+
     /// Returns the newest executed block that the next certificate may be signed for.
     fn get_certifiable_height(&self) -> Height {
         (self.certified_height + self.pending.len() as u64)

@@ -170,13 +170,16 @@ impl Pipeline {
         (self.execute_at, self.turn_item_count) = (None, 0);
     }
 
-    pub fn can_execute(&self, sync: &SyncService) -> bool {
+    /// With `is_stalled`, it executes as far as it could if the pending blocks were certified but not flushed. A crash may have
+    /// lost those certificates, and a restore needs every block that this validator has signed before it.
+    pub fn can_execute(&self, sync: &SyncService, is_stalled: bool) -> bool {
         (self.executor().get_error().is_none() || self.speculation.get_tentative().is_some())
             && !matches!(self.speculation.stage, Stage::Refuted(_))
             && !self.executor().is_before_restore()
-            && !self.certification.is_full()
+            && (is_stalled || !self.certification.is_full())
             && !sync.is_execution_blocked()
-            && sync.count_pending_flushes() < MAX_PENDING_FLUSHES
+            && sync.count_pending_flushes() + self.certification.count_excess_snapshots()
+                < MAX_PENDING_FLUSHES
     }
 
     pub fn has_commit(&self) -> bool {

@@ -74,15 +74,16 @@ impl Validator {
     pub(super) fn execute_commits(&mut self, now: Micros) {
         self.pipeline.start_turn();
         let is_replaying = !self.readiness.is_ready;
+        let is_stalled = self.certification_stall.is_stalled_at(self.pipeline.chain.get_height());
         self.roll_back_if_refuted(now);
-        while self.pipeline.can_execute(&self.sync)
+        while self.pipeline.can_execute(&self.sync, is_stalled)
             && (self.pipeline.has_commit() || self.pull_commit(now))
             && let Some(batches) = self.pipeline.execute_commit(is_replaying, &mut self.outbox, now)
         {
             self.relay.observe_executed(batches.iter().flat_map(|items| items.iter()));
             self.follow_execution(now);
         }
-        if self.pipeline.can_execute(&self.sync)
+        if self.pipeline.can_execute(&self.sync, is_stalled)
             && !self.pipeline.has_commit()
             && let Some((commit, is_signable)) = self.peek_next_commit(is_replaying)
             && let Some(batches) =

@@ -113,8 +113,12 @@ fn block_that_is_executed_for_the_archiver_is_not_signed_before_its_decision() {
 
 /// Stops member 1, and settles transfers for `absence_ms`, with one snapshot per second.
 fn start_with_absent_member(absence_ms: u64) -> Committee {
+    start_with_snapshot_interval(1000, absence_ms)
+}
+
+fn start_with_snapshot_interval(snapshot_interval_ms: u64, absence_ms: u64) -> Committee {
     let mut genesis = Genesis { protocol_version: ProtocolVersion::LATEST, ..build_genesis(1, 4) };
-    genesis.parameters.snapshot_interval_ms = 1000;
+    genesis.parameters.snapshot_interval_ms = snapshot_interval_ms;
     let mut tuning = Tuning::default();
     tuning.sync.min_retention = 0;
     let mut committee = Committee::start_with_genesis(genesis, [ProtocolVersion::LATEST; 4], tuning);
@@ -179,6 +183,30 @@ fn certified_block_is_stored_although_one_of_two_survivors_is_behind_the_log() {
             );
         }
         assert!(case_count > 0, "no case has lost a certificate after an absence of {absence_ms} ms");
+    }
+}
+
+#[test]
+fn certified_block_is_stored_although_its_signer_has_lost_many_certificates_in_a_crash() {
+    // After 18 s, member 1 is behind the log, and member 0 has a prepared certificate.
+    for absence_ms in [0, 18_000] {
+        let lose_block = |isolation_ms| {
+            let mut committee = start_with_snapshot_interval(6000, absence_ms);
+            for _ in 0..100 {
+                committee.submit_operation(Operation::Transfer { to: AccountId([2; 16]), amount: 1 });
+                committee.run_for_ms(20);
+            }
+            lose_quorum(&mut committee, isolation_ms).map(|expected| (committee, expected))
+        };
+        let (mut committee, expected) = (0..30).find_map(lose_block).expect("no case has lost a certificate");
+        let height = committee.get_status(0).certified_height;
+        (0..2).for_each(|index| committee.restart_member(index, ProtocolVersion::LATEST));
+        committee.run_for_ms(1000);
+        assert!(committee.get_status(0).executed_height < height, "the replay has not paused");
+        assert!(
+            poll_stored_hashes(&mut committee).contains(&expected),
+            "a certified block is lost after an absence of {absence_ms} ms"
+        );
     }
 }
 
