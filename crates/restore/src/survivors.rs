@@ -124,8 +124,10 @@ impl Survivor {
             Consensus::open(config, executor.get_position(), disk.condition, &mut disk.log, 0);
         let commits = std::iter::from_fn(|| consensus.next_commit(&mut disk.log));
         let commit_times_ms: Vec<_> = commits.map(|commit| commit.timestamp_ms).collect();
-        let height = executor.get_height() + commit_times_ms.len() as u64;
-        let is_complete = !consensus.has_lost_log() && consensus.get_status().has_replayed;
+        let status = consensus.get_status();
+        // The pending commits are decided too, but the log lacks a batch of the first.
+        let height = executor.get_height() + (commit_times_ms.len() + status.pending_commit_count) as u64;
+        let is_complete = !consensus.has_lost_log() && status.has_replayed;
         Ok(Some(Self { id, generation, height, evidence: Evidence::State { is_complete, commit_times_ms } }))
     }
 

@@ -56,7 +56,18 @@ fn list_problems(committee: &CommitteeReports) -> Vec<String> {
             ));
         }
     }
+    problems.extend(describe_survivors(committee));
     problems
+}
+
+/// Describes the progress of each member that answers, if `committee` has no quorum. A restore must wait until it has ended.
+fn describe_survivors(committee: &CommitteeReports) -> impl Iterator<Item = String> {
+    committee.0.iter().filter(|_| !committee.has_quorum()).filter_map(|(id, status)| {
+        let ValidatorStatus { round, executed_height, certified_height, archived_height, .. } = status.as_ref()?;
+        Some(format!(
+            "validator {id} has no quorum; it is at round {round}, executed height {executed_height}, certified height {certified_height} and archived height {archived_height}"
+        ))
+    })
 }
 
 /// Returns how many more members may fail without harm. A member that only f others accuse may be correct.

@@ -50,6 +50,7 @@ impl Consensus {
         let signature_cost =
             if self.context.reputation.is_suspect(from) { SUSPECT_SIGNATURE_COST } else { 0 };
         let Self { context, fetcher, intake, store, .. } = self;
+        fetcher.requester.record_message(from, now);
         match message {
             Message::Batch(batch) => {
                 fetcher.batches.receive_batch((from, false), batch, intake, store, context, log);

@@ -8,7 +8,7 @@ use mojave_types::storage::Log;
 use mojave_types::{Micros, Round, ValidatorIndex};
 
 use super::batch_window::BatchWindow;
-use super::holders::{is_recent, list_holders, list_sources};
+use super::holders::{is_recent, list_holders, list_sources, select_reachable_holders};
 use super::requester::{Request, Requester, Subject};
 use crate::api::Output;
 use crate::batch::Batch;
@@ -223,7 +223,11 @@ impl BatchFetcher {
                 if request.timer.attempt_count == 0 {
                     request.is_bulk = is_bulk;
                 }
-                let holders = list_holders(vertex, &store.dag, claims);
+                let mut holders = list_holders(vertex, &store.dag, claims);
+                // After the loss of a quorum, most voters never reply.
+                if let Some(reachable_peers) = requester.find_reachable_minority(context) {
+                    holders = select_reachable_holders(vertex, holders, reachable_peers);
+                }
                 if let Some(peer) = requester.poll_peer(request, holders, sources, context) {
                     digests_by_peer.entry((peer, is_bulk)).or_default().push(digest);
                 }

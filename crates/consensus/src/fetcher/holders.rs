@@ -30,6 +30,17 @@ pub(super) fn list_holders(id: VertexId, dag: &Dag, claims: &Claims) -> Validato
     }
 }
 
+/// Returns those of `reachable_peers` that are `holders` or the author of `id`, or all of them if there is none.
+pub(super) fn select_reachable_holders(
+    id: VertexId,
+    mut holders: ValidatorSet,
+    reachable_peers: ValidatorSet,
+) -> ValidatorSet {
+    holders.insert(id.author);
+    let reachable_holders = ValidatorSet(holders.0 & reachable_peers.0);
+    if reachable_holders.is_empty() { reachable_peers } else { reachable_holders }
+}
+
 /// Returns who may be asked for the batches of an uncertified vertex. Until f+1 votes show that it can get honest ones,
 /// those are its author and its voters, so that faulty validators cannot cause traffic between honest ones.
 pub(super) fn list_sources(id: VertexId, dag: &Dag, size: CommitteeSize) -> ValidatorSet {

@@ -1,7 +1,7 @@
 //! Tells a reply that is missing from one that is still queued on this validator's link, where a second copy would only delay
 //! everything else. The pong to a later ping is queued behind the reply.
 
-use mojave_types::{CommitteeSize, Micros, ValidatorIndex};
+use mojave_types::{CommitteeSize, Micros, ValidatorIndex, ValidatorSet};
 
 use crate::context::{Context, IMMEDIATELY};
 use crate::message::Message;
@@ -23,12 +23,18 @@ impl QueueProbe {
     }
 
     /// Returns whether the reply to a request of `request_time` would have arrived by now, and otherwise pings the peers.
-    /// It needs f+1 pongs, so faulty peers can neither hasten nor delay it.
-    pub fn poll_drained(&mut self, request_time: Micros, context: &mut Context) -> bool {
+    /// It needs f+1 pongs, so faulty peers can neither hasten nor delay it, or those of all `reachable_peers` if that set is smaller.
+    pub fn poll_drained(
+        &mut self,
+        request_time: Micros,
+        reachable_peers: Option<ValidatorSet>,
+        context: &mut Context,
+    ) -> bool {
         let timeout = context.timeouts.get_retry_timeout(0);
         let reply_time = request_time.saturating_add(timeout / 2);
         let pong_count = self.ping_times.iter().filter(|time| **time >= reply_time).count();
-        let is_drained = pong_count >= context.size.weak_quorum()
+        let required_count = context.size.weak_quorum().min(reachable_peers.unwrap_or(context.peers).len());
+        let is_drained = pong_count >= required_count
             || context.now.saturating_sub(request_time) >= context.timeouts.get_max_fetch_delay();
         if !is_drained && self.next_ping_time <= context.now {
             self.next_ping_time = context.now.saturating_add(timeout);

@@ -92,6 +92,8 @@ impl Request {
 pub(crate) struct Requester {
     /// Peers whose last request timed out.
     unresponsive: ValidatorSet,
+    /// Per peer, the arrival time of its newest message.
+    message_times: Vec<Option<Micros>>,
     expected_reply_counts: Vec<usize>,
     /// Per peer.
     request_times: Vec<BTreeMap<Subject, Micros>>,
@@ -102,10 +104,23 @@ impl Requester {
     pub fn new(context: &Context) -> Self {
         Self {
             unresponsive: ValidatorSet::default(),
+            message_times: vec![None; context.size.0],
             expected_reply_counts: vec![0; context.size.0],
             request_times: vec![BTreeMap::new(); context.size.0],
             queue_probe: QueueProbe::new(context.size),
         }
+    }
+
+    pub fn record_message(&mut self, peer: ValidatorIndex, now: Micros) {
+        self.message_times[peer.index()] = Some(now);
+    }
+
+    /// Returns the peers that have sent a message within the duration of a stall, if there are some, but too few for a quorum.
+    pub(super) fn find_reachable_minority(&self, context: &Context) -> Option<ValidatorSet> {
+        let min_time = context.now.saturating_sub(context.timeouts.get_stall_duration());
+        let is_reachable = |peer: &ValidatorIndex| self.message_times[peer.index()] >= Some(min_time);
+        let peers: ValidatorSet = context.peers.iter().filter(is_reachable).collect();
+        (1..context.size.quorum() - 1).contains(&peers.len()).then_some(peers)
     }
 
     pub(super) fn record_request(
@@ -160,7 +175,11 @@ impl Requester {
         if request.is_bulk
             && request.last_asked.is_some()
             && request.is_due(context.now)
-            && !self.queue_probe.poll_drained(request.last_asked_at, context)
+            && !self.queue_probe.poll_drained(
+                request.last_asked_at,
+                self.find_reachable_minority(context),
+                context,
+            )
         {
             request.timer.deadline =
                 Some(context.now.saturating_add(context.timeouts.get_retry_timeout(0) / CHECKS_PER_TIMEOUT));

@@ -7,6 +7,8 @@ use super::*;
 
 const NO_SNAPSHOTS: &str = "[parameters]\nsnapshot_interval_ms = 600000";
 
+type LogRecord = Vec<u8>;
+
 impl Fixture {
     fn create_stopped_after_transfer() -> Self {
         let mut fixture = Self::create_with_wallets();
@@ -133,47 +135,82 @@ fn restore_says_for_which_shards_it_cannot_rule_out_a_loss() {
     assert_eq!(warnings, [false, true], "{text}");
 }
 
+/// Returns a stopped network whose archive lacks blocks. The directories of shard 1 name theirs, so each restore changes nothing.
+fn create_stopped_with_unarchived_blocks() -> Fixture {
+    let mut fixture = Fixture::create_with_wallets_and_settings(NO_SNAPSHOTS);
+    fixture.stop_archiver_after_marker();
+    [(0, 2), (1, 3)].into_iter().for_each(|(from, to)| fixture.settle_transfer(from, to));
+    fixture.wait_until_level();
+    fixture.hosts.drain(..).for_each(HostProcess::stop_gracefully);
+    fixture
+}
+
+/// Returns the log records of shard 0 on `host`, and a function that replaces that data directory with one that has only the
+/// given records, and returns the restore's report on the shard.
+fn prepare_log_replacement(
+    fixture: &Fixture,
+    host: usize,
+) -> (Vec<LogRecord>, impl Fn(&[LogRecord]) -> serde_json::Value) {
+    let (directory, network) =
+        (HostDirectory(fixture.get_path(&format!("h{host}"))), fixture.client.network());
+    let id = directory.list_validators().unwrap()[0];
+    let (path, genesis_store) = (directory.get_data_directory(id), directory.get_genesis_store(id.shard));
+    let open_disk = move |path: &PathBuf, genesis_store: &PathBuf| {
+        mojave_storage::open(path, genesis_store, network.id, id, Box::new(|| {})).unwrap()
+    };
+    let mut records = Vec::new();
+    open_disk(&path, &genesis_store).log.replay(&mut |_, record| records.push(record.to_vec()));
+    let restore_with_log = move |records: &[LogRecord]| {
+        fs::remove_dir_all(&path).unwrap();
+        mojave_node::initialize_data_directory(network, id, &path, &genesis_store).unwrap();
+        let mut disk = open_disk(&path, &genesis_store);
+        records.iter().for_each(|record| _ = disk.log.append(&[record]));
+        disk.log.request_sync();
+        wait_until("the log is durable", || disk.log.get_durable_end() == disk.log.get_end());
+        drop(disk);
+        let line = format!("{RESTORE} h{host} --json");
+        let output = create_command(&fixture.get_path(""), &split_words(&line)).output().unwrap();
+        let report: serde_json::Value = serde_json::from_slice(&output.stdout)
+            .unwrap_or_else(|_| panic!("{}", String::from_utf8_lossy(&output.stderr)));
+        assert_eq!(report["is_restored"], false);
+        report["shards"][0].clone()
+    };
+    (records, restore_with_log)
+}
+
 /// Each prefix of a log is what a kill at that moment leaves.
 #[test]
 fn directory_that_may_have_signed_an_undecided_block_is_not_intact() {
     let _lock = lock_machine();
-    let mut fixture = Fixture::create_with_wallets_and_settings(NO_SNAPSHOTS);
-    fixture.stop_archiver_after_marker();
-    // The archive lacks these blocks, and the directories of shard 1 name theirs, so each restore changes nothing.
-    [(0, 2), (1, 3)].into_iter().for_each(|(from, to)| fixture.settle_transfer(from, to));
-    fixture.wait_until_level();
-    fixture.hosts.drain(..).for_each(HostProcess::stop_gracefully);
+    let fixture = create_stopped_with_unarchived_blocks();
 
     // A decision needs 2f+1 proposals of the next round, so the first author of one cannot have made it.
     let has_excluded_prefix = (1..=4).any(|host| {
-        let (directory, network) =
-            (HostDirectory(fixture.get_path(&format!("h{host}"))), fixture.client.network());
-        let id = directory.list_validators().unwrap()[0];
-        let (path, genesis_store) = (directory.get_data_directory(id), directory.get_genesis_store(id.shard));
-        let open_disk =
-            || mojave_storage::open(&path, &genesis_store, network.id, id, Box::new(|| {})).unwrap();
-        let mut records = Vec::new();
-        open_disk().log.replay(&mut |_, record| records.push(record.to_vec()));
+        let (records, restore_with_log) = prepare_log_replacement(&fixture, host);
         let is_intact = |record_count: usize| {
-            fs::remove_dir_all(&path).unwrap();
-            mojave_node::initialize_data_directory(network, id, &path, &genesis_store).unwrap();
-            let mut disk = open_disk();
-            records[..record_count].iter().for_each(|record| _ = disk.log.append(&[record]));
-            disk.log.request_sync();
-            wait_until("the log is durable", || disk.log.get_durable_end() == disk.log.get_end());
-            drop(disk);
-            let line = format!("{RESTORE} h{host} --json");
-            let output = create_command(&fixture.get_path(""), &split_words(&line)).output().unwrap();
-            let report: serde_json::Value = serde_json::from_slice(&output.stdout)
-                .unwrap_or_else(|_| panic!("{}", String::from_utf8_lossy(&output.stderr)));
-            assert_eq!(report["is_restored"], false);
-            report["shards"][0]["intact_validators"] != serde_json::json!([])
+            restore_with_log(&records[..record_count])["intact_validators"] != serde_json::json!([])
         };
         assert!(is_intact(0), "a directory without a proposal is not intact");
         assert!(is_intact(records.len()), "a directory whose payload is all decided is not intact");
         (1..records.len()).any(|record_count| !is_intact(record_count))
     });
     assert!(has_excluded_prefix, "all directories count as intact after each record");
+}
+
+#[test]
+fn decided_commits_whose_batches_are_not_fetched_are_not_discarded_without_consent() {
+    const BATCH_TAG: u8 = 0;
+    let _lock = lock_machine();
+    let fixture = create_stopped_with_unarchived_blocks();
+    let (mut records, restore_with_log) = prepare_log_replacement(&fixture, 1);
+    // No decision names the altered digests.
+    records.iter_mut().filter(|record| record[0] == BATCH_TAG).for_each(|record| record[1] ^= 1);
+    let report = restore_with_log(&records);
+    assert_eq!(report["intact_validators"], serde_json::json!([]));
+    assert!(
+        report["known_height"].as_u64().unwrap() > report["archived_height"].as_u64().unwrap(),
+        "{report}"
+    );
 }
 
 #[test]
@@ -221,6 +258,9 @@ fn settled_transfers_whose_certificates_no_survivor_has_are_restored() {
     });
     let archive = fixture.open_archive(fixture.client.network().clone());
     assert!(archive.find_last_height(ShardId(0)).unwrap() < heights[0]);
+    let status = create_command(&fixture.get_path(""), &split_words("status --network h1")).output().unwrap();
+    let text = String::from_utf8_lossy(&status.stdout);
+    assert_eq!(text.matches("has no quorum; it is at round").count(), 4, "{status:?}");
     fixture.hosts.drain(..).for_each(HostProcess::stop_gracefully);
     fixture.archiver = None;
 
