@@ -18,6 +18,6 @@ The early switch does not wait for the source, so the destination allows it only
 
 **Cost.** A source whose clocks are over 5 s slow cannot be told from a destination that is ahead, so it keeps its buckets until they are corrected. A move whose source has sent nothing for 5 s before `Ready` takes one more hop.
 
-**Limit.** A lead is missed if the source gets no bundle of the destination that is younger than the lead. After corrected clocks, such a lead has passed by then.
+**Later fixes.** One comparison [missed a lead](outage-hid-destination-lead.md) and [reported false ones](stale-timestamp-aborted-moves.md), so the source now repeats it.
 
 **Tests.** `record_survives_an_operators_move_to_a_shard_that_is_two_days_ahead` and the four after it in `clock_jumps.rs`.

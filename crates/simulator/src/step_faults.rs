@@ -49,6 +49,8 @@ fn find_step(message: ChannelMessage) -> Option<Counter> {
         | ChannelMessage::MoveCongested { .. }
         | ChannelMessage::MoveDecongested { .. }
         | ChannelMessage::DeltaCongestion { .. }
+        | ChannelMessage::TimeProbe { .. }
+        | ChannelMessage::TimeSample { .. }
         | ChannelMessage::CancellationConfirmed => None,
     }
 }

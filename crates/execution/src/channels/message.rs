@@ -123,6 +123,20 @@ pub enum Message {
     DestinationAhead {
         id: MoveId,
     },
+    /// From the source to the destination: requests a `TimeSample`.
+    TimeProbe {
+        id: MoveId,
+        /// The highest ledger time that the source has seen of the destination.
+        destination_time_ms: u64,
+    },
+    /// From the destination to the source, right before `Ready` and in answer to each `TimeProbe`.
+    TimeSample {
+        id: MoveId,
+        /// It is false if a bundle of the source proves that the destination is not ahead.
+        may_lead: bool,
+        /// The `destination_time_ms` of the probe that it answers.
+        probed_time_ms: Option<u64>,
+    },
 }
 
 impl Message {

@@ -147,6 +147,15 @@ impl Executor {
                 destination.start_staging(state, id, route, manifest, exporters, started_at_ms);
             }
             Message::Ready { id } => source.start_catch_up(id),
+            Message::TimeProbe { id, destination_time_ms } => {
+                let may_lead = self.ledger_leads.may_lead_source(sender, self.block.header.ledger_time_ms);
+                let sample = Message::TimeSample { id, may_lead, probed_time_ms: Some(destination_time_ms) };
+                self.channels.send_message(state, sender, sample);
+            }
+            Message::TimeSample { id, may_lead, probed_time_ms } => {
+                let ledger_time_ms = self.block.header.ledger_time_ms;
+                self.ledger_leads.apply_sample((id, sender), may_lead, probed_time_ms, ledger_time_ms);
+            }
             Message::Delta { id, suffix, value } => destination.apply_delta(state, id, &suffix, value),
             Message::SealBounds { id, bounds } => destination.apply_seal_bounds(state, id, bounds),
             Message::SealedRange { bucket, range } => {

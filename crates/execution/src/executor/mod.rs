@@ -361,26 +361,20 @@ impl Executor {
                 }
             }
             let timer_ms = self.get_timer_ms();
-            // An early switch does not wait for the source, which decides whether this shard is ahead.
-            let allows_early_switch = |source| {
-                self.protocol.switches_on_staging
-                    && !(self.protocol.aborts_moves_to_leading_shards
-                        && self.ledger_leads.may_lead_source(source, ledger_time_ms))
-            };
             self.destination.advance_move(
                 &mut self.state,
                 &mut self.channels,
-                allows_early_switch,
+                self.protocol,
+                |source| self.ledger_leads.may_lead_source(source, ledger_time_ms),
                 timer_ms,
                 id,
             );
         }
-        // These messages must precede `CaughtUp`.
-        for id in self.ledger_leads.reject_moves(self.source.list_destinations(), ledger_time_ms) {
-            self.channels.send_message(&mut self.state, CONTROL_SHARD, Message::DestinationAhead { id });
+        let Self { state, channels, source, ledger_leads, .. } = self;
+        if self.protocol.aborts_moves_to_leading_shards {
+            ledger_leads.advance_checks(state, channels, source.list_destinations(), ledger_time_ms);
         }
-        let parameters = &self.network.genesis.parameters;
-        self.source.advance_moves(&mut self.state, &mut self.channels, parameters, ledger_time_ms);
+        source.advance_moves(state, channels, &self.network.genesis.parameters, ledger_leads, ledger_time_ms);
         if self.protocol.bounds_move_deltas {
             self.source.announce_congestion(&mut self.state, &mut self.channels);
         }

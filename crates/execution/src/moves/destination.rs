@@ -274,12 +274,14 @@ impl MigrationDestination {
         })
     }
 
-    /// Runs for each move after the items and its parked receipts of each commit. `allows_early_switch` gets its source.
+    /// Runs for each move after the items and its parked receipts of each commit.
+    /// `may_lead_source` compares this shard's ledger time with that of the move's source.
     pub fn advance_move(
         &mut self,
         state: &mut State,
         channels: &mut Channels,
-        allows_early_switch: impl FnOnce(ShardId) -> bool,
+        protocol: &ProtocolConfig,
+        may_lead_source: impl FnOnce(ShardId) -> bool,
         timer_ms: u64,
         id: MoveId,
     ) {
@@ -287,8 +289,17 @@ impl MigrationDestination {
         let source = incoming.route.source;
         if incoming.get_deadline_ms().is_some_and(|deadline_ms| timer_ms >= deadline_ms) {
             incoming.phase = Phase::Ready;
+            let may_lead = protocol.aborts_moves_to_leading_shards.then(|| may_lead_source(source));
+            if let Some(may_lead) = may_lead {
+                channels.send_message(
+                    state,
+                    source,
+                    Message::TimeSample { id, may_lead, probed_time_ms: None },
+                );
+            }
             channels.send_message(state, source, Message::Ready { id });
-            if allows_early_switch(source) {
+            // An early switch does not wait for the source, which decides whether this shard is ahead.
+            if protocol.switches_on_staging && may_lead != Some(true) {
                 channels.send_message(state, CONTROL_SHARD, Message::Staged { id });
             }
         } else if incoming.is_activated() && incoming.applied_count == incoming.parked_count {

@@ -12,6 +12,7 @@ use mojave_types::{
     Parameters, ProtocolConfig, ShardId, ValidatorIndex, ValidatorSet, decode, encode,
 };
 
+use super::LedgerLeads;
 use crate::channels::{Channels, Message};
 
 /// The backlog rows that one commit sends for all moves together, besides making up for new ones.
@@ -34,7 +35,7 @@ enum Phase {
         cursor: Option<Vec<u8>>,
     },
     /// All changed rows go to the channel. `CaughtUp` waits until `segment_count` segments are acknowledged, so that
-    /// the handoff does not queue behind the backlog.
+    /// the handoff does not queue behind the backlog, and until `LedgerLeads` allows the switch.
     Draining {
         segment_count: u64,
     },
@@ -121,10 +122,12 @@ impl MigrationSource {
         self.moves.iter().flat_map(|(id, outgoing)| outgoing.list_partitions(*id))
     }
 
-    /// Returns the destinations of the moves that have not reached their cut.
-    pub fn list_destinations(&self) -> impl Iterator<Item = (MoveId, ShardId)> {
+    /// Returns the destination of each move that has not reached its cut, and whether its `Ready` has arrived.
+    pub fn list_destinations(&self) -> impl Iterator<Item = (MoveId, ShardId, bool)> {
         let pending = self.moves.iter().filter(|(_, outgoing)| outgoing.phase != Phase::HandedOff);
-        pending.map(|(id, outgoing)| (*id, outgoing.route.destination))
+        pending.map(|(id, outgoing)| {
+            (*id, outgoing.route.destination, !matches!(outgoing.phase, Phase::Prepared | Phase::Copying))
+        })
     }
 
     /// Returns whether a per-commit limit left deltas to send.
@@ -267,6 +270,7 @@ impl MigrationSource {
         state: &mut State,
         channels: &mut Channels,
         parameters: &Parameters,
+        ledger_leads: &LedgerLeads,
         ledger_time_ms: u64,
     ) {
         self.capture_changed_rows(state, channels);
@@ -293,6 +297,7 @@ impl MigrationSource {
             let channel = &channels[outgoing.route.destination];
             if let Phase::Draining { segment_count } = outgoing.phase
                 && channel.get_acknowledged_count() >= segment_count
+                && ledger_leads.allows_switch(id)
             {
                 outgoing.phase = Phase::CaughtUp;
                 channels.send_message(state, CONTROL_SHARD, Message::CaughtUp { id });

@@ -312,3 +312,67 @@ fn only_a_lead_above_the_clock_skew_aborts_a_move_and_only_from_protocol_4() {
         test.verify_history();
     }
 }
+
+#[test]
+fn outage_of_the_source_does_not_hide_a_lead() {
+    for (lead_ms, outage_ms) in [(20_000, 28_000), (20_000, 20_000), (20_000, 16_000), (6000, 3_600_000)] {
+        let mut test = TestNetwork::new(3);
+        test.now_ms += lead_ms;
+        test.clock_lags_ms = vec![lead_ms, lead_ms, 0];
+        let bucket = start_staging(&mut test);
+        test.drain_shards(&[2]);
+        test.now_ms += outage_ms;
+        assert!(test.relay(2, 1));
+        test.drain_shards(&[0, 1]);
+        test.sync_secondary(1);
+        test.drain();
+        let result = (test.find_active_shard(bucket), count_aborted_moves(&test));
+        assert_eq!(result, (Some(1), 1), "a lead of {lead_ms} ms and an outage of {outage_ms} ms");
+        test.verify_history();
+    }
+}
+
+/// Exchanges bundles between shards 1 and 2 until the move of `bucket` has ended. Each takes `delay_ms`, and the timestamps
+/// of the first `stale_count` commits on shard 1 precede their bundle's delay and a further 7 s.
+fn finish_move_slowly(test: &mut TestNetwork, bucket: BucketId, delay_ms: u64, stale_count: usize) {
+    for index in 0..20 {
+        let stale_ms = if index < stale_count { delay_ms + 7000 } else { 0 };
+        test.now_ms += delay_ms;
+        test.relay(1, 2);
+        test.attest(2);
+        test.now_ms += delay_ms;
+        test.clock_lags_ms[1] += stale_ms;
+        test.relay(2, 1);
+        test.clock_lags_ms[1] -= stale_ms;
+        test.relay(1, 0);
+        if count_aborted_moves(test) > 0 || test.get_control_view().ownership.get_owner(bucket) == ShardId(2)
+        {
+            return test.drain();
+        }
+    }
+    panic!("the move has not ended after 20 round trips with a delay of {delay_ms} ms");
+}
+
+#[test]
+fn stale_timestamps_of_the_source_do_not_abort_a_move() {
+    for stale_count in [1, 2, 8] {
+        let mut test = TestNetwork::new(3);
+        let bucket = start_staging(&mut test);
+        finish_move_slowly(&mut test, bucket, 8000, stale_count);
+        assert_eq!(test.find_active_shard(bucket), Some(2), "{stale_count} stale timestamps");
+        test.verify_history();
+    }
+}
+
+#[test]
+fn move_ends_if_every_message_is_delayed_by_more_than_the_clock_skew() {
+    for (delay_ms, lead_ms, expected_shard) in [(6000, 0, 2), (3_600_000, 0, 2), (6000, 12_000, 1)] {
+        let mut test = TestNetwork::new(3);
+        test.now_ms += lead_ms;
+        test.clock_lags_ms = vec![lead_ms, lead_ms, 0];
+        let bucket = start_staging(&mut test);
+        finish_move_slowly(&mut test, bucket, delay_ms, 0);
+        assert_eq!(test.find_active_shard(bucket), Some(expected_shard), "a delay of {delay_ms} ms");
+        test.verify_history();
+    }
+}
