@@ -22,6 +22,13 @@ pub struct ParkedBacklogs {
 }
 
 impl ParkedBacklogs {
+    /// Runs at the switch of move `id`, which ends its deltas and follows the handoff of every earlier move of `bucket`.
+    /// The shard that announced their congestion may be down before this one gets its next message.
+    pub fn clear_congestion(&mut self, id: MoveId, bucket: BucketId) {
+        self.congested_deltas.retain(|_, congested| *congested != bucket);
+        self.congested_moves.retain(|congested_id, congested| *congested != bucket || *congested_id >= id);
+    }
+
     /// Returns whether `is_congested` differs from the stored state of move `id`.
     pub fn set_delta_congestion(&mut self, id: MoveId, bucket: BucketId, is_congested: bool) -> bool {
         if is_congested {

@@ -170,6 +170,10 @@ impl Executor {
                 destination.apply_handoff(state, &mut self.block, parameters, id, summary);
                 self.channels.release_parked_backlog(state, id);
             }
+            // Another shard's marker has overtaken these announcements, so `clear_congestion` has already run.
+            Message::MoveCongested { id, bucket } if id < state.buckets[bucket].min_move_id => {}
+            Message::DeltaCongestion { id, bucket, is_congested: true }
+                if id < state.buckets[bucket].min_move_id || self.ownership.get_owner(bucket) != sender => {}
             Message::MoveCongested { id, bucket } => {
                 self.channels.parked_backlogs.congested_moves.insert(id, bucket);
             }
@@ -226,6 +230,7 @@ impl Executor {
             } else if route.destination == self.shard {
                 state.await_handoff(route.bucket, id);
             }
+            channels.parked_backlogs.clear_congestion(id, route.bucket);
         }
         block.events.push(ShardEvent::EpochStarted { moves });
         if let Some(config) = config {

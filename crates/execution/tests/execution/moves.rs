@@ -646,3 +646,55 @@ fn acknowledged_deltas_end_the_refusals_while_the_control_shard_is_down() {
         test.verify_history();
     }
 }
+
+#[test]
+fn delta_congestion_ends_at_the_switch_without_a_message_from_the_source() {
+    for is_announcement_late in [false, true] {
+        let parameters = Parameters { max_channel_backlog_bytes: 3000, ..Parameters::default() };
+        let mut test = TestNetwork::with_parameters(4, parameters);
+        let [_, to, _, payer] = test.get_wallets();
+        advance_to_ready(&mut test);
+        assert!(test.relay(2, 1));
+        assert!((0..100).any(|_| {
+            let signed = test.sign(to, Operation::Transfer { to, amount: 1 });
+            test.submit(&signed).is_err()
+        }));
+        let announcement = test.build_missing_bundle(1, 3).unwrap();
+        if !is_announcement_late {
+            test.commit(3, vec![announcement.clone()]);
+        }
+        test.drain_shards(&[0, 1, 2]);
+        test.drain_shards(&[0, 2, 3]);
+        test.commit(3, vec![announcement]);
+        let signed = test.sign(payer, Operation::Transfer { to, amount: 1 });
+        test.submit(&signed).unwrap();
+        test.verify_history();
+    }
+}
+
+#[test]
+fn parked_congestion_ends_at_the_next_move_without_a_message_from_the_destination() {
+    for is_announcement_late in [false, true] {
+        let parameters = Parameters { max_channel_backlog_bytes: 3000, ..Parameters::default() };
+        let mut test = TestNetwork::with_parameters(4, parameters);
+        let [_, to, sender, payer] = test.get_wallets();
+        advance_to_switch(&mut test);
+        assert!(test.relay(0, 2));
+        assert!((0..100).any(|_| {
+            let signed = test.sign(sender, Operation::Transfer { to, amount: 1 });
+            test.submit(&signed).is_err()
+        }));
+        let announcement = test.build_missing_bundle(2, 3).unwrap();
+        if !is_announcement_late {
+            test.commit(3, vec![announcement.clone()]);
+        }
+        test.drain_shards(&[0, 1, 2]);
+        test.start_move(BUCKET, 0);
+        test.drain_shards(&[0, 1, 2]);
+        test.drain_shards(&[0, 3]);
+        test.commit(3, vec![announcement]);
+        let signed = test.sign(payer, Operation::Transfer { to, amount: 1 });
+        test.submit(&signed).unwrap();
+        test.verify_history();
+    }
+}
