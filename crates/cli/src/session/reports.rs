@@ -18,11 +18,30 @@ pub struct CommitteeReports(pub Vec<(ValidatorId, Option<ValidatorStatus>)>);
 
 impl CommitteeReports {
     /// Asks all validators at once. The result is indexed by shard.
+    ///
+    /// A status call's deadline follows only the round trips measured so far, which may be those of a nearer shard. So if
+    /// timeouts leave a committee without a quorum of answers, it waits for one answer, up to the client's timeout, and asks again.
     pub fn fetch_all(client: &Client) -> Vec<Self> {
-        let network = client.network();
-        let pending: Vec<_> = network.validators().map(|id| (id, client.get_validator_status(id))).collect();
-        let mut reports = pending.into_iter().map(|(id, status)| (id, status.wait().ok()));
-        network.shards().map(|_| Self(reports.by_ref().take(network.committee_size.0).collect())).collect()
+        let started_at = Instant::now();
+        let (size, mut replies) = (client.network().committee_size, fetch_statuses(client));
+        let mut needs_retry = false;
+        for (shard, replies) in client.network().shards().zip(&replies) {
+            if replies.iter().filter(|(_, reply)| reply.is_ok()).count() < size.quorum()
+                && replies.iter().any(|(_, reply)| matches!(reply, Err(ClientError::Timeout { .. })))
+            {
+                needs_retry = true;
+                while started_at.elapsed() < Duration::from_micros(client.get_timeout())
+                    && matches!(contact_committee(client, shard), Err(ClientError::Timeout { .. }))
+                {
+                }
+            }
+        }
+        if needs_retry {
+            replies = fetch_statuses(client);
+        }
+        let build_reports =
+            |replies: StatusReplies| Self(replies.into_iter().map(|(id, reply)| (id, reply.ok())).collect());
+        replies.into_iter().map(build_reports).collect()
     }
 
     pub fn list_statuses(&self) -> impl Iterator<Item = &ValidatorStatus> {
@@ -43,6 +62,16 @@ impl CommitteeReports {
         values.sort_unstable();
         values.into_iter().rev().take(CommitteeSize(self.0.len()).weak_quorum()).min().unwrap_or_default()
     }
+}
+
+type StatusReplies = Vec<(ValidatorId, Result<ValidatorStatus, ClientError>)>;
+
+/// Asks every validator once. The result is indexed by shard.
+fn fetch_statuses(client: &Client) -> Vec<StatusReplies> {
+    let network = client.network();
+    let pending: Vec<_> = network.validators().map(|id| (id, client.get_validator_status(id))).collect();
+    let mut replies = pending.into_iter().map(|(id, status)| (id, status.wait()));
+    network.shards().map(|_| replies.by_ref().take(network.committee_size.0).collect()).collect()
 }
 
 /// Returns as soon as one validator of `shard` answers. It fails with `Unreachable` only if all connections failed.

@@ -7,11 +7,12 @@ use std::fs::File;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::PathBuf;
-use std::process::Child;
+use std::process::{Child, Stdio};
+use std::time::Duration;
 
 use mojave_client::{Client, ClientConfig, KeyFile, load_credential};
 use mojave_node::load_network;
-use mojave_types::{Operation, Status};
+use mojave_types::{Operation, ProtocolVersion, Status};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
@@ -231,6 +232,34 @@ fn test_network_needs_no_copied_file_and_a_replaced_host_rejoins() {
     // Without host 1, every quorum needs the replacement.
     hosts.remove(0).stop_gracefully();
     assert_eq!(deployment.transfer_money(&treasury, &registrar), 20);
+    hosts.into_iter().for_each(HostProcess::stop_gracefully);
+}
+
+#[test]
+fn status_waits_for_a_shard_that_answers_later_than_another() {
+    let _lock = lock_machine();
+    let deployment = Deployment::new();
+    deployment.write_hosts_file("");
+    deployment.run_on_hosts("genesis --hosts hosts.toml --test-network --directory HOST --host HOST");
+    deployment.run_on_hosts("host --directory HOST --initialize");
+    let hosts = deployment.start_hosts();
+    let signal_shard =
+        |signal| hosts.iter().for_each(|host| send_signal(host.list_started_pids()[1], signal));
+    let mut command =
+        create_command(deployment.root.path(), &split_words("status --network h1 --timeout 120"));
+
+    signal_shard(Signal::STOP);
+    let child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn();
+    // It exceeds the 2 s of a status call.
+    std::thread::sleep(Duration::from_secs(4));
+    signal_shard(Signal::CONT);
+    let output = String::from_utf8(child.unwrap().wait_with_output().unwrap().stdout).unwrap();
+    // The validators may not be ready right after the pause, but each has reported its protocol version.
+    let row = output
+        .lines()
+        .map(|line| line.split_whitespace().collect::<Vec<_>>())
+        .find(|row| row.first() == Some(&"1"));
+    assert_eq!(row.expect(&output)[6], ProtocolVersion::LATEST.to_string(), "{output}");
     hosts.into_iter().for_each(HostProcess::stop_gracefully);
 }
 
