@@ -10,5 +10,6 @@
 or if 16 consecutive samples show a lead.
 
 **Cost.** The abort of a move to a shard that is ahead takes one more round trip, and up to 15 if the lead is less than a round trip above 5 s.
+A source that keeps pausing needs [several samples](outage-hid-destination-lead.md). At a round trip of 300 ms, with about 1 s between pauses of 7 s, two moves took 3 and 5 minutes; with about 3 s between them, five took 12 to 37 s.
 
 **Test.** `stale_timestamps_of_the_source_do_not_abort_a_move`.
