@@ -140,7 +140,7 @@ fn collect_blocks(
     while entry_count < MAX_ENTRIES_PER_COMMIT {
         feeds.iter_mut().try_for_each(|feed| feed.push_page(sequencer))?;
         let Some(block) = sequencer.pop_block() else {
-            if is_deadlocked(feeds, sequencer) && sequencer.release_skipped_hop() {
+            if is_deadlocked(feeds, sequencer) && sequencer.release_skipped_hops() {
                 continue;
             }
             break;

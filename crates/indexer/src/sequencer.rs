@@ -14,6 +14,10 @@ use crate::progress::{Gap, LogCut, ShardProgress};
 
 /// Bounds `Sequencer::gap_hops`, whose hops may never be applied.
 const MAX_GAP_HOP_COUNT: usize = 1 << 18;
+/// A deadlock fetches a shard's pages until its queue has this size, in entries.
+const MAX_LOOKAHEAD_SIZE: usize = 1 << 17;
+/// The size of a block without entries.
+const EMPTY_BLOCK_SIZE: usize = 16;
 
 /// A request and the number of hops before this one.
 type Hop = (RequestKey, u8);
@@ -55,6 +59,11 @@ fn get_next_hop(entry: &Entry) -> Option<Hop> {
     get_hop(entry).filter(|_| entry.status == Status::Saved).map(|(key, index)| (key, index + 1))
 }
 
+/// `hop` must be that of a receipt.
+fn get_previous_hop(hop: &Hop) -> Hop {
+    (hop.0, hop.1 - 1)
+}
+
 /// A block without its replays, and its dependencies.
 pub(crate) struct PreparedBlock {
     block: CertifiedBlock,
@@ -77,33 +86,43 @@ impl PreparedBlock {
         }
         Self { block, incoming_hops, satisfied_count: 0, outgoing_hops }
     }
+
+    pub fn get_height(&self) -> Height {
+        self.block.certificate.header.height
+    }
+
+    fn get_size(&self) -> usize {
+        EMPTY_BLOCK_SIZE + self.block.entries.len()
+    }
 }
 
 pub(crate) struct Sequencer {
     cut: LogCut,
     max_id_lead_ms: u64,
     queues: Vec<VecDeque<PreparedBlock>>,
+    queue_sizes: Vec<usize>,
     /// The emitted hops that are not applied yet, with a sequence number at or before the emitting entry.
     open_hops: HashMap<Hop, u64>,
     /// Like `open_hops`, for ids before `ordered_from_ms`. They may have been applied in a gap, so the set is bounded and
     /// does not lower `oldest_open_sequence`. A hop that it has lost is released like a skipped one.
     gap_hops: HashSet<Hop>,
-    /// By shard, the hops that its current page emits. It is computed only in a deadlock.
-    page_hops: Vec<Option<HashSet<Hop>>>,
+    /// The `outgoing_hops` of the blocks in `queues`.
+    queued_hops: HashSet<Hop>,
 }
 
 impl Sequencer {
     /// The caller then passes the entries from `cut.oldest_open_sequence` to [`Self::restore_entry`].
     pub fn new(cut: LogCut, max_id_lead_ms: u64) -> Self {
         let queues = cut.shards.iter().map(|_| VecDeque::new()).collect();
-        let page_hops = vec![None; cut.shards.len()];
+        let queue_sizes = vec![0; cut.shards.len()];
         Self {
             cut,
             max_id_lead_ms,
             queues,
+            queue_sizes,
             open_hops: HashMap::default(),
             gap_hops: HashSet::default(),
-            page_hops,
+            queued_hops: HashSet::default(),
         }
     }
 
@@ -146,10 +165,31 @@ impl Sequencer {
         self.queues[shard.index()].is_empty()
     }
 
-    /// Adds consecutive blocks of `shard`, which must need blocks. A jump in height is recorded as a gap.
+    pub fn get_fetched_height(&self, shard: ShardId) -> Height {
+        self.queues[shard.index()].back().map_or(self.get_height(shard), PreparedBlock::get_height)
+    }
+
+    pub fn is_queue_full(&self, shard: ShardId) -> bool {
+        self.queue_sizes[shard.index()] >= MAX_LOOKAHEAD_SIZE
+    }
+
+    pub fn has_gaps(&self) -> bool {
+        !self.cut.gaps.is_empty()
+    }
+
+    /// Adds the next blocks of `shard`.
     pub fn push_blocks(&mut self, shard: ShardId, blocks: Vec<PreparedBlock>) {
+        self.queued_hops.extend(blocks.iter().flat_map(|block| &block.outgoing_hops));
+        self.queue_sizes[shard.index()] += blocks.iter().map(PreparedBlock::get_size).sum::<usize>();
+        self.queues[shard.index()].extend(blocks);
+        self.record_gap(shard);
+    }
+
+    /// Records a jump in height before the first queued block of `shard`.
+    fn record_gap(&mut self, shard: ShardId) {
         let progress = &mut self.cut.shards[shard.index()];
-        if let Some(header) = blocks.first().map(|first| &first.block.certificate.header)
+        if let Some(PreparedBlock { block, .. }) = self.queues[shard.index()].front()
+            && let header = &block.certificate.header
             && header.height > progress.height + 1
         {
             self.cut.gaps.push(Gap {
@@ -159,8 +199,7 @@ impl Sequencer {
             });
             progress.height = header.height - 1;
             // No activation may wait for a cut that is in the gap.
-            let has_cut =
-                blocks[0].block.events.iter().any(|event| matches!(event, ShardEvent::EpochStarted { .. }));
+            let has_cut = block.events.iter().any(|event| matches!(event, ShardEvent::EpochStarted { .. }));
             progress.epoch = header.epoch.saturating_sub(has_cut.into());
             let newest_id_ms = header.ledger_time_ms.saturating_add(self.max_id_lead_ms);
             self.cut.ordered_from_ms = self.cut.ordered_from_ms.max(newest_id_ms.saturating_add(1));
@@ -168,8 +207,6 @@ impl Sequencer {
                 self.open_hop(hop, sequence);
             }
         }
-        self.page_hops[shard.index()] = None;
-        self.queues[shard.index()].extend(blocks);
     }
 
     /// Removes the oldest block whose dependencies are in the order.
@@ -184,35 +221,42 @@ impl Sequencer {
             }
         }
         let prepared = self.queues[oldest?.1].pop_front()?;
+        let shard = prepared.block.certificate.header.shard;
+        self.queue_sizes[shard.index()] -= prepared.get_size();
+        prepared.outgoing_hops.iter().for_each(|hop| _ = self.queued_hops.remove(hop));
         self.apply_block(&prepared);
+        self.record_gap(shard);
         Some(prepared.block)
     }
 
-    /// Ends the wait for one hop that was emitted in a gap. Call it only in a deadlock. Returns whether there was one.
-    pub fn release_skipped_hop(&mut self) -> bool {
-        if self.cut.gaps.is_empty() {
-            return false;
-        }
-        for (hops, queue) in self.page_hops.iter_mut().zip(&self.queues) {
-            hops.get_or_insert_with(|| {
-                queue.iter().flat_map(|block| &block.outgoing_hops).copied().collect()
-            });
-        }
-        let get_previous_hop = |(key, index): Hop| (key, index - 1);
-        let heads = self.queues.iter_mut().filter_map(VecDeque::front_mut);
-        let waits = heads.filter_map(|head| Some((*head.incoming_hops.get(head.satisfied_count)?, head)));
-        let oldest = waits.min_by_key(|(hop, head)| {
-            let is_fetched = self.page_hops.iter().flatten().any(|hops| hops.contains(hop));
-            // Such a hop is in a gap only if another shard's clock has dated its id.
-            let is_after_gaps = hop.0.id.timestamp_ms() >= self.cut.ordered_from_ms;
-            // The other blocks wait for later ones, so that hop follows the oldest one that was never applied.
-            let sequence = self.open_hops.get(&get_previous_hop(*hop)).copied().unwrap_or(u64::MAX);
-            (is_fetched, is_after_gaps, sequence, head.block.certificate.header.ledger_time_ms)
-        });
-        let Some((hop, head)) = oldest else { return false };
-        head.satisfied_count += 1;
-        self.close_hop(&get_previous_hop(hop));
+    /// Ends the wait of one block for hops that were emitted in a gap. Call it only in a deadlock, after the lookahead.
+    /// Returns whether a block waited for a hop.
+    pub fn release_skipped_hops(&mut self) -> bool {
+        let heads = self.queues.iter().enumerate().filter_map(|(index, queue)| Some((index, queue.front()?)));
+        let waits = heads.filter(|(_, head)| head.satisfied_count < head.incoming_hops.len());
+        let best = waits.min_by_key(|(_, head)| self.compute_release_rank(head)).map(|(index, _)| index);
+        let Some(head) = best.and_then(|index| self.queues[index].front_mut()) else { return false };
+        let first_index = std::mem::replace(&mut head.satisfied_count, head.incoming_hops.len());
+        let previous_hops: Vec<_> = head.incoming_hops[first_index..].iter().map(get_previous_hop).collect();
+        previous_hops.iter().for_each(|hop| self.close_hop(hop));
         true
+    }
+
+    /// The lowest rank is released first. Dependencies have no cycle, so some head has none that is queued. The later
+    /// fields matter only if a dependency is beyond `MAX_LOOKAHEAD_SIZE`, or leads through a gap.
+    fn compute_release_rank(&self, head: &PreparedBlock) -> (bool, bool, u64, u64) {
+        let mut has_dependency = !are_sources_cut(&head.block, &self.cut);
+        let (mut is_after_gaps, mut sequence) = (false, u64::MAX);
+        let hops = head.incoming_hops[head.satisfied_count..].iter();
+        for hop in hops.filter(|hop| !self.open_hops.contains_key(hop) && !self.gap_hops.contains(hop)) {
+            let previous_hop = get_previous_hop(hop);
+            has_dependency |= self.queued_hops.contains(hop) || self.queued_hops.contains(&previous_hop);
+            // Such a hop is in a gap only if another shard's clock has dated its id.
+            is_after_gaps |= hop.0.id.timestamp_ms() >= self.cut.ordered_from_ms;
+            // The other blocks wait for later ones, so that hop follows the oldest one that was never applied.
+            sequence = sequence.min(self.open_hops.get(&previous_hop).copied().unwrap_or(u64::MAX));
+        }
+        (has_dependency, is_after_gaps, sequence, head.block.certificate.header.ledger_time_ms)
     }
 
     fn apply_block(&mut self, prepared: &PreparedBlock) {

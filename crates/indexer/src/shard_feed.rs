@@ -1,8 +1,9 @@
 //! Passes one shard's pages to the sequencer, and tells when that shard can no longer release a waiting block.
 //!
-//! The block that emitted a hop is older than the block that applies it. So once a shard is sequenced up to a height that
-//! was read after the waiting block existed, that shard has not emitted the hop, except in a gap.
+//! The block that emitted a hop is older than the block that applies it. So once a shard is fetched up to a height that
+//! was read after the waiting block existed, no later block of that shard has emitted the hop.
 
+use std::collections::VecDeque;
 use std::sync::mpsc::Receiver;
 use std::time::Instant;
 
@@ -19,51 +20,100 @@ pub(crate) struct ShardFeed {
     shard: ShardId,
     pages: Receiver<Page>,
     samples: Receiver<HeightSample>,
-    /// The sample that the sequencer has not reached, and when it was received. The next block is older than that.
-    pending_sample: Option<(HeightSample, Instant)>,
-    /// Every block that was certified before it is sequenced.
-    sequenced_until: Option<Instant>,
-    /// When the sequencer got the last page.
-    pushed_at: Option<Instant>,
+    /// The error that follows the queued blocks.
+    pending_error: Option<IndexError>,
+    /// The sample that the fetched blocks have not reached.
+    pending_sample: Option<HeightSample>,
+    /// Every block that was certified before it is queued or sequenced.
+    fetched_until: Option<Instant>,
+    /// Ascending heights that are not sequenced, each with a time at which its block existed.
+    known_heights: VecDeque<(Height, Instant)>,
 }
 
 impl ShardFeed {
     pub fn new(shard: ShardId, pages: Receiver<Page>, samples: Receiver<HeightSample>) -> Self {
-        Self { shard, pages, samples, pending_sample: None, sequenced_until: None, pushed_at: None }
+        Self {
+            shard,
+            pages,
+            samples,
+            pending_error: None,
+            pending_sample: None,
+            fetched_until: None,
+            known_heights: VecDeque::new(),
+        }
     }
 
     pub fn push_page(&mut self, sequencer: &mut Sequencer) -> Result<(), IndexError> {
-        if sequencer.needs_blocks(self.shard)
-            && let Ok(page) = self.pages.try_recv()
-        {
-            sequencer.push_blocks(self.shard, page?);
-            self.pushed_at = Some(Instant::now());
+        if sequencer.needs_blocks(self.shard) && !self.receive_page(sequencer) {
+            self.pending_error.take().map_or(Ok(()), Err)?;
         }
+        let sequenced_height = sequencer.get_height(self.shard);
+        self.known_heights
+            .drain(..self.known_heights.partition_point(|(height, _)| *height <= sequenced_height));
         Ok(())
     }
 
-    fn check_samples(&mut self, sequencer: &Sequencer) {
-        let receive_sample = || Some((self.samples.try_recv().ok()?, Instant::now()));
-        while let Some(sample @ ((time, height), _)) = self.pending_sample.take().or_else(receive_sample) {
-            if sequencer.get_height(self.shard) < height {
-                self.pending_sample = Some(sample);
-                return;
+    /// Returns whether a page was passed to `sequencer`.
+    fn receive_page(&mut self, sequencer: &mut Sequencer) -> bool {
+        let Ok(page) = self.pages.try_recv() else { return false };
+        match page {
+            Ok(blocks) => {
+                if let Some(last) = blocks.last() {
+                    self.record_height(last.get_height());
+                }
+                sequencer.push_blocks(self.shard, blocks);
             }
-            self.sequenced_until = Some(time);
+            Err(error) => self.pending_error = Some(error),
+        }
+        self.pending_error.is_none()
+    }
+
+    fn record_height(&mut self, height: Height) {
+        if self.known_heights.back().is_none_or(|(known_height, _)| height > *known_height) {
+            self.known_heights.push_back((height, Instant::now()));
         }
     }
 
-    /// Returns a time at which the next queued block existed.
-    fn get_head_time(&self) -> Option<Instant> {
-        self.pending_sample.map(|(_, received_at)| received_at).into_iter().chain(self.pushed_at).min()
+    fn check_samples(&mut self, sequencer: &Sequencer) {
+        while let Some((time, height)) = self.pending_sample.take().or_else(|| self.samples.try_recv().ok()) {
+            if sequencer.get_fetched_height(self.shard) < height {
+                self.record_height(height);
+                self.pending_sample = Some((time, height));
+                return;
+            }
+            self.fetched_until = Some(time);
+        }
+    }
+
+    /// Queues the blocks that were certified before `time`. Returns whether all are queued, or no more can be.
+    fn read_ahead(&mut self, sequencer: &mut Sequencer, time: Instant) -> bool {
+        loop {
+            self.check_samples(sequencer);
+            if self.fetched_until > Some(time)
+                || sequencer.is_queue_full(self.shard)
+                || self.pending_error.is_some()
+            {
+                return true;
+            }
+            if !self.receive_page(sequencer) {
+                return false;
+            }
+        }
     }
 }
 
-/// Returns whether the queued blocks, none of which is ready, will never become ready.
-pub(crate) fn is_deadlocked(feeds: &mut [ShardFeed], sequencer: &Sequencer) -> bool {
+/// Returns whether the first queued blocks, none of which is ready, will never become ready, and `sequencer` has the
+/// later blocks that show which of them wait only for a gap.
+pub(crate) fn is_deadlocked(feeds: &mut [ShardFeed], sequencer: &mut Sequencer) -> bool {
+    if !sequencer.has_gaps() {
+        return false;
+    }
     feeds.iter_mut().for_each(|feed| feed.check_samples(sequencer));
     let (drained, waiting): (Vec<_>, Vec<_>) =
-        feeds.iter().partition(|feed| sequencer.needs_blocks(feed.shard));
-    let head_time = waiting.iter().filter_map(|feed| feed.get_head_time()).max();
-    head_time.is_some() && drained.iter().all(|feed| feed.sequenced_until > head_time)
+        feeds.iter_mut().partition(|feed| sequencer.needs_blocks(feed.shard));
+    let head_times = waiting.iter().filter_map(|feed| feed.known_heights.front().map(|(_, time)| *time));
+    let Some(head_time) = head_times.max() else { return false };
+    drained.iter().all(|feed| feed.fetched_until > Some(head_time))
+        // `count` visits every shard, so that they are fetched concurrently.
+        && waiting.into_iter().map(|feed| feed.read_ahead(sequencer, head_time)).filter(|is_done| !is_done).count() == 0
 }

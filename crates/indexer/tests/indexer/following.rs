@@ -104,13 +104,19 @@ fn stop_indexer_after_gap() -> Harness {
     harness.append_freezes(0, 2..4);
     harness.append_block(0, vec![], vec![build_credit(late_number, Status::Settled)]);
     harness.prune_blocks(0, 3);
-    // Its debit is in no block, so it is ready only once the gap is known.
-    harness.append_block(1, vec![], vec![build_credit(4, Status::Settled)]);
+    // The commit of any empty block lists the gap once it is known. They are served one by one, and the debit is withheld.
+    const EMPTY_BLOCK_COUNT: usize = 2000;
+    (0..EMPTY_BLOCK_COUNT).for_each(|_| harness.append_block(1, vec![], vec![]));
     harness.append_block(1, vec![], vec![build_debit(late_number)]);
-    harness.withhold_blocks(1, 1);
+    harness.withhold_blocks(1, EMPTY_BLOCK_COUNT);
     let indexer = harness.start_indexer(FollowerOptions { skip_gaps: true });
-    wait_until(|| !harness.open_reader().get_status().unwrap().gaps.is_empty());
+    wait_until(|| {
+        let status = harness.open_reader().get_status().unwrap();
+        harness.withhold_blocks(1, EMPTY_BLOCK_COUNT - status.shards[1].height.0 as usize);
+        !status.gaps.is_empty()
+    });
     drop(indexer);
+    assert_eq!(harness.open_reader().get_status().unwrap().shards[0].height, Height(3));
     harness.withhold_blocks(1, 0);
     harness
 }
@@ -218,4 +224,85 @@ fn indexed_hops_stay_in_order_right_after_a_gap() {
     let _indexer = harness.start_indexer(FollowerOptions { skip_gaps: true });
     harness.wait_for_heights(&[2, 3]);
     assert_eq!(harness.list_feed(), [credit, request, order, refund]);
+}
+
+/// Both shards start after a gap and wait for a hop. Shard 0, whose clock is behind, waits for a request that shard 1
+/// has after `filler_count` other entries.
+fn assert_order_with_clock_skew(filler_count: u64) {
+    let harness = Harness::new(2);
+    let [request, order, refund] = build_failed_purchase(2, RejectCode::SeatUnavailable);
+    harness.append_block(0, vec![], vec![build_debit(1)]);
+    harness.append_block(0, vec![], vec![order.clone()]);
+    harness.ledger_time_ms.set(5000);
+    harness.append_block(1, vec![], vec![]);
+    harness.append_block(1, vec![], vec![build_credit(1, Status::Settled)]);
+    harness.append_block(1, vec![], (10..10 + filler_count).map(build_freeze).collect());
+    harness.append_block(1, vec![], vec![request.clone()]);
+    harness.append_block(1, vec![], vec![refund.clone()]);
+    for shard in 0..2 {
+        harness.prune_blocks(shard, 1);
+        harness.set_page_size(shard, 1);
+    }
+    let _indexer = harness.start_indexer(FollowerOptions { skip_gaps: true });
+    harness.wait_for_heights(&[2, 5]);
+    let hops = Vec::from_iter(harness.list_feed().into_iter().filter(|entry| entry.key == request.key));
+    assert_eq!(hops, [request, order, refund], "the hops are reordered");
+}
+
+#[test]
+fn hop_waits_for_an_emitting_entry_beyond_the_fetched_page() {
+    assert_order_with_clock_skew(100_000);
+}
+
+#[test]
+#[should_panic(expected = "the hops are reordered")]
+fn hop_waits_for_an_emitting_entry_beyond_the_lookahead_limit() {
+    assert_order_with_clock_skew(140_000);
+}
+
+#[test]
+fn block_with_a_skipped_hop_waits_for_its_other_hops() {
+    let harness = Harness::new(3);
+    let (debit, credit) = (build_debit, |number| build_credit(number, Status::Settled));
+    harness.append_block(0, vec![], vec![debit(1), debit(2)]);
+    harness.append_block(0, vec![], vec![credit(3), credit(5)]);
+    harness.ledger_time_ms.set(5000);
+    for (shard, blocks) in [
+        (1, [vec![debit(3)], vec![credit(1)], vec![credit(4), debit(5)]]),
+        (2, [vec![], vec![credit(2)], vec![debit(4)]]),
+    ] {
+        blocks.into_iter().for_each(|entries| harness.append_block(shard, vec![], entries));
+    }
+    for shard in 0..3 {
+        harness.prune_blocks(shard, 1);
+        harness.set_page_size(shard, 1);
+    }
+    let _indexer = harness.start_indexer(FollowerOptions { skip_gaps: true });
+    harness.wait_for_heights(&[2, 3, 3]);
+    let expected = [credit(1), credit(2), debit(4), credit(4), debit(5), credit(3), credit(5)];
+    assert_eq!(harness.list_feed(), expected);
+}
+
+#[test]
+fn later_hops_stay_in_order_after_more_receipts_ended_in_a_gap_than_the_indexer_keeps() {
+    const MAX_GAP_HOP_COUNT: u64 = 1 << 18;
+    let harness = Harness::new(3);
+    let [request, order, refund] = build_failed_purchase(1 << 40, RejectCode::SeatUnavailable);
+    let credit = |number| build_credit(number, Status::Settled);
+    harness.ledger_time_ms.set(2 * MAX_GAP_HOP_COUNT);
+    // Their credits were in the gap. They evict the hop of debit 2, after which all three shards wait.
+    let debits = (10..10 + MAX_GAP_HOP_COUNT).map(build_debit).collect();
+    for (shard, blocks) in [
+        (0, vec![vec![build_debit(1)], vec![request.clone()], vec![refund.clone(), build_debit(1 << 41)]]),
+        (1, vec![vec![credit(1)], vec![build_debit(2)], debits, vec![credit(1 << 41)]]),
+        (2, vec![vec![credit(2)], vec![order.clone()]]),
+    ] {
+        blocks.into_iter().for_each(|entries| harness.append_block(shard, vec![], entries));
+    }
+    harness.prune_blocks(0, 1);
+    harness.set_page_size(2, 1);
+    let _indexer = harness.start_indexer(FollowerOptions { skip_gaps: true });
+    harness.wait_for_heights(&[3, 4, 2]);
+    let hops = Vec::from_iter(harness.list_feed().into_iter().filter(|entry| entry.key == request.key));
+    assert_eq!(hops, [request, order, refund]);
 }

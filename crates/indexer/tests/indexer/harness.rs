@@ -22,6 +22,8 @@ struct ShardLog {
     is_hidden: bool,
     /// The number of newest blocks that only their header shows.
     withheld_count: usize,
+    /// The most blocks that one fetch returns.
+    page_size: Option<usize>,
 }
 
 pub struct Logs(Mutex<Vec<ShardLog>>);
@@ -40,7 +42,7 @@ impl BlockSource for Logs {
         match log.blocks.get(height.0 as usize - 1..log.blocks.len() - log.withheld_count).unwrap_or_default()
         {
             blocks if log.is_hidden || blocks.is_empty() => Err(ClientError::Timeout { last_refusal: None }),
-            blocks => Ok(blocks.to_vec()),
+            blocks => Ok(blocks.iter().take(log.page_size.unwrap_or(usize::MAX)).cloned().collect()),
         }
     }
 
@@ -148,6 +150,10 @@ impl Harness {
 
     pub fn withhold_blocks(&self, shard: usize, withheld_count: usize) {
         self.logs.0.lock().unwrap()[shard].withheld_count = withheld_count;
+    }
+
+    pub fn set_page_size(&self, shard: usize, page_size: usize) {
+        self.logs.0.lock().unwrap()[shard].page_size = Some(page_size);
     }
 
     pub fn prune_blocks(&self, shard: usize, pruned_count: usize) {
