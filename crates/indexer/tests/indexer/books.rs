@@ -242,3 +242,14 @@ fn periods_of_a_large_account_are_exact_before_and_after_the_backfill() {
         }
     }
 }
+
+#[test]
+fn times_above_the_signed_range_follow_every_entry() {
+    let (harness, _indexer) = index_credits();
+    let reader = harness.open_reader();
+    for time_ms in [1 << 63, (1 << 63) + 1, u64::MAX] {
+        assert_eq!(list_period(&reader, Some(time_ms), None), [0; 0]);
+        assert_eq!(list_period(&reader, None, Some(time_ms)), list_period(&reader, None, None));
+        assert_eq!(reader.find_balance(build_account(1), time_ms).unwrap(), Some(100 + BLOCK_COUNT));
+    }
+}
