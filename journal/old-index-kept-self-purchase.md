@@ -7,7 +7,6 @@
 **Fix.** The indexer scans the entries that an older one has applied, and recomputes each ticket that its holder has bought from the ticket's history. Its position
 is a row of `books_progress`, so it resumes after a crash or a downgrade. Holdings are unavailable until it has ended, and `refund-event` waits for that.
 
-**Cost.** One scan of the entries after the upgrade. An upgraded gateway serves no holdings until the indexer is upgraded too. Listings stay available, and may show
-the old `resale_price` until then.
+**Cost.** One scan of the entries after the upgrade. An upgraded gateway serves no holdings until the indexer is upgraded too.
 
 **Test.** `purchase_from_oneself_keeps_the_resale_price_also_in_the_database_of_an_older_indexer`.

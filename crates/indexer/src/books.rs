@@ -1,8 +1,8 @@
-//! What is derived from table `entries`: table `tickets`, table `sale_parts` and the postings of events.
+//! What is derived from table `entries`: table `tickets`, table `sale_parts` and the postings of events and cancellations.
 //!
 //! They have their own position in the feed, so a database that an older indexer has filled catches up by the same code.
 
-use mojave_types::{Entry, EventId, Operation, ReceiptBody, Step};
+use mojave_types::{Entry, EventId, Operation, ReceiptBody, Status, Step};
 
 use crate::database::{Connection, Parameter};
 use crate::postings::{Posting, PostingKey};
@@ -66,6 +66,25 @@ fn find_event(entry: &Entry) -> Option<EventId> {
     }
 }
 
+/// Returns the event that `entry` cancels. Both hops count, since a gap may hide either.
+pub(crate) fn find_cancelled_event(entry: &Entry) -> Option<EventId> {
+    let is_cancellation = matches!(
+        entry.step,
+        Step::Request { operation: Operation::CancelEvent { .. }, .. }
+            | Step::Receipt(ReceiptBody::Cancellation { .. })
+    );
+    find_event(entry).filter(|_| is_cancellation && !matches!(entry.status, Status::Rejected(_)))
+}
+
+pub(crate) fn has_cancellation(
+    connection: &mut Connection,
+    progress: &Progress,
+    event: EventId,
+) -> Result<bool, IndexError> {
+    let key = PostingKey::for_cancellation(event);
+    Ok(!progress.postings.find_sequences(connection, key, progress.cut.entry_count, 1)?.is_empty())
+}
+
 /// Returns the number of entries that the books reflect.
 pub(crate) fn load_applied_count(connection: &mut Connection) -> Result<u64, IndexError> {
     let sql = "SELECT entry_count FROM books_progress WHERE id = 0";
@@ -96,7 +115,12 @@ pub(crate) fn apply_entries<'a>(
     let sql = "INSERT INTO books_progress VALUES (0, $1) ON CONFLICT (id) DO UPDATE SET entry_count = $1";
     connection.execute_statement(sql, &[Parameter::from_unsigned(entry_count)])?;
     resale_prices::mark_corrected(connection, first_sequence..entry_count)?;
-    let build_posting =
-        |(sequence, entry)| Some(PostingKey::for_event(find_event(entry)?).build_posting(sequence));
-    Ok((first_sequence..).zip(entries).filter_map(build_posting).collect())
+    let build_postings = |(sequence, entry)| {
+        let keys = [
+            find_event(entry).map(PostingKey::for_event),
+            find_cancelled_event(entry).map(PostingKey::for_cancellation),
+        ];
+        keys.into_iter().flatten().map(move |key| key.build_posting(sequence))
+    };
+    Ok((first_sequence..).zip(entries).flat_map(build_postings).collect())
 }

@@ -55,6 +55,10 @@ impl PostingKey {
         Self::new(4, &u128::from(bucket.0).to_be_bytes())
     }
 
+    pub fn for_cancellation(event: EventId) -> Self {
+        Self::new(5, &hash_value("mojave/event:", &event).0)
+    }
+
     pub fn build_posting(self, sequence: u64) -> Posting {
         let mut posting = [0; POSTING_BYTES];
         posting[..KEY_BYTES].copy_from_slice(&self.0);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use mojave_types::{AccountId, Amount, EventId, Network, TicketId};
 
-use crate::books::require_current_books;
+use crate::books::{has_cancellation, require_current_books};
 use crate::chain::Cursor;
 use crate::database::Connection;
 use crate::entries::{IndexedEntry, read_entry_range};
@@ -274,14 +274,21 @@ impl IndexReader {
         })
     }
 
-    /// Lists the listed tickets of `event` in ascending order of price and seat, after the pair `after`.
+    /// Lists the listed tickets of `event` in ascending order of price and seat, after the pair `after`. A cancelled
+    /// event has none.
     pub fn list_listings(
         &self,
         event: EventId,
         after: Option<(Amount, u32)>,
         limit: usize,
     ) -> Result<HoldingPage, IndexError> {
-        self.read_holding_page(limit, |connection, _, limit| read_listings(connection, event, after, limit))
+        self.read_holding_page(limit, |connection, progress, limit| {
+            require_correct_prices(connection, progress)?;
+            if has_cancellation(connection, progress, event)? {
+                return Ok(Vec::new());
+            }
+            read_listings(connection, event, after, limit)
+        })
     }
 
     fn read_holding_page(

@@ -1,6 +1,7 @@
-//! Corrects `tickets.resale_price` where an older indexer stored the price of a purchase from oneself.
+//! Corrects `tickets.resale_price` where an older indexer stored the price of a purchase from oneself, and adds the
+//! postings of the cancellations that end listings.
 //!
-//! Row 1 of table `books_progress` has the number of entries whose purchases the table reflects correctly.
+//! Row 1 of table `books_progress` has the number of entries that need neither correction.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -8,8 +9,9 @@ use std::ops::Range;
 use mojave_types::{ReceiptBody, Step};
 
 use crate::IndexError;
+use crate::books::{find_cancelled_event, has_cancellation};
 use crate::database::{Connection, Parameter};
-use crate::entries::read_entry_range;
+use crate::entries::{IndexedEntry, read_entry_range};
 use crate::holdings::recompute_resale_price;
 use crate::key_search::KeySearch;
 use crate::postings::{PostingKey, list_entry_tickets};
@@ -45,14 +47,21 @@ pub(crate) fn require_correct_prices(
     }
 }
 
-/// Recomputes the price of each ticket that its holder has bought in `sequences`. The books must be current.
+/// Recomputes the price of each ticket that its holder has bought in `sequences`, and adds the missing postings of
+/// cancellations. The books must be current.
 pub(crate) fn correct_prices(
     connection: &mut Connection,
-    progress: &Progress,
+    progress: &mut Progress,
     sequences: Range<u64>,
 ) -> Result<(), IndexError> {
-    let mut tickets = BTreeSet::new();
-    for entry in read_entry_range(connection, sequences.clone())?.into_iter().map(|indexed| indexed.entry) {
+    let (mut tickets, mut postings) = (BTreeSet::new(), Vec::new());
+    for IndexedEntry { sequence, entry, .. } in read_entry_range(connection, sequences.clone())? {
+        // The entries after an older indexer's last one have their postings.
+        if let Some(event) = find_cancelled_event(&entry)
+            && !has_cancellation(connection, progress, event)?
+        {
+            postings.push(PostingKey::for_cancellation(event).build_posting(sequence));
+        }
         if matches!(entry.step, Step::Receipt(ReceiptBody::Order { .. }))
             && entry.account == entry.key.account
         {
@@ -64,5 +73,6 @@ pub(crate) fn correct_prices(
         let history = search.read_selected(0..progress.cut.entry_count, usize::MAX, |_| true)?;
         recompute_resale_price(connection, ticket, history.iter().rev().map(|indexed| &indexed.entry))?;
     }
+    progress.postings.insert_postings(connection, postings)?;
     mark_corrected(connection, sequences)
 }

@@ -217,3 +217,37 @@ fn history_with_a_delivery_before_its_sale_is_incomplete() {
     });
     assert!(!is_complete);
 }
+
+#[test]
+fn cancelled_event_has_no_listings_also_in_the_database_of_an_older_indexer() {
+    let harness = Harness::new(1);
+    append_market(&harness);
+    let build_cancellation = |event_number, status| {
+        build_request(50 + u64::from(event_number), ISSUER, Operation::CancelEvent { event_number }, status)
+    };
+    let cancellations =
+        vec![build_cancellation(1, Rejected(RejectCode::Expired)), build_cancellation(2, Saved)];
+    harness.append_block(0, vec![], cancellations);
+    let indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[3]);
+    let reader = harness.open_reader();
+    let read_listings = || reader.list_listings(build_ticket(2, 0).event, None, 9).map(|page| page.holdings);
+    assert_eq!(read_listings().unwrap(), []);
+    check_market(&reader);
+    drop(indexer);
+
+    // The release with protocol 3 wrote no posting of a cancellation, which is the last of its run.
+    let sql = "DELETE FROM books_progress WHERE id > 0; \
+               UPDATE posting_pages SET postings = substr(postings, 1, length(postings) - 25), \
+               last_posting = substr(postings, -50, 25) WHERE last_posting >= X'05'";
+    harness.open_sqlite().execute_batch(sql).unwrap();
+    assert!(matches!(read_listings(), Err(IndexError::BooksBehind { .. })));
+    // A shard that has not heard of the cancellation still accepts this.
+    let repricing = Operation::RepriceListing { ticket: build_ticket(2, 0), price: 5 };
+    harness.append_block(0, vec![], vec![build_request(60, 1, repricing, Settled)]);
+    let _indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[4]);
+    wait_until(|| read_listings().is_ok());
+    assert_eq!(read_listings().unwrap(), []);
+    check_market(&reader);
+}
