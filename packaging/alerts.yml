@@ -22,7 +22,7 @@ groups:
         for: 20s
         labels: { severity: warning }
         annotations:
-          summary: The validator reaches no quorum of its committee. Its links have failed, or more than f other members.
+          summary: The validator reaches no quorum of its committee. Its links have failed, or more than f other members have failed or diverged.
       - alert: MojaveValidatorNotReady
         expr: last_over_time(mojave_ready[20s]) == 0
         for: 30s

@@ -8,11 +8,13 @@ use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::path::PathBuf;
 use std::process::{Child, Stdio};
+use std::sync::Arc;
 use std::time::Duration;
 
 use mojave_client::{Client, ClientConfig, KeyFile, load_credential};
+use mojave_node::deployment::HostDirectory;
 use mojave_node::load_network;
-use mojave_types::{Operation, ProtocolVersion, Status};
+use mojave_types::{Network, Operation, ProtocolVersion, Status};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
@@ -299,4 +301,49 @@ fn validators_keep_running_when_their_log_cannot_be_written() {
     let (treasury, registrar) =
         (deployment.load_key("h1/keys/treasury.key"), deployment.load_key("h1/keys/registrar.key"));
     assert_eq!(deployment.transfer_money(&treasury, &registrar), 10);
+}
+
+#[test]
+fn committee_that_has_diverged_into_two_halves_is_not_ready() {
+    let _lock = lock_machine();
+    let deployment = Deployment::new();
+    deployment.write_hosts_file("");
+    deployment.run_on_hosts("genesis --hosts hosts.toml --test-network --directory HOST --host HOST");
+    let network = load_network(deployment.root.path().join("h1/genesis.json")).unwrap();
+    let mut genesis = network.genesis.clone();
+    genesis.accounts.iter_mut().for_each(|account| account.balance /= 2);
+    let diverged = Arc::new(Network::new(genesis).unwrap());
+    // All four decide the same commits, but hosts 3 and 4 execute them on other balances.
+    for host in 3..=4 {
+        let directory = HostDirectory(deployment.root.path().join(format!("h{host}")));
+        for shard in network.shards() {
+            let rows = mojave_execution::genesis::plan_rows(&diverged, shard);
+            mojave_storage::write_genesis_store(directory.get_genesis_store(shard), network.id, shard, rows)
+                .unwrap();
+        }
+    }
+    deployment.run_on_hosts("host --directory HOST --initialize");
+    let _hosts = [1, 2, 3, 4].map(|host| deployment.start_host(host));
+    let run_status =
+        || create_command(deployment.root.path(), &split_words("status --network h1")).output().unwrap();
+    wait_until("status succeeds", || run_status().status.success());
+
+    let client = Client::connect(network, ClientConfig::default(), None).unwrap();
+    let treasury = deployment.load_key("h1/keys/treasury.key");
+    let account = treasury.account.unwrap();
+    let pending = client.submit(client.sign(
+        account,
+        &treasury.secret_key,
+        Operation::Transfer { to: account, amount: 1 },
+    ));
+    let list_statuses =
+        || client.network().validators().filter_map(|id| client.get_validator_status(id).wait().ok());
+    wait_until("a block is decided", || {
+        list_statuses().any(|status| status.executed_height > status.certified_height)
+    });
+    // Its resends would add blocks, and a validator with over 32 uncertified ones is not ready for that reason.
+    drop((pending, client));
+    wait_until("status fails", || !run_status().status.success());
+    let text = String::from_utf8(run_status().stdout).unwrap();
+    assert!(text.contains("has no quorum; it is at round") && !text.contains("does not answer"), "{text}");
 }

@@ -51,7 +51,7 @@ impl Collector for Sample {
         #[rustfmt::skip]
         let gauges = [
             ("ready", "1 unless the validator is recovering, catching up, cut off or out of disk space.", self.is_ready().into()),
-            ("has_quorum", "1 if it is connected to 2f other members, and no round is overdue.", self.has_quorum.into()),
+            ("has_quorum", "1 if it is connected to 2f other members, and no round or certificate is overdue.", self.has_quorum.into()),
             ("start_time_seconds", "When the process started.", get_start_time_s()),
             ("intact", "1 if it is ready and has every volume and unarchived block. Replace a disk only while all other members are intact.",
                 (self.is_ready() && status.missing_volume_count == 0 && !self.lacks_unarchived_blocks).into()),

@@ -16,7 +16,8 @@ use mojave_sync::SyncService;
 use mojave_types::archive::{Announcement, SharedArchive};
 use mojave_types::storage::{Log, allow_blocking_reads};
 use mojave_types::{
-    ClientId, ClientMessage, Epoch, Micros, Round, SystemConfig, ValidatorId, ValidatorSet, ValidatorStatus,
+    ClientId, ClientMessage, Epoch, Height, Micros, Round, SystemConfig, ValidatorId, ValidatorSet,
+    ValidatorStatus,
 };
 use mojave_volume::VolumeService;
 use rand::{RngExt, SeedableRng};
@@ -378,6 +379,11 @@ impl Validator {
     pub fn get_active_round(&self) -> Option<Round> {
         let status = self.consensus.get_status();
         status.is_active.then_some(status.round)
+    }
+
+    /// Returns the height of the oldest decided block that waits for its certificate.
+    pub fn get_first_uncertified_height(&self) -> Option<Height> {
+        self.pipeline.certification.iter_pending().next().map(|pending| pending.block.header.height)
     }
 
     /// Returns the measured round trip within the committee.
