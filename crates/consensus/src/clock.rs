@@ -22,7 +22,7 @@ pub(crate) struct Clock {
     jump: Micros,
     hold_end: Micros,
     has_warned: bool,
-    /// The newest durable time at the start, if the wall clock was far past it and has not been stepped since.
+    /// The time of the committee's last block before the start, if the wall clock was far past the log's and has not been stepped since.
     stop_time_ms: Option<u64>,
     /// The newest time with which a client has contradicted the wall clock.
     client_time_ms: u64,
@@ -117,6 +117,11 @@ impl Clock {
         if self.stop_time_ms.is_some_and(|stop_time_ms| stop_time_ms < time_ms) {
             self.observe_start(time_ms, now);
         }
+    }
+
+    /// Takes the time of a block that the committee has decided while this validator was stopped.
+    pub fn observe_missed_block(&mut self, time_ms: u64) {
+        self.stop_time_ms = self.stop_time_ms.map(|stop_time_ms| stop_time_ms.max(time_ms));
     }
 
     /// Returns the time of a long stop, while the wall clock after it is not confirmed.

@@ -42,6 +42,8 @@ pub(crate) struct Fence {
     own_index: ValidatorIndex,
     pub state: SigningState,
     query: Option<Query>,
+    /// The highest round that f+1 validators had signed when the query ended.
+    start_round: Round,
     /// Per validator, the ballot with the highest sequence. Only its signer verifies it.
     newest: Vec<Option<Arc<Votes>>>,
     /// Per validator, the logged ballot with the highest round.
@@ -56,6 +58,7 @@ impl Fence {
             own_index,
             state: SigningState::default(),
             query: None,
+            start_round: Round(0),
             newest: empty.clone(),
             highest: empty,
         }
@@ -113,6 +116,11 @@ impl Fence {
         self.query.is_some()
     }
 
+    /// Returns whether the committee may have reached `round` before this validator started.
+    pub fn is_before_start(&self, round: Round) -> bool {
+        self.has_open_query() || round <= self.start_round
+    }
+
     /// Repeats the open query to the peers that have not replied.
     pub fn poll_query(&mut self, context: &mut Context) {
         let Some(Query { nonce, timer, repliers, .. }) = &mut self.query else { return };
@@ -167,10 +175,10 @@ impl Fence {
         if query.repliers.len() < self.size.quorum() - usize::from(!self.state.is_recovering) {
             return;
         }
+        query.signed_rounds.sort_unstable();
+        self.start_round = query.signed_rounds[self.size.0 - self.size.weak_quorum()];
         if self.state.is_recovering {
-            query.signed_rounds.sort_unstable();
-            let proven_round = query.signed_rounds[self.size.0 - self.size.weak_quorum()];
-            let min_round = self.state.min_round.max(proven_round + FENCE_ROUNDS + 1);
+            let min_round = self.state.min_round.max(self.start_round + FENCE_ROUNDS + 1);
             let sequence = self.state.sequence.max(min_round.0 << SEQUENCE_SHIFT);
             self.state = SigningState { sequence, min_round, is_recovering: false };
         }

@@ -209,6 +209,11 @@ impl Consensus {
         self.clock.observe_snapshot(time_ms, now);
     }
 
+    /// Reports the ledger time of a snapshot from state sync.
+    pub fn observe_synced_time(&mut self, time_ms: u64) {
+        self.clock.observe_missed_block(time_ms);
+    }
+
     /// Reports the id time of a request, which may confirm or contradict a jump of the wall clock.
     pub fn observe_client_time(&mut self, time_ms: u64, now: Micros) {
         self.clock.observe_client_time(time_ms, now);
@@ -388,6 +393,9 @@ impl Consensus {
         self.complete_vertices();
         while let Some(block) = self.decider.decide_block(&mut self.store, &mut self.coins, log) {
             self.fetcher.batches.request_commit_scan();
+            if self.store.fence.is_before_start(block.last_leader.round) {
+                self.clock.observe_missed_block(block.timestamp_ms);
+            }
             self.proposer.backlog.apply_block(&block, self.context.own_index);
             self.apply_position();
             self.complete_vertices();

@@ -184,6 +184,50 @@ fn hold_that_a_read_has_shown_as_ended_blocks_no_old_request() -> TestResult {
     Ok(())
 }
 
+/// Injects `fault`, settles a transfer every 15 s, and then stops the shard until the hold has ended.
+fn assert_ended_hold_blocks_no_old_request_after(fault: Fault, transfer_count: usize) -> TestResult {
+    let mut script = Script::start_quiet(1)?;
+    let until = script.get_time() + 10 * MINUTE;
+    hold_funds(&mut script, until)?;
+    script.inject_fault(fault)?;
+    for _ in 0..transfer_count {
+        script.run_for(15 * SECOND)?;
+        script.transfer(2, 1, 1)?;
+    }
+    let balance = script.read_balance(0)?;
+    let transfer = script.sign_transfer(0, 5, balance);
+    stop_shard_for(&mut script, 15 * MINUTE)?;
+    script.run_for(5 * SECOND)?;
+    assert_eq!(read_held_amount(&mut script)?, 0);
+    script.send_raw(0, get_validator_id(0, 3), &ClientMessage::Submit(transfer.clone()));
+    assert_eq!(submit_before_confirmation(&mut script, transfer)?, Status::Settled);
+    Ok(())
+}
+
+#[test]
+fn validator_that_stopped_earlier_orders_no_old_request_against_an_ended_hold() -> TestResult {
+    assert_ended_hold_blocks_no_old_request_after(Fault::Crash(3), 1)
+}
+
+#[test]
+fn validator_that_syncs_its_state_orders_no_old_request_against_an_ended_hold() -> TestResult {
+    assert_ended_hold_blocks_no_old_request_after(Fault::Wipe(3), 30)
+}
+
+#[test]
+fn shard_that_started_with_fast_clocks_keeps_serving_after_a_new_hold() -> TestResult {
+    let mut script = Script::start_quiet(1)?;
+    script.transfer(2, 1, 1)?;
+    (0..4).try_for_each(|node| script.inject_fault(Fault::SetClockLead(node, 30 * MINUTE)))?;
+    stop_shard_for(&mut script, SECOND)?;
+    script.run_for(15 * SECOND)?;
+    let until = script.get_time() + 10 * MINUTE;
+    hold_funds(&mut script, until)?;
+    script.transfer(2, 1, 1)?;
+    assert_eq!(read_held_amount(&mut script)?, 7);
+    Ok(())
+}
+
 #[test]
 fn moved_hold_that_ended_during_a_long_stop_is_not_shown_and_blocks_no_old_request() -> TestResult {
     let mut script = Script::start_quiet(2)?;

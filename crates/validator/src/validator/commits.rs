@@ -31,6 +31,7 @@ impl Validator {
         self.statistics.state_sync_count += 1;
         let executor = self.pipeline.executor();
         tracing::info!(height = executor.get_height().0, "installed a snapshot from peers");
+        self.consensus.observe_synced_time(executor.get_header().ledger_time_ms);
         self.mempool.admission.forget_proposals();
         self.adopt_snapshot(now);
     }
