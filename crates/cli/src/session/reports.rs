@@ -19,24 +19,19 @@ pub struct CommitteeReports(pub Vec<(ValidatorId, Option<ValidatorStatus>)>);
 impl CommitteeReports {
     /// Asks all validators at once. The result is indexed by shard.
     ///
-    /// A status call's deadline follows only the round trips measured so far, which may be those of a nearer shard. So if
-    /// timeouts leave a committee without a quorum of answers, it waits for one answer, up to the client's timeout, and asks again.
+    /// A status call's deadline follows only the round trips measured so far, which may be those of nearer validators. So if
+    /// timeouts leave a committee without a quorum of answers, it asks again, up to the client's timeout.
     pub fn fetch_all(client: &Client) -> Vec<Self> {
         let started_at = Instant::now();
-        let (size, mut replies) = (client.network().committee_size, fetch_statuses(client));
-        let mut needs_retry = false;
-        for (shard, replies) in client.network().shards().zip(&replies) {
-            if replies.iter().filter(|(_, reply)| reply.is_ok()).count() < size.quorum()
+        let awaits_quorum = |replies: &StatusReplies| {
+            replies.iter().filter(|(_, reply)| reply.is_ok()).count()
+                < client.network().committee_size.quorum()
                 && replies.iter().any(|(_, reply)| matches!(reply, Err(ClientError::Timeout { .. })))
-            {
-                needs_retry = true;
-                while started_at.elapsed() < Duration::from_micros(client.get_timeout())
-                    && matches!(contact_committee(client, shard), Err(ClientError::Timeout { .. }))
-                {
-                }
-            }
-        }
-        if needs_retry {
+        };
+        let mut replies = fetch_statuses(client);
+        while replies.iter().any(awaits_quorum)
+            && started_at.elapsed() < Duration::from_micros(client.get_timeout())
+        {
             replies = fetch_statuses(client);
         }
         let build_reports =

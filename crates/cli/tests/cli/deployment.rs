@@ -239,6 +239,15 @@ fn test_network_needs_no_copied_file_and_a_replaced_host_rejoins() {
 
 #[test]
 fn status_waits_for_a_shard_that_answers_later_than_another() {
+    assert_status_waits_for_late_validators(HOST_COUNT);
+}
+
+#[test]
+fn status_waits_for_a_quorum_that_answers_later_than_one_member() {
+    assert_status_waits_for_late_validators(HOST_COUNT - 1);
+}
+
+fn assert_status_waits_for_late_validators(late_count: usize) {
     let _lock = lock_machine();
     let deployment = Deployment::new();
     deployment.write_hosts_file("");
@@ -246,14 +255,14 @@ fn status_waits_for_a_shard_that_answers_later_than_another() {
     deployment.run_on_hosts("host --directory HOST --initialize");
     let hosts = deployment.start_hosts();
     let signal_shard =
-        |signal| hosts.iter().for_each(|host| send_signal(host.list_started_pids()[1], signal));
+        |signal| hosts[..late_count].iter().for_each(|host| send_signal(host.list_started_pids()[1], signal));
     let mut command =
         create_command(deployment.root.path(), &split_words("status --network h1 --timeout 120"));
 
     signal_shard(Signal::STOP);
     let child = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn();
-    // It exceeds the 2 s of a status call.
-    std::thread::sleep(Duration::from_secs(4));
+    // It exceeds two status calls of 2 s.
+    std::thread::sleep(Duration::from_secs(7));
     signal_shard(Signal::CONT);
     let output = String::from_utf8(child.unwrap().wait_with_output().unwrap().stdout).unwrap();
     // The validators may not be ready right after the pause, but each has reported its protocol version.
@@ -262,6 +271,8 @@ fn status_waits_for_a_shard_that_answers_later_than_another() {
         .map(|line| line.split_whitespace().collect::<Vec<_>>())
         .find(|row| row.first() == Some(&"1"));
     assert_eq!(row.expect(&output)[6], ProtocolVersion::LATEST.to_string(), "{output}");
+    let is_silent = |line: &&str| line.starts_with("validator 1-") && line.ends_with("does not answer");
+    assert!(output.lines().filter(is_silent).count() <= 1, "{output}");
     hosts.into_iter().for_each(HostProcess::stop_gracefully);
 }
 
