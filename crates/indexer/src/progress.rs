@@ -163,13 +163,23 @@ impl Progress {
             {
                 progress.chain.lost_block.take_if(|block| *block == (shard, height));
             }
-            if network.is_discarded(&BlockHeader {
-                shard,
-                height,
-                epoch,
-                ledger_time_ms,
-                ..Default::default()
-            }) {
+            let (generation, tip_hash) =
+                (epoch.get_generation(), progress.chain.header_hashes[shard.index()]);
+            let is_discarded = match network.find_uncertified_hash(shard, height, generation) {
+                // `is_discarded` would hash the header, of which the index has only some fields.
+                Some(kept_hash) => {
+                    tip_hash.is_some_and(|hash| hash != kept_hash)
+                        || height > network.get_last_kept_height(shard, generation)
+                }
+                None => network.is_discarded(&BlockHeader {
+                    shard,
+                    height,
+                    epoch,
+                    ledger_time_ms,
+                    ..Default::default()
+                }),
+            };
+            if is_discarded {
                 progress.chain.lost_block = Some((shard, tip.height));
             }
         }

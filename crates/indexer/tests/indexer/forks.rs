@@ -379,3 +379,31 @@ fn record_of_a_read_only_database_stays_writable() {
     let record = std::fs::metadata(format!("{}-files", path.display())).unwrap();
     assert!(!record.permissions().readonly());
 }
+
+#[test]
+fn newest_indexed_block_is_valid_if_a_restore_has_kept_it_without_a_certificate() {
+    let harness = Harness::new(1);
+    harness.append_freezes(0, 1..3);
+    let indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[2]);
+    drop(indexer);
+    let indexed_id = harness.get_newest_header(0).compute_id();
+    let other_id = BlockId { header_hash: Default::default(), ..indexed_id };
+    let build_restore = |height, uncertified_blocks| Restore {
+        heights: vec![Height(height)],
+        uncertified_blocks,
+        ..Restore::default()
+    };
+    for (restores, is_kept) in [
+        (vec![build_restore(2, vec![indexed_id])], true),
+        (vec![build_restore(2, vec![other_id])], false),
+        (vec![build_restore(2, vec![indexed_id]), build_restore(1, vec![])], false),
+    ] {
+        let network = Network::new(Genesis { restores, ..harness.network.genesis.clone() }).unwrap();
+        let status = IndexReader::new(harness.location.clone(), &network).get_status();
+        assert!(
+            matches!((&status, is_kept), (Ok(_), true) | (Err(IndexError::BrokenChain { .. }), false)),
+            "{status:?}"
+        );
+    }
+}

@@ -136,6 +136,10 @@ impl Harness {
         self.logs.0.lock().unwrap()[shard].blocks.truncate(block_count);
     }
 
+    pub fn get_newest_header(&self, shard: u16) -> BlockHeader {
+        self.logs.fetch_newest_header(ShardId(shard)).unwrap()
+    }
+
     pub fn get_database_path(&self) -> PathBuf {
         self.directory.path().join("index.sqlite")
     }
