@@ -1,12 +1,17 @@
 //! `mojave funds`.
 
 use std::fmt::Write;
+use std::time::Duration;
 
-use anyhow::{Context, Result};
-use mojave_client::Client;
-use mojave_types::{AccountId, Amount, Answer, FundsHold, Operation, Query, RequestId, Reserves};
+use anyhow::{Context, Result, bail};
+use mojave_client::{Client, Pending, ReadResult};
+use mojave_types::{
+    AccountId, Amount, Answer, EventId, FundsHold, Height, Operation, Query, RequestId, Reserves, Sale,
+    ShardId,
+};
 use serde_json::json;
 
+use super::index_wait::poll_until;
 use crate::session::{NetworkArguments, Session, SignerArguments, parse_request_id};
 
 /// Hold money for another account, and capture or void the hold
@@ -78,10 +83,53 @@ fn read_reserves(client: &Client, account: AccountId) -> Result<Reserves> {
     Ok(client.read_with(Query::Reserves(account), select).wait()?)
 }
 
-/// Returns the balance of `id` without its holds and escrows.
-pub fn read_available_balance(client: &Client, id: AccountId) -> Result<Amount> {
-    let account = client.get_account(id).wait()?.with_context(|| format!("account {id} does not exist"))?;
-    Ok(account.balance.saturating_sub(read_reserves(client, id)?.compute_total()))
+/// Returns the results of `queries`, which are about one bucket, in one block.
+fn read_at_one_height(client: &Client, queries: &[Query]) -> Result<Vec<ReadResult>> {
+    let (timeout, mut results) = (Duration::from_micros(client.get_timeout()), None);
+    poll_until(timeout, || {
+        // Concurrent reads share a height, unless a probe starts between them. It then divides only one of two copies.
+        let reads: Vec<_> = queries.iter().chain(queries).map(|query| client.read(query.clone())).collect();
+        let reads = reads.into_iter().map(Pending::wait).collect::<Result<Vec<_>, _>>()?;
+        let has_one_height = |reads: &&[ReadResult]| {
+            reads.iter().all(|read| (read.shard, read.height) == (reads[0].shard, reads[0].height))
+        };
+        results = reads.chunks(queries.len()).find(has_one_height).map(<[_]>::to_vec);
+        Ok(results.is_some())
+    })?;
+    results.with_context(|| format!("no block has answered all {} reads within {timeout:?}", queries.len()))
+}
+
+/// The money of an account after one block.
+pub struct Funds {
+    pub shard: ShardId,
+    pub height: Height,
+    /// The balance without holds and escrows.
+    pub available_balance: Amount,
+    /// One for each requested event.
+    pub sales: Vec<Sale>,
+}
+
+/// `id` is the issuer of `events`.
+pub fn read_funds(client: &Client, id: AccountId, events: &[EventId]) -> Result<Funds> {
+    let mut queries = vec![Query::Account(id), Query::Reserves(id)];
+    queries.extend(events.iter().copied().map(Query::Sale));
+    let reads = read_at_one_height(client, &queries)?;
+    let mut funds =
+        Funds { shard: reads[0].shard, height: reads[0].height, available_balance: 0, sales: Vec::new() };
+    for (query, read) in queries.iter().zip(reads) {
+        match read.answer {
+            Answer::Account(account) => {
+                funds.available_balance =
+                    account.with_context(|| format!("account {id} does not exist"))?.balance;
+            }
+            Answer::Reserves(reserves) => {
+                funds.available_balance = funds.available_balance.saturating_sub(reserves.compute_total());
+            }
+            Answer::Sale(Some(sale)) => funds.sales.push(sale),
+            answer => bail!("{query:?} has the answer {answer:?}"),
+        }
+    }
+    Ok(funds)
 }
 
 fn show_reserves(session: &Session, account: &str) -> Result<()> {

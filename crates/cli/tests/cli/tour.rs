@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::sync::mpsc::{RecvTimeoutError, channel};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use mojave_client::{Client, ClientConfig, ClientError};
+use mojave_client::{Client, ClientConfig, ClientError, KeyFile};
 use mojave_indexer::{BlockSource, DatabaseLocation, FollowerOptions, IndexWriter, Indexer};
-use mojave_types::{BlockHeader, CertifiedBlock, Height, ShardId};
+use mojave_types::{BlockHeader, CertifiedBlock, EventId, Height, Operation, SeatChoice, ShardId, TicketId};
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -241,6 +242,98 @@ fn concurrent_refunds_of_two_events_leave_all_face_prices() {
     assert_eq!(shell.get_balance("bob"), 1000);
 }
 
+const ESCROW_SEAT_COUNT: u32 = 4000;
+
+/// The treasury as a buyer of event `promoter/1`, whose seats cost 100 and have an escrow.
+struct EscrowBuyer {
+    client: Client,
+    key: KeyFile,
+    event: EventId,
+}
+
+impl EscrowBuyer {
+    /// The promoter gets an available balance of 50.
+    fn start_sale(shell: &Shell) -> Self {
+        shell.run("account open promoter");
+        shell.run("transfer --from treasury --to promoter --amount 50");
+        shell.run(&format!("ticket issue --from promoter --event 1 --count {ESCROW_SEAT_COUNT} --price 100"));
+        let later_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() + 3_600_000;
+        shell.run(&format!(
+            "ticket set-rules --from promoter --event 1 --escrow-until-ms {later_ms} --refund-policy resale-price"
+        ));
+        let issuer = shell.run("account show promoter")["account"].as_str().unwrap().parse().unwrap();
+        let network = mojave_node::load_network(shell.0.join("mojave-network/genesis.json")).unwrap();
+        Self {
+            client: Client::connect(network, ClientConfig::default(), None).unwrap(),
+            key: KeyFile::load(shell.0.join("mojave-network/keys/treasury.key")).unwrap(),
+            event: EventId { issuer, number: 1 },
+        }
+    }
+
+    fn submit_operation(&self, operation: Operation) -> mojave_client::Pending<mojave_client::Outcome> {
+        self.client.submit(self.client.sign(self.key.account.unwrap(), &self.key.secret_key, operation))
+    }
+
+    fn build_purchase(&self, seat: u32) -> Operation {
+        let (event, seats) = (self.event, SeatChoice::Named(vec![seat]));
+        Operation::Purchase { seller: event.issuer, event, seats, max_total: 100 }
+    }
+
+    /// Submits the operation of another seat every 2 ms, from seat 2, until `action` ends.
+    fn run_under_load(&self, build_operation: impl Fn(u32) -> Operation + Send, action: impl FnOnce()) {
+        std::thread::scope(|scope| {
+            let (_stop_sender, stop_receiver) = channel::<()>();
+            scope.spawn(move || {
+                let is_running = |_: &u32| {
+                    stop_receiver.recv_timeout(Duration::from_millis(2)) == Err(RecvTimeoutError::Timeout)
+                };
+                let seats = (2..=ESCROW_SEAT_COUNT).take_while(is_running);
+                let _requests =
+                    Vec::from_iter(seats.map(|seat| self.submit_operation(build_operation(seat))));
+            });
+            action();
+        });
+    }
+}
+
+#[test]
+fn payout_check_has_the_exact_available_balance_while_the_escrow_changes() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = Background::start_localnet(shell.0, &["--shards", "1", "--no-planner"]);
+    let buyer = EscrowBuyer::start_sale(&shell);
+    std::fs::write(shell.0.join("rows.csv"), format!("to,amount\n{},51\n", buyer.key.account.unwrap()))
+        .unwrap();
+    let payout = "transfer --from promoter --file rows.csv --batch march";
+    buyer.run_under_load(
+        |seat| buyer.build_purchase(seat),
+        || (0..30).for_each(|_| shell.expect_error(payout, "the available balance is 50;")),
+    );
+}
+
+#[test]
+fn premium_needs_no_surplus_while_holders_claim_refunds() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = Background::start_localnet(shell.0, &["--shards", "1", "--no-planner"]);
+    let buyer = EscrowBuyer::start_sale(&shell);
+    let purchases = Vec::from_iter(
+        (1..=ESCROW_SEAT_COUNT).map(|seat| buyer.submit_operation(buyer.build_purchase(seat))),
+    );
+    purchases.into_iter().for_each(|purchase| _ = purchase.wait().unwrap());
+    shell.run("account open alice");
+    shell.run("transfer --from treasury --to alice --amount 151");
+    shell.run("ticket list promoter/1/1 --from treasury --price 151");
+    shell.run("ticket buy promoter/1 --from alice --seller treasury --seats 1 --max-total 151");
+    shell.run("ticket cancel-event --from promoter --event 1");
+    let refund = "ticket refund-event --from promoter --event 1";
+    buyer.run_under_load(
+        |seat| Operation::RefundTicket { ticket: TicketId { event: buyer.event, seat } },
+        || _ = shell.run(&format!("{refund} --max-refund 150")),
+    );
+    assert_eq!(["alice", "promoter"].map(|name| shell.get_balance(name)), [150, 0]);
+}
+
 /// Dropping it resumes the validators.
 struct PausedShard(Vec<u32>);
 
@@ -339,7 +432,7 @@ fn id_clock_follows_an_account_that_has_left_a_silent_shard() {
     let _paused_shard = PausedShard::pause_validators(&localnet, 1);
     let network = mojave_node::load_network(shell.0.join("mojave-network/genesis.json")).unwrap();
     let client = Client::connect(network, ClientConfig::default(), None).unwrap();
-    client.synchronize_id_clock(account, std::time::Duration::from_secs(20));
+    client.synchronize_id_clock(account, Duration::from_secs(20));
     assert!(client.id_clock().get_id_time_ms(account, 0) > 0, "the ledger time of the new owner is unknown");
 }
 

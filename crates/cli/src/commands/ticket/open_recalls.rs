@@ -10,6 +10,7 @@ use anyhow::{Result, bail};
 use mojave_indexer::{Cursor, FeedFilter, Gap, IndexReader, IndexedEntry};
 use mojave_types::{EventId, MAX_PAGE_SIZE, Operation, ReceiptBody, RequestKey, Status, Step};
 
+use crate::commands::funds::Funds;
 use crate::commands::index_wait::poll_until;
 use crate::logging::print_notice;
 use crate::session::Session;
@@ -52,15 +53,42 @@ pub struct OpenRecalls {
 impl OpenRecalls {
     /// Reads the new entries of `event`, and returns the seats that have a recall in transit.
     pub fn read_seats(&mut self, index: &IndexReader, event: EventId) -> Result<BTreeSet<u32>> {
+        self.read_entries(index, event, |_| true)?;
+        Ok(self.seats.values().copied().collect())
+    }
+
+    /// Returns the seats whose refunds `funds` has paid, apart from those that had returned at the last
+    /// [`Self::read_seats`]. That call must precede the read of `funds`, and `index` must have its block.
+    pub fn read_paid_seats(
+        mut self,
+        index: &IndexReader,
+        event: EventId,
+        funds: &Funds,
+    ) -> Result<BTreeSet<u32>> {
+        let is_included =
+            |indexed: &IndexedEntry| indexed.shard == funds.shard && indexed.height <= funds.height;
+        let mut seats = self.read_entries(index, event, is_included)?;
+        seats.extend(self.seats.values());
+        Ok(seats)
+    }
+
+    /// Applies the new entries for which `is_included` holds, and returns the seats that they return to the issuer.
+    fn read_entries(
+        &mut self,
+        index: &IndexReader,
+        event: EventId,
+        is_included: impl Fn(&IndexedEntry) -> bool,
+    ) -> Result<BTreeSet<u32>> {
+        let mut returned_seats = BTreeSet::new();
         let gaps = index.get_status()?.gaps;
         loop {
             let page =
                 index.list_filtered_changes(FeedFilter::Event(event), self.cursor, MAX_PAGE_SIZE.into())?;
             self.cursor = page.next_cursor;
             if page.entries.is_empty() {
-                return Ok(self.seats.values().copied().collect());
+                return Ok(returned_seats);
             }
-            for IndexedEntry { shard, height, entry, .. } in page.entries {
+            for IndexedEntry { shard, height, entry, .. } in page.entries.into_iter().filter(&is_included) {
                 // Such a gap may have the recall's last hop.
                 let is_later = |gap: &Gap| gap.shard == shard && gap.first_height > height;
                 match entry.step {
@@ -69,8 +97,13 @@ impl OpenRecalls {
                     {
                         self.seats.insert(entry.key, ticket.seat);
                     }
-                    Step::Receipt(ReceiptBody::Recalled { .. } | ReceiptBody::RecallReturn { .. }) => {
+                    Step::Receipt(ReceiptBody::Recalled { seat, .. }) => {
                         self.seats.remove(&entry.key);
+                        returned_seats.insert(seat.number);
+                    }
+                    Step::Receipt(ReceiptBody::RecallReturn { .. }) => _ = self.seats.remove(&entry.key),
+                    Step::Receipt(ReceiptBody::RefundClaim { seat, .. }) if entry.balance_change < 0 => {
+                        returned_seats.insert(seat.number);
                     }
                     _ => {}
                 }

@@ -3,12 +3,13 @@
 //! Two accounts can trade a ticket at any price up to its cap. So a premium needs a limit that the issuer has chosen, and
 //! must not use the money that other holders are owed.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use mojave_indexer::{Holding, HoldingState, IndexReader};
 use mojave_types::{Amount, Answer, EventId, MAX_PAGE_SIZE, Query, RefundPolicy, SeatRange};
 
-use super::sale::read_sale;
-use crate::commands::funds::read_available_balance;
+use super::open_recalls::OpenRecalls;
+use crate::commands::funds::read_funds;
+use crate::commands::index_wait::wait_for_block;
 use crate::session::Session;
 
 /// Without a resale cap and `--max-refund`, a ticket is refunded only up to this multiple of its face price.
@@ -25,42 +26,15 @@ pub struct Premiums {
     pub problems: Vec<String>,
 }
 
-/// Calls `visit` for each ticket of `event` that is sold and not refunded.
-fn visit_outstanding_tickets(
-    index: &IndexReader,
-    event: EventId,
-    mut visit: impl FnMut(&Holding),
-) -> Result<()> {
-    let (mut after_seat, mut has_more) = (None, true);
+/// Returns the tickets of `event` that are sold and not refunded.
+fn list_outstanding_tickets(index: &IndexReader, event: EventId) -> Result<Vec<Holding>> {
+    let (mut after_seat, mut has_more, mut holdings) = (None, true, Vec::new());
     while has_more {
         let page = index.list_holdings(event, after_seat, MAX_PAGE_SIZE.into())?;
         (after_seat, has_more) = (page.holdings.last().map(|last| last.seat), page.has_more);
-        page.holdings.iter().filter(|holding| holding.state != HoldingState::Returned).for_each(&mut visit);
+        holdings.extend(page.holdings.iter().filter(|holding| holding.state != HoldingState::Returned));
     }
-    Ok(())
-}
-
-/// Returns the face prices that the issuer of `refunded` owes for all its cancelled events, without those that their
-/// escrows pay. It adds the highest premiums of the events with lower numbers, so that of two concurrent runs one counts
-/// the premiums of both.
-fn sum_prior_refunds(session: &Session, index: &IndexReader, refunded: EventId) -> Result<u128> {
-    let mut owed_total = 0;
-    for event in index.list_sold_events(refunded.issuer)? {
-        let select = |answer| if let Answer::Event(state) = answer { state } else { None };
-        if session.client.read_with(Query::Event(event), select).wait()?.is_cancelled {
-            let (mut face_total, mut premium_total) = (0_u128, 0_u128);
-            visit_outstanding_tickets(index, event, |holding| {
-                face_total += u128::from(holding.face_price);
-                premium_total += u128::from(holding.resale_price.saturating_sub(holding.face_price));
-            })?;
-            let sale = read_sale(session, event)?;
-            owed_total += face_total.saturating_sub(sale.escrow.into());
-            if event < refunded && sale.rules.refund_policy == Some(RefundPolicy::ResalePrice) {
-                owed_total += premium_total;
-            }
-        }
-    }
-    Ok(owed_total)
+    Ok(holdings)
 }
 
 impl Premiums {
@@ -74,16 +48,15 @@ impl Premiums {
     ) -> Result<Self> {
         let mut premiums =
             Self { ranges, max_refund, has_funds: true, withheld_count: 0, problems: Vec::new() };
-        let (mut premium_total, mut premium_count, mut first_unconfirmed) = (0_u128, 0, None);
-        visit_outstanding_tickets(index, event, |holding| {
-            if let Some(premium) = premiums.find_premium(holding) {
-                premium_total += u128::from(premium);
+        let (mut premium_count, mut first_unconfirmed) = (0, None);
+        for holding in list_outstanding_tickets(index, event)? {
+            if let Some(premium) = premiums.find_premium(&holding) {
                 premium_count += u64::from(premium > 0);
             } else {
                 premiums.withheld_count += 1;
-                first_unconfirmed.get_or_insert(*holding);
+                first_unconfirmed.get_or_insert(holding);
             }
-        })?;
+        }
         if let Some(Holding { seat, resale_price, face_price, .. }) = first_unconfirmed {
             premiums.problems.push(format!(
                 "{} tickets without a resale cap were resold for over {MAX_UNCONFIRMED_MULTIPLE} times their face price: \
@@ -95,8 +68,7 @@ impl Premiums {
         if premium_count == 0 {
             return Ok(premiums);
         }
-        let needed_amount = sum_prior_refunds(session, index, event)? + premium_total;
-        let available_balance = read_available_balance(&session.client, event.issuer)?;
+        let (needed_amount, available_balance) = premiums.read_needed_and_available(session, index, event)?;
         if needed_amount > available_balance.into() {
             premiums.has_funds = false;
             premiums.withheld_count += premium_count;
@@ -107,6 +79,47 @@ impl Premiums {
             ));
         }
         Ok(premiums)
+    }
+
+    /// Returns what the issuer of `refunded` owes and its available balance, after one block. It owes the face prices of
+    /// all its cancelled events, without those that their escrows pay, and these premiums. The highest premiums of the
+    /// events with lower numbers count too, so that of two concurrent runs one counts the premiums of both.
+    fn read_needed_and_available(
+        &self,
+        session: &Session,
+        index: &IndexReader,
+        refunded: EventId,
+    ) -> Result<(u128, Amount)> {
+        let (mut events, mut tickets) = (Vec::new(), Vec::new());
+        for event in index.list_sold_events(refunded.issuer)? {
+            let select = |answer| if let Answer::Event(state) = answer { state } else { None };
+            if session.client.read_with(Query::Event(event), select).wait()?.is_cancelled {
+                let mut recalls = OpenRecalls::default();
+                recalls.read_seats(index, event)?;
+                let holdings = list_outstanding_tickets(index, event)?;
+                if !holdings.is_empty() {
+                    events.push(event);
+                    tickets.push((holdings, recalls));
+                }
+            }
+        }
+        let funds = read_funds(&session.client, refunded.issuer, &events)?;
+        wait_for_block(&session.client, index, funds.shard, funds.height).context("nothing was refunded")?;
+        let mut needed_amount = 0;
+        for ((event, sale), (holdings, recalls)) in events.into_iter().zip(&funds.sales).zip(tickets) {
+            let paid_seats = recalls.read_paid_seats(index, event, &funds)?;
+            let mut face_total = 0_u128;
+            for holding in holdings.iter().filter(|holding| !paid_seats.contains(&holding.seat)) {
+                face_total += u128::from(holding.face_price);
+                if event == refunded {
+                    needed_amount += u128::from(self.find_premium(holding).unwrap_or(0));
+                } else if event < refunded && sale.rules.refund_policy == Some(RefundPolicy::ResalePrice) {
+                    needed_amount += u128::from(holding.resale_price.saturating_sub(holding.face_price));
+                }
+            }
+            needed_amount += face_total.saturating_sub(sale.escrow.into());
+        }
+        Ok((needed_amount, funds.available_balance))
     }
 
     /// Returns `None` if the ticket must not be recalled now, since no later run could add its premium.

@@ -17,7 +17,7 @@ use super::report::{Summary, print_preview};
 use super::restored_credits::wait_for_returns;
 use super::schedule::{RowAction, Schedule, Unconfirmed};
 use super::sender::Sender;
-use crate::commands::funds::read_available_balance;
+use crate::commands::funds::read_funds;
 use crate::commands::indexer::DatabaseArgument;
 use crate::logging::print_notice;
 use crate::session::Session;
@@ -223,7 +223,7 @@ impl NamedBatch<'_> {
     /// A concurrent run of the batch lowers the balance too, so a low balance counts only if the batch is still new.
     fn check_funds(&self, payer: mojave_types::AccountId) -> Result<()> {
         let client = &self.session.client;
-        let available_balance = read_available_balance(client, payer)?;
+        let available_balance = read_funds(client, payer, &[])?.available_balance;
         let total: u128 = self.rows.iter().map(|row| u128::from(row.payment.amount)).sum();
         ensure!(
             total <= available_balance.into()
