@@ -72,8 +72,9 @@ fn gap_is_an_error_unless_it_is_skipped_and_listed() {
     let harness = Harness::new(2);
     let late_number = 2 * harness.network.genesis.parameters.max_id_lead_ms;
     harness.append_block(1, vec![], vec![build_debit(1)]);
-    harness.append_block(1, vec![], vec![build_debit(late_number)]);
-    harness.append_block(0, vec![], vec![build_credit(1, Status::Settled)]);
+    // Request 2 delays the late debit until the late credit is next on shard 0, which wins a tie of times.
+    harness.append_block(1, vec![], vec![build_credit(2, Status::Settled), build_debit(late_number)]);
+    harness.append_block(0, vec![], vec![build_credit(1, Status::Settled), build_debit(2)]);
     harness.append_block(0, vec![], vec![build_credit(late_number, Status::Settled)]);
     harness.prune_blocks(1, 1);
     let error = wait_for_error(&mut harness.start_indexer(FollowerOptions::default()));
@@ -85,8 +86,10 @@ fn gap_is_an_error_unless_it_is_skipped_and_listed() {
     let gaps = harness.open_reader().get_status().unwrap().gaps;
     assert_eq!(gaps, [Gap { shard: ShardId(1), first_height: Height(1), last_height: Height(1) }]);
     let expected = [
-        build_debit(late_number),
         build_credit(1, Status::Settled),
+        build_debit(2),
+        build_credit(2, Status::Settled),
+        build_debit(late_number),
         build_credit(late_number, Status::Settled),
     ];
     assert_eq!(harness.list_feed(), expected);
