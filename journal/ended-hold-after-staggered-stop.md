@@ -11,7 +11,7 @@ The entries that it had missed thus ended its guard, and it ordered what its pee
 **Fix.** The replies to the query for forgotten votes show the round that the committee had reached at the start. Each block up to that round, and each snapshot from peers, raises the time of the stop.
 No rule that decides a block changes.
 
-**Cost.** A validator whose own clock is over 10 minutes fast at its start refuses requests for 10 s of traffic after that start or a state sync, if a hold is pending. Before, missed traffic counted.
+**Cost.** A validator whose own clock is over 10 minutes fast at its start keeps the guard for at least 10 s after that start or a state sync, if a hold is pending. Before, missed traffic counted.
 
 **Tests.** `validator_that_stopped_earlier_orders_no_old_request_against_an_ended_hold`, `validator_that_syncs_its_state_orders_no_old_request_against_an_ended_hold`.
 `shard_that_started_with_fast_clocks_keeps_serving_after_a_new_hold` shows that the guard still ends.

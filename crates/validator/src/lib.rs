@@ -15,6 +15,7 @@ mod disk_reads;
 mod disk_space;
 mod effect;
 mod gap_search;
+mod hold_guard;
 mod local_blocks;
 mod mempool;
 mod message;

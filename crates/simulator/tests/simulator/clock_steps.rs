@@ -184,7 +184,7 @@ fn hold_that_a_read_has_shown_as_ended_blocks_no_old_request() -> TestResult {
     Ok(())
 }
 
-/// Injects `fault`, settles a transfer every 15 s, and then stops the shard until the hold has ended.
+/// Injects `fault`, settles a transfer and a hold every 15 s, and then stops the shard until the hold has ended.
 fn assert_ended_hold_blocks_no_old_request_after(fault: Fault, transfer_count: usize) -> TestResult {
     let mut script = Script::start_quiet(1)?;
     let until = script.get_time() + 10 * MINUTE;
@@ -193,6 +193,7 @@ fn assert_ended_hold_blocks_no_old_request_after(fault: Fault, transfer_count: u
     for _ in 0..transfer_count {
         script.run_for(15 * SECOND)?;
         script.transfer(2, 1, 1)?;
+        hold_funds(&mut script, until)?;
     }
     let balance = script.read_balance(0)?;
     let transfer = script.sign_transfer(0, 5, balance);
@@ -226,6 +227,54 @@ fn shard_that_started_with_fast_clocks_keeps_serving_after_a_new_hold() -> TestR
     script.transfer(2, 1, 1)?;
     assert_eq!(read_held_amount(&mut script)?, 7);
     Ok(())
+}
+
+#[test]
+fn old_payments_settle_beside_a_hold_that_ended_during_a_long_stop() -> TestResult {
+    let mut script = Script::start_quiet(2)?;
+    let until = script.get_time() + 5 * MINUTE;
+    hold_funds(&mut script, until)?;
+    let balance = script.read_balance(0)?;
+    (0..4).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
+    script.run_for(MINUTE)?;
+    let (saved, unsent) = (script.sign_transfer(1, 2, 3), script.sign_transfer(2, 3, 4));
+    script.send_raw(0, get_validator_id(1, 0), &ClientMessage::Submit(saved.clone()));
+    script.run_for(2 * SECOND)?;
+    let blocked = script.sign_transfer(0, 5, balance);
+    (4..8).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
+    stop_shard_for(&mut script, 15 * MINUTE)?;
+    script.restart(4..8)?;
+    script.settle(&saved)?;
+    script.settle(&unsent)?;
+    // Those payments say nothing about the clock, so the hold has still ended.
+    assert_eq!(read_held_amount(&mut script)?, 0);
+    assert_eq!(submit_before_confirmation(&mut script, blocked)?, Status::Settled);
+    Ok(())
+}
+
+/// Returns a shard that has a hold of 5 minutes, and has restarted with clocks that are an hour fast.
+fn restart_with_fast_clocks_during_hold() -> Result<Script, String> {
+    let mut script = Script::start_quiet(1)?;
+    let until = script.get_time() + 5 * MINUTE;
+    hold_funds(&mut script, until)?;
+    (0..4).try_for_each(|node| script.inject_fault(Fault::SetClockLead(node, 60 * MINUTE)))?;
+    stop_shard_for(&mut script, SECOND)?;
+    Ok(script)
+}
+
+#[test]
+fn shard_that_started_with_fast_clocks_during_a_hold_settles_transfers() -> TestResult {
+    let mut script = restart_with_fast_clocks_during_hold()?;
+    script.transfer(2, 1, 1)?;
+    Ok(())
+}
+
+/// See journal/fast-clock-start-hides-hold.md.
+#[test]
+#[should_panic(expected = "the hold is omitted")]
+fn shard_that_started_with_fast_clocks_shows_a_live_hold() {
+    let mut script = restart_with_fast_clocks_during_hold().unwrap();
+    assert_eq!(read_held_amount(&mut script).unwrap(), 7, "the hold is omitted");
 }
 
 #[test]

@@ -4,6 +4,7 @@ use mojave_types::{ClientId, OverloadCause, Refusal, RequestKey, SignedRequest};
 
 use super::watches::Watch;
 use super::{ClientContext, ClientService};
+use crate::hold_guard::can_order_request;
 use crate::mempool::Slot;
 use crate::outbox::Outbox;
 
@@ -69,12 +70,16 @@ impl ClientService {
         &self,
         client: ClientId,
         request: &SignedRequest,
-        context: &ClientContext<'_>,
+        context: &mut ClientContext<'_>,
     ) -> Result<(), Refusal> {
         if !request.request.operation.is_well_formed() {
             return Err(Refusal::Malformed);
         }
-        if !context.readiness.admits_requests() || context.unconfirmed_hold_time_ms.is_some() {
+        if !context.readiness.admits_requests()
+            || context.unconfirmed_hold_time_ms.is_some_and(|time_ms| {
+                !context.can_read_state || !can_order_request(&request.request, time_ms, context.executor)
+            })
+        {
             return Err(OverloadCause::NotReady.into());
         }
         if !self.watches.has_capacity(client) {

@@ -82,15 +82,19 @@ impl Validator {
             && let Some(batches) = self.pipeline.execute_commit(is_replaying, &mut self.outbox, now)
         {
             self.relay.observe_executed(batches.iter().flat_map(|items| items.iter()));
+            let time_ms = self.pipeline.executor().get_header().ledger_time_ms;
+            self.hold_guard.observe_commit(&batches, time_ms, self.consensus.find_downtime(now));
             self.follow_execution(now);
         }
         if self.pipeline.can_execute(&self.sync, is_stalled)
             && !self.pipeline.has_commit()
             && let Some((commit, is_signable)) = self.peek_next_commit(is_replaying)
+            && let time_ms = commit.timestamp_ms
             && let Some(batches) =
                 self.pipeline.execute_tentative_commit(commit, is_signable, &mut self.outbox, now)
         {
             self.relay.observe_executed(batches.iter().flat_map(|items| items.iter()));
+            self.hold_guard.observe_commit(batches, time_ms, self.consensus.find_downtime(now));
         }
         self.roll_back_if_refuted(now);
     }

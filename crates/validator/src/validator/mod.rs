@@ -14,7 +14,7 @@ use mojave_execution::ChannelProgress;
 use mojave_execution::StoreReads;
 use mojave_sync::SyncService;
 use mojave_types::archive::{Announcement, SharedArchive};
-use mojave_types::storage::{Log, allow_blocking_reads};
+use mojave_types::storage::Log;
 use mojave_types::{
     ClientId, ClientMessage, Epoch, Height, Micros, Round, SystemConfig, ValidatorId, ValidatorSet,
     ValidatorStatus,
@@ -32,6 +32,7 @@ use crate::cost::{self, Cost};
 use crate::disk_space::{DiskGuard, DiskPressure};
 use crate::effect::{Completion, Effect, JobResult};
 use crate::gap_search::GapSearch;
+use crate::hold_guard::{HoldGuard, can_order_bundle};
 use crate::mempool::Mempool;
 use crate::message::PeerMessage;
 use crate::outbox::Outbox;
@@ -69,6 +70,7 @@ pub struct Validator {
     disk: DiskGuard,
     stall_timer: StallTimer,
     certification_stall: CertificationStall,
+    hold_guard: HoldGuard,
     commit_time: CommitTime,
     statistics: Statistics,
     /// Whether the last turn left work that needs no further event.
@@ -120,6 +122,7 @@ impl Validator {
             disk: DiskGuard::default(),
             stall_timer: StallTimer::default(),
             certification_stall: CertificationStall::default(),
+            hold_guard: HoldGuard::default(),
             commit_time: CommitTime::new(&config.tuning),
             statistics: Statistics::default(),
             has_more_work: true,
@@ -221,8 +224,10 @@ impl Validator {
             }
             PeerMessage::Bundle { bundle, purpose } if self.readiness.is_ready => {
                 self.consensus.observe_ledger_time(bundle.certificate.header.ledger_time_ms, now);
-                if self.find_unconfirmed_hold_time_ms(now).is_some() {
-                    return 0;
+                if self.find_unconfirmed_hold_time_ms(now).is_some()
+                    && !can_order_bundle(&bundle, self.pipeline.executor())
+                {
+                    return cost::estimate_message(&bundle);
                 }
                 self.relay.handle_bundle(
                     from,
@@ -343,12 +348,11 @@ impl Validator {
     }
 
     /// Returns the current time if a hold has ended during a long stop, by a wall clock that nobody has confirmed. Reads
-    /// then omit the hold, so no request or receipt may execute at the held time, at which it still exists.
+    /// then omit the hold, so no item that depends on it may execute at the held time, at which it still exists.
     fn find_unconfirmed_hold_time_ms(&self, now: Micros) -> Option<u64> {
         let downtime_ms = self.consensus.find_downtime(now)?;
-        // Only the first call after a start or after the arrival of a bucket reads the disk.
-        let has_hold_end = || self.pipeline.executor().has_hold_end_in(&downtime_ms);
-        (!self.can_read_state() || allow_blocking_reads(has_hold_end)).then_some(downtime_ms.end)
+        (!self.can_read_state() || self.hold_guard.is_active(&downtime_ms, self.pipeline.executor()))
+            .then_some(downtime_ms.end)
     }
 
     /// Returns the client service, and the other components as far as it may use them.

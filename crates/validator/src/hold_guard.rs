@@ -1,0 +1,106 @@
+//! Keeps items from meeting a hold that has ended during a long stop, by a wall clock that nobody has confirmed.
+//!
+//! Reads omit such a hold, but it still exists at the time that blocks get. So only payments that it cannot affect are ordered.
+
+use std::ops::Range;
+
+use mojave_execution::{ChannelMessage, Executor, parse_segment};
+use mojave_types::storage::allow_blocking_reads;
+use mojave_types::{Answer, Bundle, Item, Operation, Query, Receipt, ReceiptBody, Request, VerifiedItems};
+
+/// The items that were undecided at a stop have times within this after that of the last block.
+const STOP_TIME_MARGIN_MS: u64 = 10_000;
+
+fn is_payment(operation: &Operation) -> bool {
+    matches!(operation, Operation::Transfer { .. } | Operation::Payout { .. })
+}
+
+/// Returns whether no message of `bundle` reads a hold or moves a bucket.
+fn is_independent_of_holds(bundle: &Bundle) -> bool {
+    let mut messages = bundle.run.segments.iter().flat_map(|segment| parse_segment(segment).1);
+    messages.all(|message| match message {
+        ChannelMessage::Receipt(Receipt { body, .. }) | ChannelMessage::FirstReceipt { body, .. } => {
+            matches!(
+                body,
+                ReceiptBody::Open { .. }
+                    | ReceiptBody::Credit { .. }
+                    | ReceiptBody::Ticket { .. }
+                    | ReceiptBody::Delivery { .. }
+                    | ReceiptBody::Refund { .. }
+                    | ReceiptBody::Return { .. }
+                    | ReceiptBody::ReturnTicket { .. }
+                    | ReceiptBody::Royalty { .. }
+                    | ReceiptBody::Fee { .. }
+                    | ReceiptBody::Captured { .. }
+            )
+        }
+        other => matches!(
+            other,
+            ChannelMessage::Load(_)
+                | ChannelMessage::UpcomingSale(_)
+                | ChannelMessage::SupportedVersions(_)
+                | ChannelMessage::Outcome { .. }
+        ),
+    })
+}
+
+/// Returns whether `bundle` may be ordered while the guard is active. The segments that wait behind a gap would execute with it.
+pub(crate) fn can_order_bundle(bundle: &Bundle, executor: &Executor) -> bool {
+    executor.list_early_ranges(bundle.source()).is_empty() && is_independent_of_holds(bundle)
+}
+
+/// Returns whether `request` may be ordered while reads omit the holds that end by `hold_time_ms`. It may read the disk.
+pub(crate) fn can_order_request(request: &Request, hold_time_ms: u64, executor: &mut Executor) -> bool {
+    let read_reserves = || executor.read(executor.get_height(), &Query::Reserves(request.key.account));
+    is_payment(&request.operation)
+        && matches!(
+            allow_blocking_reads(read_reserves),
+            Some(Answer::Reserves(reserves)) if reserves.holds.iter().all(|hold| hold.until_ms > hold_time_ms)
+        )
+}
+
+/// It ends when an item from after the stop executes that it would have refused. The shard then serves holds at ledger time, as
+/// it does if its clocks are fast and it had no hold at the start.
+#[derive(Default)]
+pub(crate) struct HoldGuard {
+    /// The latest time that both such an item and its block have reached.
+    item_time_ms: u64,
+}
+
+impl HoldGuard {
+    fn has_ended(&self, downtime_ms: &Range<u64>) -> bool {
+        self.item_time_ms > downtime_ms.start.saturating_add(STOP_TIME_MARGIN_MS)
+    }
+
+    /// Takes the items of an executed commit. `downtime_ms` is the result of `Consensus::find_downtime`.
+    pub fn observe_commit(
+        &mut self,
+        batches: &[VerifiedItems],
+        commit_time_ms: u64,
+        downtime_ms: Option<Range<u64>>,
+    ) {
+        if downtime_ms.is_none_or(|downtime_ms| self.has_ended(&downtime_ms)) {
+            return;
+        }
+        for item in batches.iter().flat_map(|items| items.iter()) {
+            let time_ms = match item.item() {
+                Item::Request(signed) if !is_payment(&signed.request.operation) => {
+                    signed.request.key.id.timestamp_ms()
+                }
+                Item::Bundle(bundle) if !is_independent_of_holds(bundle) => {
+                    bundle.certificate.header.ledger_time_ms
+                }
+                _ => 0,
+            };
+            self.item_time_ms = self.item_time_ms.max(time_ms.min(commit_time_ms));
+        }
+    }
+
+    /// Returns whether it has not ended, and a hold ends within `downtime_ms`.
+    pub fn is_active(&self, downtime_ms: &Range<u64>, executor: &Executor) -> bool {
+        // With that start, no executed payment hides the hold. Only the first call after a start or after the arrival of a bucket
+        // reads the disk.
+        !self.has_ended(downtime_ms)
+            && allow_blocking_reads(|| executor.has_hold_end_in(&(downtime_ms.end..downtime_ms.end)))
+    }
+}
