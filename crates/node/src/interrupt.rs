@@ -16,9 +16,18 @@ pub struct Interrupt(Arc<AtomicBool>);
 impl Interrupt {
     /// Installs the signal handlers. A second Ctrl-C ends the process at once, and its children with it.
     pub fn install() -> Result<Self> {
+        Self::install_handlers(&[SIGINT, SIGTERM, SIGHUP])
+    }
+
+    /// Like [`Self::install`], but a process under `nohup` still ignores SIGHUP.
+    pub fn install_without_hangup() -> Result<Self> {
+        Self::install_handlers(&[SIGINT, SIGTERM])
+    }
+
+    fn install_handlers(signals: &[i32]) -> Result<Self> {
         let flag = Arc::new(AtomicBool::new(false));
         signal_hook::flag::register_conditional_shutdown(SIGINT, INTERRUPTED_EXIT_CODE, flag.clone())?;
-        for signal in [SIGINT, SIGTERM, SIGHUP] {
+        for &signal in signals {
             signal_hook::flag::register(signal, flag.clone()).context("cannot install a signal handler")?;
         }
         Ok(Self(flag))

@@ -126,7 +126,9 @@ impl BlockFollower {
             let fitting_count = self.context.get_segments().count_fitting_blocks(first_height, &blocks);
             let is_small = blocks.iter().map(Vec::len).sum::<usize>() < SMALL_SEGMENT_BYTES;
             let interval = if is_small { SMALL_SEGMENT_INTERVAL } else { SEGMENT_INTERVAL };
-            let due_at = uploaded_at.map_or_else(Instant::now, |time| time + interval);
+            let is_stopping = self.context.is_stopping.load(Ordering::Relaxed);
+            let due_at =
+                uploaded_at.filter(|_| !is_stopping).map_or_else(Instant::now, |time| time + interval);
             let is_due =
                 is_at_gap || fitting_count < blocks.len() || !blocks.is_empty() && due_at <= Instant::now();
             if let Some((thread, end_height)) = upload.take_if(|(thread, _)| is_due || thread.is_finished()) {
@@ -159,6 +161,7 @@ impl BlockFollower {
                 self.task.record_result(true);
             }
             let page_bytes = append_page(&mut blocks, &mut parent, &page)?;
+            self.context.next_height.store(next_height.0 + page.len() as u64, Ordering::Relaxed);
             if (1..FULL_PAGE_BYTES).contains(&page_bytes) && page.len() < FULL_PAGE_BLOCK_COUNT {
                 std::thread::sleep(POLL_INTERVAL.min(due_at.saturating_duration_since(Instant::now())));
             }

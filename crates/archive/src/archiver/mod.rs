@@ -9,12 +9,11 @@ mod shard;
 mod uncertified_blocks;
 mod volume_copies;
 
-use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use mojave_monitor::{ServiceStatus, Task};
 use mojave_network::{LinkEmulation, read_wall_clock};
 use mojave_types::archive::Announcement;
@@ -37,6 +36,9 @@ const BACKLOG_INTERVAL: Duration = Duration::from_secs(2);
 const MARKER_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// The archiver is not ready once a shard's blocks or the check of the store have had no success for this long.
 const TASK_TIMEOUT: Duration = Duration::from_secs(30);
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// The longest wait for the last segments at a stop.
+const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Repeats `run_step` on a new thread, until the validators refuse the credential or genesis is outdated.
 fn spawn_worker(
@@ -120,14 +122,35 @@ fn check_marker(archive: &Archive, announcer: &Announcer, has_recorded_restores:
     Ok(())
 }
 
-/// Archives every shard. It fails if the store is unusable at the start. Later it retries after any failure but that of
-/// `credential`, and the process must then exit.
+/// Makes the followers store the blocks that they have received, and waits for that.
+fn store_received_blocks(contexts: &[Arc<ShardContext>]) -> Result<()> {
+    let deadline = Instant::now() + STOP_TIMEOUT;
+    contexts.iter().for_each(|context| context.is_stopping.store(true, Ordering::Relaxed));
+    for context in contexts {
+        let end_height = context.next_height.load(Ordering::Relaxed);
+        while let height = context.repair_end_height.load(Ordering::Relaxed)
+            && height < end_height
+        {
+            ensure!(
+                Instant::now() < deadline,
+                "stopped before block {height} of shard {} was stored",
+                context.shard
+            );
+            std::thread::sleep(STOP_POLL_INTERVAL);
+        }
+    }
+    Ok(())
+}
+
+/// Archives every shard until `should_stop` returns true. It fails if the store is unusable at the start.
+/// Later it retries after any failure but that of `credential`, and the process must then exit.
 pub fn run_archiver(
     archive: Archive,
     credential: ClientCredential,
     emulation: Option<LinkEmulation>,
     status: &ServiceStatus,
-) -> Result<Infallible> {
+    should_stop: impl Fn() -> bool,
+) -> Result<()> {
     let (network, archive) = (archive.objects.network.clone(), Arc::new(archive));
     authenticate_archiver(&network, &credential)?
         .check_validity(&Default::default(), read_wall_clock() / 1000)?;
@@ -145,6 +168,7 @@ pub fn run_archiver(
         archive.record_start()?;
     }
     let (sender, fatal_errors) = mpsc::channel();
+    let mut contexts = Vec::new();
     for shard in network.shards() {
         let context = Arc::new(ShardContext::new(
             archive.clone(),
@@ -154,6 +178,7 @@ pub fn run_archiver(
             status.clone(),
             has_recorded_restores.clone(),
         ));
+        contexts.push(context.clone());
         let task = status.add_task(format!("store_blocks_{shard}"), TASK_TIMEOUT);
         let mut follower = BlockFollower::connect(context.clone(), emulation, task.clone())?;
         spawn_worker("blocks", shard, task, sender.clone(), move || follower.follow_blocks())?;
@@ -174,8 +199,14 @@ pub fn run_archiver(
     let store_task = status.add_task("check_store", TASK_TIMEOUT);
     store_task.record_result(true);
     loop {
-        if let Ok(error) = fatal_errors.recv_timeout(MARKER_CHECK_INTERVAL) {
-            return Err(error);
+        let check_at = Instant::now() + MARKER_CHECK_INTERVAL;
+        while Instant::now() < check_at {
+            if let Ok(error) = fatal_errors.recv_timeout(STOP_POLL_INTERVAL) {
+                return Err(error);
+            }
+            if should_stop() {
+                return store_received_blocks(&contexts);
+            }
         }
         let result = check_marker(&archive, &announcer, &has_recorded_restores);
         store_task.record_result(result.inspect_err(|error| tracing::warn!("{error:#}; retrying")).is_ok());

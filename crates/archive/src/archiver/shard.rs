@@ -25,6 +25,8 @@ pub struct ShardContext {
     pub next_height: AtomicU64,
     /// Set by a repair. It ends the follower's wait at a gap.
     pub has_repaired: AtomicBool,
+    /// Set before the process exits. The follower then stores its blocks at once.
+    pub is_stopping: AtomicBool,
     /// Whether the archive has the restores of genesis. All shards share it.
     has_recorded_restores: Arc<AtomicBool>,
 }
@@ -47,6 +49,7 @@ impl ShardContext {
             repair_end_height: 0.into(),
             next_height: 0.into(),
             has_repaired: false.into(),
+            is_stopping: false.into(),
             has_recorded_restores,
         };
         // An alert on an increase needs the sample before it.

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use mojave_archive::{Archive, ArchiveLocation, run_archiver};
 use mojave_client::{LinkEmulation, load_credential};
+use mojave_node::Interrupt;
 
 use super::planner::{MonitorArguments, exit_at_end_of_input};
 use crate::credential::CredentialArguments;
@@ -13,7 +14,7 @@ use crate::session::{load_network, locate_network};
 /// Copy certified blocks and sealed records to a directory or an S3 bucket
 ///
 /// Validators that run with the same --archive read them back, and later delete their own blocks. The archiver keeps no
-/// other state, so it can be killed at any time.
+/// other state, so it can be killed at any time. At SIGTERM or Ctrl-C it first stores the blocks that it has fetched.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The directory with genesis.json, or that file
@@ -50,10 +51,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
         exit_at_end_of_input();
     }
     let status = arguments.monitor.start_monitor("archiver")?;
-    match run_archiver(
+    let interrupt = Interrupt::install_without_hangup()?;
+    run_archiver(
         Archive::open(&location, network)?,
         load_credential(path)?,
         arguments.emulate_link,
         &status,
-    )? {}
+        || interrupt.is_set(),
+    )
 }

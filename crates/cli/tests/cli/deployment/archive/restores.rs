@@ -352,3 +352,21 @@ fn snapshot_of_a_trusted_key_replaces_the_blocks_before_it() {
     fixture.resend_requests();
     assert_eq!(fixture.get_balances(), balances);
 }
+
+#[test]
+fn archiver_stores_the_blocks_that_it_has_fetched_when_it_is_terminated() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_with_wallets();
+    fixture.settle_transfer(0, 2);
+    wait_until("the archive has a segment", || !fixture.list_segments(0).is_empty());
+    // The next segment is due 8 s after that one.
+    fixture.settle_transfer(0, 2);
+    let height = fixture.client.read_shard(ShardId(0), Query::Header).wait().unwrap().height;
+    std::thread::sleep(Duration::from_secs(5));
+    let mut archiver = fixture.archiver.take().unwrap();
+    send_signal(archiver.child.id(), Signal::TERM);
+    let exit_status = archiver.child.wait().unwrap();
+    let archive = fixture.open_archive(fixture.client.network().clone());
+    assert!(archive.find_last_height(ShardId(0)).unwrap() >= height);
+    assert!(exit_status.success(), "{exit_status}");
+}
