@@ -12,10 +12,14 @@ const MIN_SIZE: u64 = 4;
 const MAX_SIZE: u64 = 4096;
 /// The target for the delay of a reply is twice the peer's lowest plus this.
 const TOLERATED_DELAY: Micros = 20_000;
+/// The delays of a peer are dropped once the others have sent a window of replies, and this many more per member.
+const EXPIRY_REPLIES_PER_MEMBER: u64 = 16;
 
 struct ReplyDelays {
     lowest: Micros,
     newest: Micros,
+    /// The replies of other peers since the newest of this one.
+    later_reply_count: u64,
 }
 
 pub(super) struct BatchWindow {
@@ -43,8 +47,13 @@ impl BatchWindow {
     ) {
         if let Some(newest) = delay {
             let lowest = self.delays.get(&peer).map_or(newest, |delays| delays.lowest.min(newest));
-            self.delays.insert(peer, ReplyDelays { lowest, newest });
+            self.delays.insert(peer, ReplyDelays { lowest, newest, later_reply_count: 0 });
         }
+        let max_reply_count = self.size + EXPIRY_REPLIES_PER_MEMBER * committee_size.0 as u64;
+        self.delays.retain(|other, delays| {
+            delays.later_reply_count = if *other == peer { 0 } else { delays.later_reply_count + 1 };
+            delays.later_reply_count <= max_reply_count
+        });
         self.reply_count += 1;
         if self.reply_count < self.size {
             return;
@@ -79,6 +88,16 @@ mod tests {
     fn window_keeps_the_queue_of_a_slow_link_short() {
         let size = compute_final_size(|_, queued_count| 1000 + 3000 * queued_count);
         assert!((4..=16).contains(&size), "{size}");
+    }
+
+    #[test]
+    fn window_shrinks_although_peers_that_no_longer_reply_had_short_delays() {
+        let mut window = BatchWindow::new();
+        for (reply_index, peer) in (1..10).chain((5..10).cycle()).take(20_000).enumerate() {
+            let delay = 1000 + 3000 * window.size.min(reply_index as u64);
+            window.record_reply(ValidatorIndex(peer), Some(delay), CommitteeSize(10));
+        }
+        assert!(window.get_size() <= 32, "{}", window.get_size());
     }
 
     #[test]
