@@ -142,7 +142,12 @@ impl SyncService {
         }
     }
 
-    /// Ends the download after [`Output::SnapshotStalled`], and unblocks execution. [`Self::set_move_tasks`] must follow.
+    /// Returns whether the download of a snapshot has stalled, even if no source has refused it. Its timeout then doubles.
+    pub fn poll_snapshot_stall(&mut self, now: Micros) -> bool {
+        self.state_sync.poll_download_stall(&self.downloader, now)
+    }
+
+    /// Ends a stalled download, and unblocks execution. [`Self::set_move_tasks`] must follow.
     pub fn abandon_snapshot(&mut self) {
         self.downloader.cancel(|_| true);
         self.state_sync.abandon_target();

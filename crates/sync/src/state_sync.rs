@@ -234,6 +234,18 @@ impl StateSync {
         flusher.submit_installation(height, Box::new(job), outbox);
     }
 
+    /// Returns whether the download of the target has made no progress for `stall_timeout`, which then doubles.
+    pub fn poll_download_stall(&mut self, downloader: &Downloader, now: Micros) -> bool {
+        let is_overdue =
+            |start| compute_deadline(start, self.config.tuning.stall_timeout, self.stall_count) <= now;
+        let is_stalled = self.target.is_some()
+            && !self.is_installing()
+            && !downloader.is_ingesting()
+            && downloader.get_stall_start().is_some_and(is_overdue);
+        self.stall_count += u32::from(is_stalled);
+        is_stalled
+    }
+
     pub fn abandon_target(&mut self) {
         (self.target, self.discovery) = (None, None);
     }

@@ -22,6 +22,7 @@ use crate::delay_probe::DelayProbe;
 use crate::fetcher::{Fetcher, LocalView};
 use crate::inbox::Inbox;
 use crate::message::Message;
+use crate::position::Position;
 use crate::proposer::{Proposer, TimeRequirements, VertexInput};
 use crate::server::{ReplySource, Server};
 use crate::store::Store;
@@ -50,6 +51,7 @@ pub struct Consensus {
     /// The version of the commit rule, once it is one that this release does not support. Nothing runs from then on.
     unsupported_version: Option<ProtocolVersion>,
 
+    genesis_position: Position,
     /// The newest decision that was in the log at the start.
     replayed_round: Round,
     /// The newest own proposal that was in the log at the start. Earlier payload may be in a block that was signed

@@ -84,6 +84,7 @@ impl Consensus {
         let size = network.committee_size;
         let committee = network.get_committee(id.shard).expect("the validator's shard is in genesis");
         let signer = Signer::new(&network, id.index, secret_key);
+        let genesis_position = Position::create_genesis(size, network.genesis.protocol_version);
         Self {
             verifier: Verifier::new(&network, committee),
             store: Store::new(
@@ -98,7 +99,8 @@ impl Consensus {
             intake: BatchIntake::new(size),
             certifier: Certifier::default(),
             voter: Voter::new(signer.clone()),
-            decider: Decider::new(size, Position::create_genesis(size, network.genesis.protocol_version)),
+            decider: Decider::new(size, genesis_position.clone()),
+            genesis_position,
             proposer: Proposer::new(size, signer),
             fetcher: Fetcher::new(&context),
             server: Server::new(),
@@ -171,10 +173,16 @@ impl Consensus {
 
     /// Makes commits continue after `position`, the `Commit::position` of a snapshot from state sync.
     pub fn install_position(&mut self, position: &[u8], log: &mut dyn Log, now: Micros) {
+        self.set_position(Some(position), log, now);
+    }
+
+    /// Makes commits continue after `position`, or after genesis for `None`, as a restart on that snapshot would.
+    pub fn set_position(&mut self, position: Option<&[u8]>, log: &mut dyn Log, now: Micros) {
         self.context.now = now;
-        let position = match Position::decode_supported(position) {
-            Ok(position) => position,
-            Err(version) => return self.unsupported_version = Some(version),
+        let position = match position.map(Position::decode_supported) {
+            None => self.genesis_position.clone(),
+            Some(Ok(position)) => position,
+            Some(Err(version)) => return self.unsupported_version = Some(version),
         };
         if !self.decider.commits.seek_round(position.round) {
             self.jump_to(position, self.store.dag.floor(), log);

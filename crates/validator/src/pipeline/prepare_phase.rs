@@ -88,10 +88,12 @@ impl PreparePhase {
         self.required_move_ids = ids;
     }
 
-    /// Until a later block is certified, the log is retained from the snapshot before the one at `height`.
+    /// Until a later block is certified, the log is retained from the snapshot before the one at `height`. Genesis is no
+    /// snapshot, so the first one retains nothing before itself.
     pub fn observe_snapshot(&mut self, height: Height) {
         let previous_height = std::mem::replace(&mut self.snapshot_height, height);
-        self.min_peer_height = self.min_peer_height.max(previous_height);
+        self.min_peer_height =
+            self.min_peer_height.max(if previous_height == Height(0) { height } else { previous_height });
     }
 
     pub fn observe_signed_height(&mut self, signer: ValidatorIndex, height: Height) {

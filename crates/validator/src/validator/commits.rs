@@ -40,11 +40,16 @@ impl Validator {
     pub(super) fn resume_from_log(&mut self, now: Micros) {
         if self.consensus.rewind_position(self.pipeline.get_position()) {
             tracing::info!("peers refuse the chosen snapshot; executing the log instead");
-            self.sync.abandon_snapshot();
-            self.pipeline.discard_commit(now);
-            self.pipeline.certification.prefetcher.stop();
-            self.follow_execution(now);
+            self.abandon_snapshot(now);
         }
+    }
+
+    /// Consensus must continue from the executed state.
+    pub(super) fn abandon_snapshot(&mut self, now: Micros) {
+        self.sync.abandon_snapshot();
+        self.pipeline.discard_commit(now);
+        self.pipeline.certification.prefetcher.stop();
+        self.follow_execution(now);
     }
 
     /// Tells the relay which segments are proposed, and loads the accounts of large batches ahead of their commit.

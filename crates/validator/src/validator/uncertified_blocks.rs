@@ -36,6 +36,20 @@ impl CertificationStall {
 }
 
 impl Validator {
+    /// Returns from a stalled state sync to the log. Call it at an archiver's poll while the committee has no quorum. A download
+    /// needs f+1 sources, which may be lost, but the log of one survivor suffices.
+    pub fn abandon_stalled_sync(&mut self, now: Micros) {
+        if !self.pipeline.executor().is_before_restore() && self.sync.poll_snapshot_stall(now) {
+            tracing::info!(
+                "the download of the snapshot has stalled without a quorum; executing the log instead"
+            );
+            allow_blocking_reads(|| {
+                self.consensus.set_position(self.pipeline.get_position(), &mut *self.log, now)
+            });
+            self.abandon_snapshot(now);
+        }
+    }
+
     /// Handles an `ArchiveRequest::GetBacklog` of `client`. The caller must have checked that it is an archiver.
     pub fn report_uncertified_blocks(&mut self, client: ClientId, now: Micros) {
         let is_waiting = self.pipeline.iter_uncertified_blocks().next().is_some()

@@ -345,3 +345,73 @@ fn both_survivors_report_a_certified_block_without_tentative_signatures() {
     }
     assert!(case_count > 0, "no case has lost a certificate");
 }
+
+/// Returns a committee whose member 1 has chosen a snapshot, and has received none of it. It has missed one snapshot, so no block
+/// needs a prepared certificate. With `has_decisions` it has lacked only batches, and otherwise the rounds too.
+fn start_with_syncing_member(has_decisions: bool, has_own_snapshot: bool) -> Committee {
+    use mojave_consensus::Message;
+    let mut committee = start_with_snapshot_interval(10_000, 0);
+    committee.tuning.stall_timeout = 1_000_000;
+    let settle_transfers = |committee: &mut Committee| {
+        for _ in 0..60 {
+            committee.submit_operation(Operation::Transfer { to: AccountId([2; 16]), amount: 1 });
+            committee.run_for_ms(20);
+        }
+    };
+    committee.restart_member(1, ProtocolVersion::LATEST);
+    committee.run_for_ms(if has_own_snapshot { 10_000 } else { 1000 });
+    settle_transfers(&mut committee);
+    committee.members[1].validator = None;
+    settle_transfers(&mut committee);
+    committee.run_for_ms(8000);
+    settle_transfers(&mut committee);
+    committee.restart_member(1, ProtocolVersion::LATEST);
+    let is_download = |message: &PeerMessage| {
+        matches!(message, PeerMessage::Sync(mojave_sync::Message::GetManifest { .. }))
+    };
+    let mut has_chosen = false;
+    for _ in 0..5000 {
+        committee.run_for_ms(1);
+        has_chosen = committee.in_flight.iter().any(|(_, _, message)| is_download(message));
+        committee.in_flight.retain(|(_, to, message)| match message {
+            PeerMessage::Consensus(Message::FetchedBatch { .. }) => *to != 1,
+            PeerMessage::Consensus(Message::Rounds { .. } | Message::Vertices(_)) => {
+                *to != 1 || has_decisions
+            }
+            _ => !is_download(message),
+        });
+        if has_chosen {
+            break;
+        }
+    }
+    assert!(has_chosen, "member 1 has chosen no snapshot");
+    committee
+}
+
+#[test]
+fn certified_block_is_stored_although_one_of_two_survivors_has_started_a_state_sync() {
+    for case @ (has_decisions, has_own_snapshot) in [(true, true), (false, true), (false, false)] {
+        let lose_block = |isolation_ms| {
+            let mut committee = start_with_syncing_member(has_decisions, has_own_snapshot);
+            let paused = committee.members[1].validator.take();
+            let expected = lose_quorum(&mut committee, isolation_ms)?;
+            committee.members[1].validator = paused;
+            Some((committee, expected))
+        };
+        let (mut committee, expected) = (0..30).find_map(lose_block).expect("no case has lost a certificate");
+        for _ in 0..8 {
+            committee.members[1].validator.as_mut().unwrap().abandon_stalled_sync(committee.now);
+            committee.run_for_ms(1000);
+        }
+        assert!(
+            poll_stored_hashes(&mut committee).contains(&expected),
+            "a certified block is lost in case {case:?}"
+        );
+
+        (2..4).for_each(|index| committee.restart_member(index, ProtocolVersion::LATEST));
+        committee.run_for_ms(5000);
+        assert!((0..4).all(|index| committee.get_status(index).misbehaving.is_empty()));
+        committee.members[3].validator = None;
+        committee.open_accounts(1..2);
+    }
+}
