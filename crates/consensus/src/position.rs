@@ -24,7 +24,7 @@ const ACTIVATION_MARKER: Round = Round::MAX;
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Activation {
     version: ProtocolVersion,
-    /// Per author, the highest version above `version` in a committed vertex.
+    /// Per author, the signal that counts, if it is above `version`.
     signals: BTreeMap<ValidatorIndex, ProtocolVersion>,
 }
 
@@ -125,11 +125,22 @@ impl Position {
 
     pub fn mark_committed(&mut self, node: &Node) {
         let id = node.id();
-        self.activation.record_signal(id.author, node.vertex().protocol_version);
+        self.update_signal(id, node.vertex().protocol_version);
         self.committed.entry(id.round).or_default().insert(id.author);
         if id.round >= self.get_first_unscored_round() {
             self.unscored_links.entry(id.round).or_default().push(node.parent_set);
         }
+    }
+
+    fn update_signal(&mut self, id: VertexId, version: ProtocolVersion) {
+        if self.version().find_config().is_some_and(|config| config.replaces_version_signals) {
+            // A vertex can be committed after a newer one of its author.
+            if self.committed.range(id.round..).any(|(_, authors)| authors.contains(id.author)) {
+                return;
+            }
+            self.activation.signals.remove(&id.author);
+        }
+        self.activation.record_signal(id.author, version);
     }
 
     /// A round is scored two rounds late, when nearly all of its vertices are committed. Round 1 has no links.

@@ -169,6 +169,8 @@ pub struct ProtocolConfig {
     /// Whether a validator with a lagging peer signs a block only after it has logged a `PreparedCertificate`. It decides no
     /// block, but an older release cannot read that record.
     pub has_prepare_phase: bool,
+    /// Whether only an author's newest committed vertex signals a version. Otherwise its highest signal counts for ever.
+    pub replaces_version_signals: bool,
 }
 
 /// Indexed by version, from 1. The entry of a released version never changes.
@@ -221,6 +223,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     rejects_repeated_cancellations: false,
     keeps_expired_revocations: false,
     has_prepare_phase: false,
+    replaces_version_signals: false,
 };
 
 const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
@@ -270,6 +273,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     rejects_repeated_cancellations: false,
     keeps_expired_revocations: false,
     has_prepare_phase: false,
+    replaces_version_signals: false,
 };
 
 const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
@@ -313,6 +317,7 @@ const PROTOCOL_4: ProtocolConfig = ProtocolConfig {
     rejects_repeated_cancellations: true,
     keeps_expired_revocations: true,
     has_prepare_phase: true,
+    replaces_version_signals: true,
     ..PROTOCOL_3
 };
 

@@ -77,3 +77,17 @@ fn signals_of_an_unsupported_version_are_valid_and_its_activation_stops_consensu
     cluster.run_load(&ALL, 10 * MILLISECOND, SECOND);
     assert_eq!(ALL.map(|index| cluster.get_status(index).unsupported_version), [Some(UNSUPPORTED); 4]);
 }
+
+#[test]
+fn withdrawn_signals_activate_a_version_only_before_protocol_4() {
+    for (version, expected) in [(ProtocolVersion::V3, Some(UNSUPPORTED)), (ProtocolVersion::V4, None)] {
+        let mut cluster = start_cluster(version);
+        for index in 0..3 {
+            for signal in [UNSUPPORTED, version] {
+                cluster.get_consensus_mut(index).set_protocol_version(signal);
+                cluster.run_load(&ALL, 10 * MILLISECOND, SECOND);
+            }
+        }
+        assert_eq!(ALL.map(|index| cluster.get_status(index).unsupported_version), [expected; 4]);
+    }
+}
