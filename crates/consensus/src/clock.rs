@@ -18,6 +18,8 @@ pub(crate) struct Clock {
     confirmation_timeout: Micros,
     /// The wall clock minus `now`.
     offset_us: i64,
+    /// The highest lead over `now` of the timestamps before a step, or of the durable time at the start.
+    max_timestamp_offset_us: i64,
     /// The wall clock minus the timestamps, until `hold_end`. It is 0 or above `max_jump`.
     jump: Micros,
     hold_end: Micros,
@@ -35,6 +37,7 @@ impl Clock {
             max_jump,
             confirmation_timeout,
             offset_us: 0,
+            max_timestamp_offset_us: i64::MIN,
             jump: 0,
             hold_end: 0,
             has_warned: false,
@@ -61,14 +64,23 @@ impl Clock {
 
     /// Compares the wall clock with the newest time that was durable at the start.
     pub fn observe_start(&mut self, durable_time_ms: u64, now: Micros) {
+        self.record_reached_time(durable_time_ms, now);
         self.set_jump(self.compute_lead(durable_time_ms, now));
         self.stop_time_ms = (self.jump > 0).then_some(durable_time_ms);
         self.restart_timeout(now);
     }
 
+    fn record_reached_time(&mut self, time_ms: u64, now: Micros) {
+        let offset_us = time_ms.saturating_mul(MICROS_PER_MS).wrapping_sub(now) as i64;
+        self.max_timestamp_offset_us = self.max_timestamp_offset_us.max(offset_us);
+    }
+
     pub fn set_offset(&mut self, offset_us: i64, now: Micros) {
+        self.record_reached_time(self.get_timestamp_ms(now), now);
         let step_us = offset_us.saturating_sub(std::mem::replace(&mut self.offset_us, offset_us));
         self.set_jump(self.get_unconfirmed_jump(now).saturating_add_signed(step_us));
+        // The correction of a slow clock only returns to the earlier timestamps.
+        self.observe_time(now.saturating_add_signed(self.max_timestamp_offset_us) / MICROS_PER_MS, now);
         if step_us.unsigned_abs() > self.max_jump {
             (self.stop_time_ms, self.client_time_ms) = (None, 0);
             self.restart_timeout(now);
@@ -157,5 +169,35 @@ impl Clock {
                 "the wall clock is far ahead of ledger time, and is ignored until a request confirms it; check the clock"
             );
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MINUTE: Micros = 60_000_000;
+    const START: Micros = 1000 * MINUTE;
+
+    #[test]
+    fn return_of_a_slow_clock_needs_no_confirmation() {
+        let mut clock = Clock::new(&Timing::default());
+        clock.observe_start(START / MICROS_PER_MS, START);
+        clock.set_offset(-12 * MINUTE as i64, START);
+        let now = START + 30 * MINUTE;
+        clock.set_offset(0, now);
+        assert_eq!(clock.get_unconfirmed_jump(now), 0);
+        for offset_minutes in [20, 0, 20] {
+            clock.set_offset((offset_minutes * MINUTE) as i64, now);
+            assert_eq!(clock.get_unconfirmed_jump(now), offset_minutes * MINUTE);
+        }
+    }
+
+    #[test]
+    fn clock_that_was_slow_at_the_start_returns_to_ledger_time_without_confirmation() {
+        let (mut clock, now) = (Clock::new(&Timing::default()), START - 12 * MINUTE);
+        clock.observe_start(START / MICROS_PER_MS, now);
+        clock.set_offset(13 * MINUTE as i64, now);
+        assert_eq!(clock.get_unconfirmed_jump(now), 0);
     }
 }
