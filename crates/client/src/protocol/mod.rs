@@ -289,7 +289,10 @@ impl ClientCore {
             self.submissions.handle_new_routes();
             self.reads.handle_new_routes(&mut self.context);
         }
-        if call.0 >= self.call_count {
+        let is_refresh = call.0 >= self.call_count;
+        if is_refresh && !have_routes_changed {
+            self.context.routes.finish_refresh(call);
+        } else if is_refresh {
             self.context.routes.get_refreshes().keys().for_each(|refresh| self.reads.calls.remove(*refresh));
             self.context.routes.finish_refreshes();
         } else if self.ledger_time_reads.contains(&call) {

@@ -16,7 +16,7 @@ pub struct Routes {
     pub id_clock: IdClock,
     /// The shard to read the map from, and the epoch that it is known to have reached, if any.
     requested: Option<(ShardId, Option<Epoch>)>,
-    /// The shards to ask next while no refresh is answered.
+    /// The shards to ask next while no refresh has found a newer map.
     fallback_shards: Vec<ShardId>,
     /// The reads in flight, so that a silent shard does not delay one on another. Their ids count down from the top,
     /// apart from the caller's ids.
@@ -49,7 +49,7 @@ impl Routes {
         }
     }
 
-    /// Requests a refresh from the first of `shards`, and from one more per interval until one answers.
+    /// Requests a refresh from the first of `shards`, and from one more per interval until one has a newer map.
     pub fn request_refresh_from_any(&mut self, shards: Vec<ShardId>) {
         if let Some(first) = shards.first().filter(|_| self.shard_count > 1) {
             self.request_refresh(*first);
@@ -90,6 +90,12 @@ impl Routes {
 
     pub fn get_refreshes(&self) -> &BTreeMap<CallId, ShardId> {
         &self.refreshes
+    }
+
+    /// Ends the refresh `call`, which found no newer map. Its shard may be behind, so the other shards are still asked.
+    pub fn finish_refresh(&mut self, call: CallId) {
+        let shard = self.refreshes.remove(&call);
+        self.fallback_shards.retain(|other| Some(*other) != shard);
     }
 
     pub fn finish_refreshes(&mut self) {

@@ -182,3 +182,45 @@ fn unanswered_refresh_of_the_routes_reaches_every_shard() {
     }
     assert_eq!(asked_shards.len(), usize::from(SHARD_COUNT));
 }
+
+#[test]
+fn outdated_ownership_map_does_not_end_a_refresh_of_the_routes() {
+    let (owner, former_owner) = (ShardId(0), ShardId(1));
+    let account = build_account(1, 1);
+    let outdated = Ownership::for_genesis(3);
+    let mut current = Ownership { epoch: Epoch(1), ..outdated.clone() };
+    current.owners[account.bucket().index()] = owner;
+    let network = std::sync::Arc::new(Network::new(testing::build_genesis(3, 4)).unwrap());
+    let mut core = mojave_client::ClientCore::new(network, Default::default(), [7; 32]);
+    let mut replies = std::collections::BTreeMap::<Micros, Vec<_>>::new();
+    let mut now = 1_000_000_000;
+    core.read(Query::Account(account), now).unwrap();
+    while !core.has_events() {
+        for (from, message) in replies.remove(&now).unwrap_or_default() {
+            core.handle_frame(from, &encode(&message), now);
+        }
+        if core.next_deadline().is_some_and(|deadline| deadline <= now) {
+            core.poll(now);
+        }
+        core.drain_frames(|to, frame| {
+            let (ownership, round_trip) =
+                if to.shard == owner { (&current, 600_000) } else { (&outdated, 1000) };
+            let answer_query = |query: &Query| match query {
+                Query::Ownership => Answer::Ownership(ownership.clone()),
+                _ => Answer::Account(None),
+            };
+            let reply = match decode(frame).unwrap() {
+                _ if to.shard == former_owner => return,
+                ClientMessage::ProbeHeight { id } => ServerMessage::Height { id, executed: Height(1) },
+                ClientMessage::Read { id, queries, .. } => {
+                    ServerMessage::Answers { id, answers: queries.iter().map(answer_query).collect() }
+                }
+                _ => return,
+            };
+            replies.entry(now + round_trip).or_default().push((to, reply));
+        });
+        now += 1000;
+    }
+    let Some(ClientEvent::Read { result, .. }) = core.next_event() else { panic!("expected Read") };
+    assert_eq!(result.map(|read| read.shard), Ok(owner));
+}
