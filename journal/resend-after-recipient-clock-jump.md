@@ -14,6 +14,6 @@ does not take such a request for one that was never sent.
 The outcome itself is not recovered. Returning every outcome to the sender would add a hop to every payment between shards. Nor does a sender's record that stays `saved`
 prove a success, because a move may still hold the receipt or its return.
 
-**Cost.** If the recipient's shard is a day ahead and its channel is stalled too, a resend can end as `outcome_unknown` although a later one gets the outcome.
+**Cost.** That wait alone [ended calls too early](paused-sender-got-outcome-unknown.md) if a shard was stalled.
 
 **Tests.** `resend_and_look_up_end_as_outcome_unknown_if_the_recipient_has_pruned_the_only_final_record`. `settled_payment_keeps_its_outcome_after_the_recipients_shard_jumps_ahead` is expected to fail.

@@ -11,7 +11,7 @@ use mojave_state::keys::RowKey;
 use mojave_state::{FrozenRecord, State};
 use mojave_types::{
     Account, AccountId, Answer, BUCKET_COUNT, BlockHeader, BucketId, CONTROL_SHARD, Certificate, Height,
-    MAX_PAGE_SIZE, Ownership, Parameters, ProtocolConfig, Query, Refusal, Ticket, TicketId,
+    MAX_PAGE_SIZE, Ownership, Parameters, ProtocolConfig, Query, Refusal, SegmentCounts, Ticket, TicketId,
 };
 
 use crate::hops::{RecordKeeper, RowReader, get_account_time_ms};
@@ -38,6 +38,7 @@ pub struct Version {
     pub ownership: Arc<Ownership>,
     pub control: Option<Arc<ControlState>>,
     pub lead_certificate: Option<Arc<Certificate>>,
+    pub segment_counts: Vec<SegmentCounts>,
 }
 
 /// The readable heights.
@@ -65,6 +66,7 @@ fn count_other_rows(answer: &Answer) -> usize {
         // An account has a balance row too.
         Answer::Accounts { accounts, .. } => 1 + 2 * accounts.len(),
         Answer::SeatMap(seats) => 1 + seats.len() / SEATS_PER_ROW,
+        Answer::SegmentCounts(counts) => counts.len(),
         Answer::Ownership(_) | Answer::Control(_) | Answer::InheritedTimes { .. } => {
             BUCKET_COUNT / BUCKETS_PER_ROW
         }
@@ -169,6 +171,10 @@ impl VersionHistory {
                     let certificate = version.lead_certificate.as_deref().filter(|_| !times_ms.is_empty());
                     Answer::InheritedTimes { times_ms, certificate: certificate.cloned().map(Box::new) }
                 }
+                false => Answer::Refused(Refusal::Malformed),
+            },
+            Query::SEGMENT_COUNTS => match version.protocol.returns_pruned_outcomes {
+                true => Answer::SegmentCounts(version.segment_counts.clone()),
                 false => Answer::Refused(Refusal::Malformed),
             },
             Query::Ownership => Answer::Ownership(Ownership::clone(&version.ownership)),

@@ -76,6 +76,8 @@ impl Query {
     /// Asks a shard for [`Answer::InheritedTimes`]. It is no variant, because an older release drops a message that it
     /// cannot decode. This one is refused as malformed before protocol 4.
     pub const INHERITED_TIMES: Self = Self::Accounts { bucket: BucketId(u16::MAX), after: None, limit: 0 };
+    /// Asks a shard for [`Answer::SegmentCounts`], in the same way.
+    pub const SEGMENT_COUNTS: Self = Self::Accounts { bucket: BucketId(u16::MAX - 1), after: None, limit: 0 };
 
     /// Returns its share of [`crate::MAX_READ_WEIGHT`]: 1, or more if the answer can be large.
     pub fn get_weight(&self) -> usize {
@@ -109,7 +111,8 @@ impl Query {
             | Self::Sale(event)
             | Self::Buyer { event, .. }
             | Self::SeatMap { event, .. } => Some(event.issuer.bucket()),
-            Self::Accounts { bucket, .. } => (*self != Self::INHERITED_TIMES).then_some(*bucket),
+            &Self::INHERITED_TIMES | &Self::SEGMENT_COUNTS => None,
+            Self::Accounts { bucket, .. } => Some(*bucket),
             Self::Header | Self::Ownership | Self::Control => None,
         }
     }
@@ -229,4 +232,17 @@ pub enum Answer {
         /// The certificate of another shard that was furthest ahead of this one. It is `None` if `times_ms` is empty.
         certificate: Option<Box<Certificate>>,
     },
+    /// Indexed by the peer shard.
+    SegmentCounts(Vec<SegmentCounts>),
+}
+
+/// The progress of a shard's two channels with one peer.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct SegmentCounts {
+    /// All segments for the peer so far, including those that wait outside the hash chain.
+    pub queued_count: u64,
+    /// The segments from the peer that were executed.
+    pub executed_count: u64,
 }

@@ -314,7 +314,7 @@ impl Context {
             .saturating_mul(1000)
     }
 
-    /// Returns when to stop waiting for the outcome of an earlier request `id`, which the counterparty's `shard` has pruned.
+    /// Returns when to check the channels for the outcome of an earlier request `id`, which the counterparty's `shard` has pruned.
     ///
     /// A last hop after the pruning sends its outcome to the sender's record. After an earlier one, no record has it.
     pub fn compute_outcome_deadline(&self, id: RequestId, shard: ShardId) -> Micros {

@@ -251,7 +251,12 @@ impl ClientCore {
     fn handle_timer(&mut self, timer: Timer) {
         let context = &mut self.context;
         match timer {
-            Timer::Submission(call) => self.submissions.handle_timer(call, context),
+            Timer::Submission(call) => {
+                if let Some((mut procedure, started_at)) = self.submissions.handle_timer(call, context) {
+                    let continuation = procedure.start(context);
+                    self.continue_procedure(call, procedure, started_at, continuation);
+                }
+            }
             Timer::DelayedRead(call) => self.reads.calls.enqueue(call),
             Timer::Ping(validator) => context.check_ping(validator),
             Timer::Probe(id) => self.reads.handle_probe_timer(id, context),
@@ -313,8 +318,8 @@ impl ClientCore {
         next: Continuation,
     ) {
         match next {
-            Continuation::Read { query, delay } => {
-                self.reads.calls.start(call, query, Target::Owner, delay, started_at, &mut self.context);
+            Continuation::Read { query, target, delay } => {
+                self.reads.calls.start(call, query, target, delay, started_at, &mut self.context);
                 self.procedures.insert(call, (procedure, started_at));
             }
             Continuation::Watch(submission) => self.submissions.insert(*submission),

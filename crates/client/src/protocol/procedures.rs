@@ -1,11 +1,12 @@
-//! Calls that consist of consecutive reads: status look-ups, proofs by key and plans.
+//! Calls that consist of consecutive reads: status look-ups, proofs by key, waits for returned outcomes and plans.
 
 use mojave_types::{
-    AccountId, Answer, CONTROL_SHARD, ClientMessage, Micros, Query, Refusal, RequestKey, SignedPlan,
+    AccountId, Answer, CONTROL_SHARD, ClientMessage, Micros, Query, Refusal, RequestKey, ShardId, SignedPlan,
     ValidatorSet,
 };
 
 use super::context::Context;
+use super::reads::Target;
 use super::submissions::Submission;
 use crate::{CallId, ClientError, ClientEvent, ReadResult, RequestRecord};
 
@@ -23,6 +24,7 @@ pub enum Procedure {
     Prove {
         key: RequestKey,
     },
+    AwaitOutcome(OutcomeWait),
     Plan {
         signed: Box<SignedPlan>,
         resend_at: Micros,
@@ -31,17 +33,91 @@ pub enum Procedure {
 
 /// What a procedure does next.
 pub enum Continuation {
-    Read { query: Query, delay: Micros },
+    Read { query: Query, target: Target, delay: Micros },
     Watch(Box<Submission>),
     Finish(Box<ClientEvent>),
 }
 
 fn read_record(key: RequestKey, account: AccountId, delay: Micros) -> Continuation {
-    Continuation::Read { query: Query::Record { key, account }, delay }
+    Continuation::Read { query: Query::Record { key, account }, target: Target::Owner, delay }
 }
 
 fn finish(event: ClientEvent) -> Continuation {
     Continuation::Finish(Box::new(event))
+}
+
+/// Decides whether the outcome of a saved request, whose id the counterparty has pruned, still returns to the sender.
+///
+/// It waits until the counterparty's shard has executed all that the sender's had queued for it, and then for the reverse.
+/// The sender's record is read last.
+pub struct OutcomeWait {
+    key: RequestKey,
+    /// False for a look-up.
+    needs_proof: bool,
+    /// The shards whose segment counts remain to be read, last first.
+    shards: Vec<ShardId>,
+    /// The previous shard, and how many of its segments the next one must have executed.
+    awaited_segments: (ShardId, u64),
+}
+
+impl OutcomeWait {
+    pub fn new(key: RequestKey, [sender, counterparty]: [ShardId; 2], needs_proof: bool) -> Self {
+        Self { key, needs_proof, shards: vec![sender, counterparty, sender], awaited_segments: (sender, 0) }
+    }
+
+    fn start_read(&self, delay: Micros) -> Continuation {
+        match self.shards.last() {
+            Some(shard) => {
+                Continuation::Read { query: Query::SEGMENT_COUNTS, target: Target::Shard(*shard), delay }
+            }
+            None => read_record(self.key, self.key.account, delay),
+        }
+    }
+
+    fn handle_read(
+        &mut self,
+        call: CallId,
+        started_at: Micros,
+        result: Result<ReadResult, ClientError>,
+        context: &mut Context,
+    ) -> Continuation {
+        let error = match result {
+            Ok(ReadResult { shard, answer: Answer::SegmentCounts(counts), .. }) => {
+                let (source, queued_count) = self.awaited_segments;
+                if counts[source.index()].executed_count < queued_count {
+                    return self.start_read(POLL_INTERVAL);
+                }
+                self.shards.pop();
+                if let Some(next) = self.shards.last() {
+                    self.awaited_segments = (shard, counts[next.index()].queued_count);
+                }
+                return self.start_read(0);
+            }
+            // A protocol without the query returns no outcomes.
+            Err(ClientError::Refused(Refusal::Malformed)) if !self.shards.is_empty() => {
+                self.shards.clear();
+                return self.start_read(0);
+            }
+            Ok(ReadResult { shard, answer: Answer::Record(Some(record)), .. })
+                if record.status.is_final() =>
+            {
+                return if self.needs_proof {
+                    let submission =
+                        Submission::watch(call, self.key, record.digest, None, started_at, context);
+                    Continuation::Watch(Box::new(submission))
+                } else {
+                    let found = RequestRecord { account: self.key.account, shard, record };
+                    finish(ClientEvent::LookedUp { call, result: Ok(Some(found)) })
+                };
+            }
+            Ok(_) => ClientError::Refused(Refusal::OutcomeUnknown),
+            Err(error) => error,
+        };
+        finish(match self.needs_proof {
+            true => ClientEvent::Finished { call, result: Err(error) },
+            false => ClientEvent::LookedUp { call, result: Err(error) },
+        })
+    }
 }
 
 impl Procedure {
@@ -49,6 +125,7 @@ impl Procedure {
     pub fn start(&mut self, context: &mut Context) -> Continuation {
         match self {
             Self::LookUp { key, .. } | Self::Prove { key } => read_record(*key, key.account, 0),
+            Self::AwaitOutcome(wait) => wait.start_read(0),
             Self::Plan { signed, resend_at } => {
                 if *resend_at <= context.now {
                     // Plans are rare and repeats are ignored, so one of f+1 recipients is made to be honest.
@@ -60,7 +137,7 @@ impl Procedure {
                     }
                     *resend_at = context.compute_resend_time(CONTROL_SHARD, 10 * POLL_INTERVAL, 4);
                 }
-                Continuation::Read { query: Query::Control, delay: POLL_INTERVAL }
+                Continuation::Read { query: Query::Control, target: Target::Owner, delay: POLL_INTERVAL }
             }
         }
     }
@@ -72,20 +149,24 @@ impl Procedure {
         result: Result<ReadResult, ClientError>,
         context: &mut Context,
     ) -> Continuation {
-        let ReadResult { shard, answer, .. } = match (result, &mut *self) {
+        let ReadResult { shard, height, answer } = match (result, &mut *self) {
             (Ok(read), _) => read,
+            (error, Self::AwaitOutcome(wait)) => return wait.handle_read(call, started_at, error, context),
             // The counterparty's ledger time is ahead, so its shard returns the outcome to the sender's record.
             (
                 Err(ClientError::Refused(Refusal::OutcomeUnknown)),
                 Self::LookUp { key, sender_record, outcome_deadline },
-            ) if context.is_id_current(key.id)
-                && outcome_deadline.is_none_or(|deadline| context.now < deadline)
-                && sender_record.is_some() =>
-            {
+            ) if context.is_id_current(key.id) && sender_record.is_some() => {
                 let next_hop = sender_record.take().and_then(|sender| sender.record.next_hop);
                 let shard = context.routes.get_owner(next_hop.unwrap_or(key.account).bucket());
-                outcome_deadline.get_or_insert_with(|| context.compute_outcome_deadline(key.id, shard));
-                return read_record(*key, key.account, POLL_INTERVAL);
+                let deadline =
+                    outcome_deadline.get_or_insert_with(|| context.compute_outcome_deadline(key.id, shard));
+                if context.now < *deadline {
+                    return read_record(*key, key.account, POLL_INTERVAL);
+                }
+                let shards = [context.routes.get_owner(key.account.bucket()), shard];
+                *self = Self::AwaitOutcome(OutcomeWait::new(*key, shards, false));
+                return self.start(context);
             }
             (Err(error), Self::LookUp { .. }) => {
                 return finish(ClientEvent::LookedUp { call, result: Err(error) });
@@ -115,6 +196,9 @@ impl Procedure {
                 let submission =
                     Submission::watch(call, *key, record.digest, record.next_hop, started_at, context);
                 Continuation::Watch(Box::new(submission))
+            }
+            (Self::AwaitOutcome(wait), answer) => {
+                wait.handle_read(call, started_at, Ok(ReadResult { shard, height, answer }), context)
             }
             (Self::Prove { key }, _) => read_record(*key, key.account, POLL_INTERVAL),
             (Self::Plan { signed, .. }, answer) => {

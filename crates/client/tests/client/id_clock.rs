@@ -121,6 +121,35 @@ fn resend_and_look_up_end_as_outcome_unknown_if_the_recipient_has_pruned_the_onl
 }
 
 #[test]
+fn calls_await_a_returned_outcome_while_either_channel_is_stalled() {
+    for stalled_shard in 0..2 {
+        let mut world = World::new();
+        let request = world.sign_transfer(build_account(1, 0), build_account(2, 1));
+        let key = request.request.key;
+        world.ledger_times_ms[1] = world.now / 1000 + LEAD_MS;
+        world.set_behavior(10, Behavior::Refuse(Refusal::OutcomeUnknown));
+        world.behaviors.retain(|validator, _| validator.shard == ShardId(1));
+        world.has_unexecuted_segment[stalled_shard] = true;
+        let submission = world.core.submit(request.clone(), world.now).unwrap();
+        // The client resends during this pause, so the first block also has a replay entry.
+        world.stalled_until = world.now + 12_000_000;
+        world.run_for(13_000_000);
+        let resend = world.core.submit(request, world.now).unwrap();
+        let look_up = world.core.look_up(key, world.now).unwrap();
+        let proof = world.core.prove(key, world.now).unwrap();
+        world.run_for(30_000_000);
+        world.has_unexecuted_segment[stalled_shard] = false;
+        let record = world.ledgers[0].records.get_mut(&(key, key.account)).unwrap();
+        (record.status, record.next_hop) = (Status::Settled, None);
+        for call in [submission, resend, proof] {
+            assert_eq!(world.wait_for_outcome(call).map(|outcome| outcome.status()), Ok(Status::Settled));
+        }
+        let ClientEvent::LookedUp { result, .. } = world.wait(look_up) else { panic!("expected LookedUp") };
+        assert_eq!(result.unwrap().unwrap().record.status, Status::Settled);
+    }
+}
+
+#[test]
 fn first_submission_ends_with_the_retention_of_its_id_if_the_recipient_has_pruned_the_outcome() {
     let mut world = World::new();
     let request = world.sign_transfer(build_account(1, 0), build_account(2, 1));

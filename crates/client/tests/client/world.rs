@@ -55,6 +55,8 @@ pub struct World {
     pub eligible: ValidatorSet,
     /// Indexed by shard.
     pub ledger_times_ms: [u64; 2],
+    /// Whether each shard has yet to execute the one segment that the other has sent.
+    pub has_unexecuted_segment: [bool; 2],
     pub inherited_times_ms: Vec<(BucketId, u64)>,
     pub lead_certificate: Option<mojave_types::Certificate>,
     /// No shard closes a block before this time.
@@ -97,6 +99,7 @@ impl World {
             behaviors: BTreeMap::new(),
             eligible: ValidatorSet::full(10),
             ledger_times_ms: [0; 2],
+            has_unexecuted_segment: [false; 2],
             inherited_times_ms: Vec::new(),
             lead_certificate: None,
             stalled_until: 0,
@@ -309,6 +312,12 @@ impl World {
                 times_ms: self.inherited_times_ms.clone(),
                 certificate: self.lead_certificate.clone().map(Box::new),
             };
+        }
+        if *query == Query::SEGMENT_COUNTS {
+            let mut counts = vec![SegmentCounts::default(); 2];
+            let executed_count = u64::from(!self.has_unexecuted_segment[shard.index()]);
+            counts[1 - shard.index()] = SegmentCounts { queued_count: 1, executed_count };
+            return Answer::SegmentCounts(counts);
         }
         let owner = query.get_bucket().map_or(shard, |bucket| self.ownership.get_owner(bucket));
         match query {

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::ops::Index;
 
 use mojave_state::State;
-use mojave_types::{Bundle, ChannelState, Epoch, SegmentRun, ShardId};
+use mojave_types::{Bundle, ChannelState, Epoch, SegmentCounts, SegmentRun, ShardId};
 
 pub use self::channel::{Channel, ChannelProgress, MAX_SEGMENTS_IN_FLIGHT};
 pub use self::message::{Message, parse_segment};
@@ -69,6 +69,14 @@ impl Channels {
     /// Returns the leaves of `channels_root`.
     pub fn list_states(&self) -> Vec<ChannelState> {
         self.list_shards().map(|peer| self[peer].get_state(peer)).collect()
+    }
+
+    pub fn list_segment_counts(&self) -> Vec<SegmentCounts> {
+        let get_counts = |peer: ShardId| SegmentCounts {
+            queued_count: self[peer].get_closed_count(),
+            executed_count: self[peer].get_state(peer).received_count,
+        };
+        self.list_shards().map(get_counts).collect()
     }
 
     #[inline]

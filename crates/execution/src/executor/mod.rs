@@ -422,6 +422,7 @@ impl Executor {
             ownership: self.ownership.clone(),
             control: self.control.clone(),
             lead_certificate: self.lead_certificate.clone(),
+            segment_counts: self.channels.list_segment_counts(),
         });
     }
 

@@ -48,6 +48,32 @@ fn payment_to_a_shard_that_is_two_days_ahead_has_an_outcome() {
     test.verify_history();
 }
 
+/// Returns how many segments of shard `source` the shard `destination` has not executed.
+fn count_unexecuted_segments(test: &mut TestNetwork, source: u16, destination: u16) -> u64 {
+    let [outgoing, incoming] = [(source, destination), (destination, source)].map(|(shard, peer)| {
+        let executor = test.get_executor(shard);
+        match executor.read(executor.get_height(), &Query::SEGMENT_COUNTS) {
+            Some(Answer::SegmentCounts(counts)) => counts[usize::from(peer)],
+            answer => panic!("expected segment counts, got {answer:?}"),
+        }
+    });
+    outgoing.queued_count - incoming.executed_count
+}
+
+#[test]
+fn segment_counts_show_a_receipt_and_its_returned_outcome_in_transit() {
+    let mut test = create_network_after_jump();
+    let [sender, to] = test.get_wallets();
+    let signed = test.sign(sender, Operation::Transfer { to, amount: 7 });
+    test.submit(&signed).unwrap();
+    for (source, destination) in [(0, 1), (1, 0)] {
+        assert!(count_unexecuted_segments(&mut test, source, destination) > 0);
+        assert!(test.relay(source, destination));
+        assert_eq!(count_unexecuted_segments(&mut test, source, destination), 0);
+    }
+    assert_outcome(&mut test, &signed, Settled);
+}
+
 /// See journal/resend-after-recipient-clock-jump.md.
 #[test]
 #[should_panic(expected = "no bucket has the final record")]

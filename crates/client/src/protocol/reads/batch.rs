@@ -125,6 +125,7 @@ impl Batch {
     pub fn is_answered_by(&self, answers: &[Answer], network: &Network) -> bool {
         let is_match = |(query, answer): (&Query, &Answer)| match (query, answer) {
             (&Query::INHERITED_TIMES, Answer::InheritedTimes { .. }) => true,
+            (&Query::SEGMENT_COUNTS, Answer::SegmentCounts(counts)) => counts.len() == network.shard_count(),
             (Query::Ticket { ticket, .. }, Answer::Ticket(found)) => {
                 found.is_none_or(|found| found.id == *ticket)
             }

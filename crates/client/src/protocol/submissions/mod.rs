@@ -20,6 +20,7 @@ use submission::get_test_token;
 
 use super::certificates::verify_certificates;
 use super::context::Context;
+use super::procedures::{OutcomeWait, Procedure};
 use crate::outcome::VerifiedEntries;
 use crate::{CallId, CallTable, ClientError, ClientEvent, Outcome};
 
@@ -230,12 +231,18 @@ impl Submissions {
         }
     }
 
-    pub fn handle_timer(&mut self, call: CallId, context: &mut Context) {
-        let Some(submission) = self.calls.get_mut(call) else { return };
-        if submission.outcome_deadline <= context.now {
-            return self.finish(call, Err(ClientError::Refused(Refusal::OutcomeUnknown)), context);
+    /// At its outcome deadline, removes `call` and returns the procedure that continues it, with its start time.
+    pub fn handle_timer(&mut self, call: CallId, context: &mut Context) -> Option<(Procedure, Micros)> {
+        let submission = self.calls.get_mut(call)?;
+        if submission.outcome_deadline > context.now {
+            submission.handle_timer(context);
+            return None;
         }
-        submission.handle_timer(context);
+        let (key, started_at) = (submission.key, submission.started_at);
+        let shards =
+            [context.routes.get_owner(key.account.bucket()), submission.get_counterparty_shard(context)];
+        self.cancel(call, context);
+        Some((Procedure::AwaitOutcome(OutcomeWait::new(key, shards, true)), started_at))
     }
 
     pub fn handle_new_routes(&mut self) {

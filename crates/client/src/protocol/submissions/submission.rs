@@ -43,7 +43,7 @@ pub struct Submission {
     pub(super) permanent_refusals: Vec<(ValidatorId, Refusal)>,
     /// Whether the request had executed before this call, as far as the call can tell.
     pub(super) is_replay: bool,
-    /// When the call ends as `OutcomeUnknown`, because the recipient has pruned the id and the sender's record is not final.
+    /// When the call becomes an `OutcomeWait`, because the recipient has pruned the id and the sender's record is not final.
     pub(super) outcome_deadline: Micros,
     /// The time of the earliest timer that has not fired.
     timer_at: Micros,
