@@ -224,3 +224,17 @@ fn outdated_ownership_map_does_not_end_a_refresh_of_the_routes() {
     let Some(ClientEvent::Read { result, .. }) = core.next_event() else { panic!("expected Read") };
     assert_eq!(result.map(|read| read.shard), Ok(owner));
 }
+
+#[test]
+fn read_drops_a_hint_to_a_silent_shard() {
+    let mut world = World::new();
+    world.set_behavior(10, Behavior::Silent);
+    world.behaviors.retain(|id, _| id.shard == ShardId(1));
+    // Shard 0 names the former owner, by a map that is not newer than the client's.
+    world.ownership.owners[0] = ShardId(1);
+    let call = world.core.read(Query::Account(build_account(1, 0)), world.now).unwrap();
+    world.run_for(500_000);
+    world.ownership.owners[0] = ShardId(0);
+    let ClientEvent::Read { result, .. } = world.wait(call) else { panic!("expected Read") };
+    assert_eq!(result.map(|read| read.shard), Ok(ShardId(0)));
+}

@@ -154,6 +154,8 @@ impl ReadCalls {
                 context.refresh_routes(Some(read.shard));
             }
             read.timeout_count = read.timeout_count.saturating_add(1);
+            // A hint may come from a shard with an outdated map, so it overrides the routing table only until a timeout.
+            read.routed_shard = read.shard;
             if read.has_moved(context) {
                 moved.push(*call);
             }
