@@ -30,6 +30,20 @@ fn commands_cover_a_show_from_opening_accounts_to_the_audit() {
     shell.run("verify proof.json");
 }
 
+#[test]
+fn purchase_refuses_options_that_its_seat_choice_would_ignore() {
+    let directory = tempfile::tempdir().unwrap();
+    let expect_conflict = |options: &str| {
+        let command = format!("ticket buy promoter/1 --from alice --max-total 1 {options}");
+        Shell(directory.path()).expect_error(&command, "cannot be used with");
+    };
+    for choice in ["--count 2", "--adjacent", "--within 1-2"] {
+        expect_conflict(&format!("--held {choice}"));
+        expect_conflict(&format!("--seller bob {choice}"));
+    }
+    expect_conflict("--seats 5 --within 1-2");
+}
+
 fn check_transfers(shell: &Shell) {
     let command = "transfer --from treasury --to alice --amount 50000";
     let outcome = shell.run(&format!("{command} --proof proof.json"));

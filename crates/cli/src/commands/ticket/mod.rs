@@ -139,7 +139,7 @@ struct OrderArguments {
     #[arg(long, conflicts_with = "seats")]
     adjacent: bool,
     /// Take the neighbors from these seats
-    #[arg(long, value_name = "FIRST-LAST", value_parser = sale::parse_span, requires = "adjacent")]
+    #[arg(long, value_name = "FIRST-LAST", value_parser = sale::parse_span, requires = "adjacent", conflicts_with = "seats")]
     within: Option<SeatSpan>,
     /// The most to pay; the change is returned
     #[arg(long, value_name = "AMOUNT")]
@@ -160,10 +160,11 @@ struct BuyArguments {
     #[command(flatten)]
     order: OrderArguments,
     /// Confirm the hold of --seats
-    #[arg(long, requires = "seats", conflicts_with = "seller")]
+    // clap waives `requires` if an argument that conflicts with the required one is present.
+    #[arg(long, requires = "seats", conflicts_with_all = ["seller", "count", "adjacent", "within"])]
     held: bool,
     /// Buy listed tickets from this account instead of the issuer
-    #[arg(long, value_name = "ACCOUNT", requires = "seats")]
+    #[arg(long, value_name = "ACCOUNT", requires = "seats", conflicts_with_all = ["count", "adjacent", "within"])]
     seller: Option<String>,
 }
 
