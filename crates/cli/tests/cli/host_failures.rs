@@ -132,6 +132,8 @@ fn plans_avoid_a_stopped_shard_and_the_planner_aborts_a_move_to_it() {
         spread["moves"].as_array().unwrap().iter().map(|route| &route["destination"]).collect();
     assert_eq!(destinations, [1, 1]);
     shell.expect_error("plan submit 12 --to 2 --timeout 8", "1 moves are still in progress");
+    // A repeat waits for the same move.
+    shell.expect_error("plan submit 12 --to 2 --timeout 8", "1 moves are still in progress");
     let command = "planner --genesis mojave-network/genesis.json --key mojave-network/keys/planner.key";
     let _planner = Background::start(shell.0, &split_words(command));
     wait_until("the move is aborted", || shell.run("plan show")["moves"][0].is_null());

@@ -147,10 +147,25 @@ fn wait_for_moves(session: &Session, routes: &[BucketMove]) -> Result<()> {
     }
 }
 
-/// Submits `routes` in as many consecutive plans as the limit on concurrent moves requires.
-fn move_buckets(session: &Session, signer: &str, routes: &[BucketMove], waits: bool) -> Result<()> {
+/// Submits `routes` in as many consecutive plans as the limit on concurrent moves requires. The moves of `buckets` in `view`
+/// that are among `routes`, or have switched without arriving, are awaited first and not submitted again.
+fn move_buckets(
+    session: &Session,
+    signer: &str,
+    (view, buckets): (&ControlView, &[BucketId]),
+    routes: &[BucketMove],
+    waits: bool,
+) -> Result<()> {
+    let has_switched = |route: &BucketMove| view.ownership.get_owner(route.bucket) == route.destination;
+    let unfinished: Vec<_> = (view.moves.iter().map(|status| status.route))
+        .filter(|route| routes.contains(route) || (buckets.contains(&route.bucket) && has_switched(route)))
+        .collect();
+    if waits && !unfinished.is_empty() {
+        wait_for_moves(session, &unfinished)?;
+    }
+    let new_routes: Vec<_> = routes.iter().copied().filter(|route| !unfinished.contains(route)).collect();
     let limit = session.client.network().genesis.parameters.max_concurrent_moves.max(1) as usize;
-    for routes in routes.chunks(if waits { limit } else { usize::MAX }) {
+    for routes in new_routes.chunks(if waits { limit } else { usize::MAX }) {
         submit_action(session, signer, PlanAction::Move(routes.to_vec()))?;
         if waits {
             wait_for_moves(session, routes)?;
@@ -171,7 +186,14 @@ pub fn run(Arguments { command, from, mut network }: Arguments) -> Result<()> {
             return show::preview(&session, &view, &build_routes(&session, &view, &moves)?);
         }
         Command::Submit { moves, no_wait } => {
-            return move_buckets(&session, &from, &build_routes(&session, &view, &moves)?, !no_wait);
+            let buckets = resolve_buckets(&session, &moves.buckets)?;
+            return move_buckets(
+                &session,
+                &from,
+                (&view, &buckets),
+                &build_routes(&session, &view, &moves)?,
+                !no_wait,
+            );
         }
         Command::Spread { buckets, preview } => {
             let (buckets, (ready_shards, stopped_shards)) =
@@ -185,7 +207,7 @@ pub fn run(Arguments { command, from, mut network }: Arguments) -> Result<()> {
             return if preview {
                 show::preview(&session, &view, &routes)
             } else {
-                move_buckets(&session, &from, &routes, true)
+                move_buckets(&session, &from, (&view, &buckets), &routes, true)
             };
         }
         Command::Abort { move_id } => PlanAction::Abort(MoveId(move_id)),
