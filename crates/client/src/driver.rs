@@ -80,11 +80,16 @@ impl Driver {
         Some(format!("validator {validator} at {address}: {error}"))
     }
 
-    /// Returns the cause of a new refusal of the credential, once f+1 validators of one shard give it. Until then,
-    /// it asks the shard's other validators.
+    /// Like [`Self::take_credential_refusals`], for a caller that uses one shard.
     pub fn take_credential_refusal(&mut self) -> Option<CredentialError> {
+        self.take_credential_refusals().pop().map(|(_, cause)| cause)
+    }
+
+    /// Returns each shard with a new refusal of the credential, once f+1 of its validators give the same cause. Until then,
+    /// it asks the shard's other validators.
+    pub fn take_credential_refusals(&mut self) -> Vec<(ShardId, CredentialError)> {
         let size = self.core.network().committee_size;
-        std::mem::take(&mut self.refused_shards).into_iter().find_map(|shard| {
+        let refusals = std::mem::take(&mut self.refused_shards).into_iter().filter_map(|shard| {
             let mut causes = Vec::new();
             for validator in size.members().iter().map(|index| ValidatorId { shard, index }) {
                 match self.endpoint.get_last_error(validator, Lane::Data) {
@@ -93,8 +98,9 @@ impl Driver {
                 }
             }
             let count_refusals = |cause| causes.iter().filter(|other| **other == cause).count();
-            causes.iter().copied().find(|cause| count_refusals(*cause) > size.max_faulty())
-        })
+            Some((shard, causes.iter().copied().find(|cause| count_refusals(*cause) > size.max_faulty())?))
+        });
+        refusals.collect()
     }
 
     /// Sends what is queued, waits at most `max_wait` for input or a timer, and processes it. The caller then

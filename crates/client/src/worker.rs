@@ -165,8 +165,9 @@ impl Worker {
                     handler(Ok(event));
                 }
             }
-            if let Some(cause) = self.driver.take_credential_refusal() {
-                for call in self.calls.keys().copied().collect::<Vec<_>>() {
+            for (shard, cause) in self.driver.take_credential_refusals() {
+                let calls = self.calls.keys().filter(|call| self.driver.core.is_waiting_for(**call, shard));
+                for call in calls.copied().collect::<Vec<_>>() {
                     self.driver.core.cancel(call);
                     self.finish(call, Some(Err(ClientError::CredentialRefused(cause))));
                 }

@@ -14,7 +14,7 @@ const CYCLE_DELAY: Micros = 250_000;
 
 pub struct Follower {
     call: CallId,
-    shard: ShardId,
+    pub shard: ShardId,
     next_height: Height,
     /// The validator asked last, and when the next one is. It is `None` while the caller has not taken a page.
     request: Option<(ValidatorIndex, Micros)>,

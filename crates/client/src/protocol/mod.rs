@@ -101,6 +101,14 @@ impl ClientCore {
             - internal_count
     }
 
+    /// Returns whether `call` needs an answer of `shard` next.
+    pub(crate) fn is_waiting_for(&self, call: CallId, shard: ShardId) -> bool {
+        self.submissions.get_awaited_shard(call, &self.context) == Some(shard)
+            || self.reads.calls.get_shard(call) == Some(shard)
+            || self.followers.get(&call).is_some_and(|follower| follower.shard == shard)
+            || self.status_calls.get(&call).is_some_and(|(validator, _)| validator.shard == shard)
+    }
+
     pub fn get_counters(&self) -> ClientCounters {
         self.context.counters
     }

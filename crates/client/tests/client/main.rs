@@ -4,6 +4,7 @@
 
 mod allocation;
 mod blocks;
+mod credentials;
 mod id_clock;
 mod key_file;
 mod ledger;

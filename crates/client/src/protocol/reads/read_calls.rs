@@ -199,6 +199,10 @@ impl ReadCalls {
         self.calls.contains_key(call)
     }
 
+    pub fn get_shard(&self, call: CallId) -> Option<ShardId> {
+        self.calls.get(&call).map(|read| read.shard)
+    }
+
     pub(super) fn get_query(&self, call: CallId) -> Option<&Query> {
         self.calls.get(&call).map(|read| &read.query)
     }

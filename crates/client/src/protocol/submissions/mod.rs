@@ -12,8 +12,8 @@ use deferred::{DeferredCall, DeferredCalls};
 use foldhash::HashMap;
 use mojave_crypto::{MultiProof, Signature};
 use mojave_types::{
-    AccountId, Certificate, Entry, MAX_CERTIFICATE_DESCENDANTS, Micros, Refusal, RequestKey, SignedRequest,
-    ValidatorId,
+    AccountId, Certificate, Entry, MAX_CERTIFICATE_DESCENDANTS, Micros, Refusal, RequestKey, ShardId,
+    SignedRequest, ValidatorId,
 };
 pub use submission::Submission;
 use submission::get_test_token;
@@ -117,6 +117,15 @@ impl Submissions {
     /// Returns the validator to which the newest call of `key` last sent it.
     pub fn find_validator(&self, key: &RequestKey) -> Option<ValidatorId> {
         Some(self.calls.get(*self.by_key.get(key)?)?.get_sender_validator())
+    }
+
+    /// Returns the shard from which `call` needs its next entry.
+    pub fn get_awaited_shard(&self, call: CallId, context: &Context) -> Option<ShardId> {
+        let submission = self.calls.get(call)?;
+        Some(match submission.has_recipient {
+            true => submission.get_awaited_shard(context),
+            false => submission.get_sender_validator().shard,
+        })
     }
 
     pub fn handle_entries(&mut self, reply: Reply, frame_bytes: usize, context: &mut Context) {
