@@ -11,6 +11,13 @@ The source withholds `CaughtUp` and sends `TimeProbe` until a sample excludes th
 
 **Cost.** One more round trip if the source sent the destination nothing for 5 s before `Ready`, and three more if every hop takes over 5 s.
 
-**Limit.** Messages that always take longer than a lead cannot distinguish it from a delay, so the fourth inconclusive sample is accepted. A sample from a destination's commit whose timestamp is stale understates the lead by as much.
+**Open.** Messages that always take longer than a lead cannot distinguish it from a delay, so the fourth inconclusive sample is accepted. A sample from a destination's commit whose timestamp is stale understates the lead by as much.
+
+| Option | Result |
+|---|---|
+| Abort at the fourth inconclusive sample (tried) | It finds the lead, but aborts every move between equal clocks at a delay of 6 s, and from a source that keeps pausing |
+| Subtract half of the round trip (on paper) | A lead of 20 s with delays of 1 s and 21 s gives the same samples as no lead with delays of 21 s and 1 s |
+| Require a second accepted sample (on paper) | Every move takes another round trip, and that commit can be stale too. Until a current one, the destination's ledger time has no lead. |
 
 **Tests.** `outage_of_the_source_does_not_hide_a_lead` and `move_ends_if_every_message_is_delayed_by_more_than_the_clock_skew`.
+`slow_samples_do_not_hide_a_lead` and `stale_timestamp_of_the_destination_does_not_hide_a_lead` are expected to fail.

@@ -15,3 +15,4 @@ and ends as `outcome_unknown` only if that is still not final.
 **Limit.** A receipt or outcome that a third shard must forward after a move gets only the fixed time. If that shard is stopped, the call ends as `outcome_unknown`, and a later resend gets the outcome.
 
 **Tests.** `calls_await_a_returned_outcome_while_either_channel_is_stalled` and `segment_counts_show_a_receipt_and_its_returned_outcome_in_transit`.
+`resend_awaits_an_outcome_that_a_third_shard_must_forward` is expected to fail.

@@ -149,6 +149,26 @@ fn calls_await_a_returned_outcome_while_either_channel_is_stalled() {
     }
 }
 
+/// See journal/paused-sender-got-outcome-unknown.md.
+#[test]
+#[should_panic(expected = "Refused(OutcomeUnknown)")]
+fn resend_awaits_an_outcome_that_a_third_shard_must_forward() {
+    let mut world = World::new();
+    let request = world.sign_transfer(build_account(1, 0), build_account(2, 1));
+    let key = request.request.key;
+    world.ledger_times_ms[1] = world.now / 1000 + LEAD_MS;
+    world.set_behavior(10, Behavior::Refuse(Refusal::OutcomeUnknown));
+    world.behaviors.retain(|validator, _| validator.shard == ShardId(1));
+    world.core.submit(request.clone(), world.now).unwrap();
+    world.run_for(1_000_000);
+    let resend = world.core.submit(request, world.now).unwrap();
+    // The outcome is delayed, while the channels between the two shards are empty.
+    world.run_for(30_000_000);
+    let record = world.ledgers[0].records.get_mut(&(key, key.account)).unwrap();
+    (record.status, record.next_hop) = (Status::Settled, None);
+    assert_eq!(world.wait_for_outcome(resend).map(|outcome| outcome.status()), Ok(Status::Settled));
+}
+
 #[test]
 fn first_submission_ends_with_the_retention_of_its_id_if_the_recipient_has_pruned_the_outcome() {
     let mut world = World::new();

@@ -402,3 +402,37 @@ fn move_ends_if_every_message_is_delayed_by_more_than_the_clock_skew() {
         test.verify_history();
     }
 }
+
+/// Starts a move to shard 2, whose clocks are `lead_ms` fast.
+fn start_staging_with_lead(lead_ms: u64) -> (TestNetwork, BucketId) {
+    let mut test = TestNetwork::new(3);
+    test.now_ms += lead_ms;
+    test.clock_lags_ms = vec![lead_ms, lead_ms, 0];
+    let bucket = start_staging(&mut test);
+    (test, bucket)
+}
+
+/// See journal/outage-hid-destination-lead.md.
+#[test]
+#[should_panic(expected = "the bucket moved to the shard that is ahead")]
+fn slow_samples_do_not_hide_a_lead() {
+    let (mut test, bucket) = start_staging_with_lead(20_000);
+    finish_move_slowly(&mut test, bucket, 16_000, 0);
+    assert_ne!(test.find_active_shard(bucket), Some(2), "the bucket moved to the shard that is ahead");
+}
+
+/// See journal/outage-hid-destination-lead.md.
+#[test]
+#[should_panic(expected = "the bucket moved to the shard that is ahead")]
+fn stale_timestamp_of_the_destination_does_not_hide_a_lead() {
+    let mut test = TestNetwork::new(3);
+    test.now_ms += 20_000;
+    // The clocks of shard 2 are 20 s fast, and its timestamps are as stale until it has sent its sample.
+    test.clock_lags_ms = vec![20_000; 3];
+    let bucket = start_staging(&mut test);
+    assert!(test.attest(2) && test.relay(2, 1) && test.relay(1, 0));
+    test.clock_lags_ms[2] = 0;
+    test.commit(2, vec![Item::Tick]);
+    test.drain();
+    assert_ne!(test.find_active_shard(bucket), Some(2), "the bucket moved to the shard that is ahead");
+}
