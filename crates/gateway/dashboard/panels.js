@@ -31,7 +31,7 @@ function createTile(title, value, detail, className = "") {
 
 /** @param {string} title @param {object | undefined} balance */
 function createBalanceTile(title, balance) {
-  if (!balance) return createTile(title, "Unknown", "A shard has no quorum", "warning");
+  if (!balance) return createTile(title, "Unknown", "A shard has no quorum or is starting", "warning");
   const total = String(BigInt(balance.held) + BigInt(balance.in_flight));
   if (!balance.is_conserved) {
     return createTile(

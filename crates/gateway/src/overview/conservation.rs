@@ -37,14 +37,40 @@ pub struct Conservation {
 }
 
 impl Conservation {
-    /// Returns `None` unless every shard has answered.
+    /// Returns `None` unless every shard has answered with a header of one generation. A restore resets the totals.
     pub fn new(network: &Network, sample: &Sample) -> Option<Self> {
-        let totals: Vec<_> =
-            sample.shards.iter().map(|shard| Some(shard.header.as_ref()?.totals)).collect::<Option<_>>()?;
+        let headers: Vec<_> =
+            sample.shards.iter().map(|shard| shard.header.as_ref()).collect::<Option<_>>()?;
+        if headers.iter().any(|header| header.epoch.get_generation() != headers[0].epoch.get_generation()) {
+            return None;
+        }
+        let totals: Vec<_> = headers.iter().map(|header| header.totals).collect();
         let issued_count = totals.iter().map(|shard| i128::from(shard.issued_tickets)).sum();
         Some(Self {
             money: Balance::new(&totals, network.genesis.compute_supply() as i128, |value| value.money),
             tickets: Balance::new(&totals, issued_count, |value| value.tickets),
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mojave_types::testing::build_genesis;
+    use mojave_types::{BlockHeader, Epoch};
+
+    use super::*;
+    use crate::overview::sample::ShardSample;
+
+    #[test]
+    fn totals_of_different_generations_are_not_added() {
+        let network = Network::new(build_genesis(2, 4)).unwrap();
+        for (epochs, is_known) in [([0, 1], true), ([0, u64::MAX], false), ([u64::MAX; 2], true)] {
+            let shards = epochs.map(|epoch| ShardSample {
+                header: Some(BlockHeader { epoch: Epoch(epoch), ..BlockHeader::default() }),
+                ..ShardSample::default()
+            });
+            let sample = Sample { control: None, shards: shards.into() };
+            assert_eq!(Conservation::new(&network, &sample).is_some(), is_known, "epochs {epochs:?}");
+        }
     }
 }

@@ -48,7 +48,7 @@ pub struct Overview {
     shards: Vec<ShardOverview>,
     /// Null unless shard 0 answered.
     control: Option<ControlOverview>,
-    /// Null unless every shard answered.
+    /// Null unless every shard answered, and briefly at the first start after a restore.
     conservation: Option<Conservation>,
     /// The newest one, if no validator of its shard answers, which may be the gateway's own fault.
     connection_error: Option<String>,
