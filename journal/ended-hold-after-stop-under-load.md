@@ -6,8 +6,8 @@
 
 **Cause.** The [guard](expired-hold-after-stop.md) ended with the first entry after the start, so that a shard with fast clocks goes on serving new holds. Requests that were undecided at the stop, and restored receipts, are such entries too.
 
-**Fix.** It ends only with an entry whose id and block are both over 10 s after the stop, and which is no restored receipt.
+**Fix.** It ends only with an [item that it would refuse](ended-hold-stopped-payments.md), whose id and block are both over 10 s after the stop. A restored receipt is no item.
 
 **Cost.** If clocks are over 10 minutes fast at a start, a hold from the first 10 s after the stop also makes the shard wait until they are corrected.
 
-**Test.** `only_a_request_from_after_a_stop_hides_the_end_of_a_hold`.
+**Test.** `only_a_refusable_request_from_after_the_stop_ends_the_guard`.

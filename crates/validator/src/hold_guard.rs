@@ -98,9 +98,39 @@ impl HoldGuard {
 
     /// Returns whether it has not ended, and a hold ends within `downtime_ms`.
     pub fn is_active(&self, downtime_ms: &Range<u64>, executor: &Executor) -> bool {
-        // With that start, no executed payment hides the hold. Only the first call after a start or after the arrival of a bucket
-        // reads the disk.
-        !self.has_ended(downtime_ms)
-            && allow_blocking_reads(|| executor.has_hold_end_in(&(downtime_ms.end..downtime_ms.end)))
+        // Only the first call after a start or after the arrival of a bucket reads the disk.
+        !self.has_ended(downtime_ms) && allow_blocking_reads(|| executor.has_hold_end_by(downtime_ms.end))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mojave_types::{UnverifiedItems, VerifierQuorum};
+
+    use super::*;
+    use crate::test_support::{START, create_config, sign_transfer};
+
+    #[test]
+    fn only_a_refusable_request_from_after_the_stop_ends_the_guard() {
+        let (config, id_time_ms) = (create_config(), START / 1000);
+        let size = config.network.committee_size;
+        let payment = sign_transfer(&config, 1);
+        let mut cancellation = payment.clone();
+        cancellation.request.operation = Operation::CancelEvent { event_number: 1 };
+        let (earlier_ms, later_ms) = (id_time_ms - 30_000, id_time_ms + 30_000);
+        for (request, stop_time_ms, commit_time_ms, has_ended) in [
+            (Some(&cancellation), earlier_ms, id_time_ms, true),
+            (Some(&cancellation), id_time_ms, later_ms, false),
+            (Some(&cancellation), earlier_ms, earlier_ms, false),
+            (Some(&payment), earlier_ms, id_time_ms, false),
+            // Restored receipts execute without an item.
+            (None, earlier_ms, id_time_ms, false),
+        ] {
+            let items = UnverifiedItems::new(request.cloned().map(Item::Request).into_iter().collect())
+                .accept(VerifierQuorum::new(size.members(), size).unwrap());
+            let (mut guard, downtime_ms) = (HoldGuard::default(), stop_time_ms..u64::MAX);
+            guard.observe_commit(&[items], commit_time_ms, Some(downtime_ms.clone()));
+            assert_eq!(guard.has_ended(&downtime_ms), has_ended, "{request:?} at {commit_time_ms}");
+        }
     }
 }

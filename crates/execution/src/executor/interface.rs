@@ -19,9 +19,6 @@ use crate::query::HoldTimes;
 use crate::routing;
 use crate::sealed_lookup::SealedLookup;
 
-/// The requests that were undecided at a stop have ids, or else blocks, within this time after the last durable one.
-const STOP_TIME_MARGIN_MS: u64 = 10_000;
-
 impl Executor {
     /// Tells the executor that the snapshot at `height` is in the store, so that its rows may leave memory.
     pub fn confirm_flush(&mut self, height: Height) {
@@ -82,16 +79,10 @@ impl Executor {
         self.block.expiry_ticks.get_next_time_ms()
     }
 
-    /// Returns whether a hold has ended in `downtime_ms`, the time since a long stop, and no later request has executed.
-    /// Such a request shows that the shard serves at the held time. It may read the store.
-    pub fn has_hold_end_in(&self, downtime_ms: &Range<u64>) -> bool {
-        let ledger_time_ms = self.get_header().ledger_time_ms;
-        self.entry_time_ms <= downtime_ms.start.saturating_add(STOP_TIME_MARGIN_MS)
-            && self
-                .block
-                .hold_ends
-                .find_next_ms(&self.state, ledger_time_ms)
-                .is_some_and(|end_ms| end_ms <= downtime_ms.end)
+    /// Returns whether a hold ends after ledger time and by `time_ms`. It may read the store.
+    pub fn has_hold_end_by(&self, time_ms: u64) -> bool {
+        let next_end_ms = self.block.hold_ends.find_next_ms(&self.state, self.get_header().ledger_time_ms);
+        next_end_ms.is_some_and(|end_ms| end_ms <= time_ms)
     }
 
     /// Returns how many rows requests and queries have read. It wraps around.

@@ -77,10 +77,6 @@ pub struct Executor {
     snapshots: SnapshotSchedule,
     history: VersionHistory,
     preloads: PreloadQueue,
-    /// The latest time that both the id and the block of an entry have reached, or that of the snapshot that it was opened on.
-    /// It samples one entry per block, and no commit with restored receipts.
-    entry_time_ms: u64,
-    has_commit_restored_receipts: bool,
 
     // The remaining fields are empty between commits.
     finished_blocks: Vec<ExecutedBlock>,
@@ -112,8 +108,6 @@ impl Executor {
             lead_certificate: load_optional_row(&*store, RowKey::for_lead_certificate()),
             ledger_leads: load_optional_row(&*store, RowKey::for_ledger_leads()),
             restored_receipts: load_optional_row(&*store, RowKey::for_restored_receipt_range()),
-            entry_time_ms: header.ledger_time_ms,
-            has_commit_restored_receipts: false,
             system_config: system.config,
             protocol: ProtocolVersion::LATEST.get_config(),
             supported_version: ProtocolVersion::LATEST,
@@ -186,8 +180,7 @@ impl Executor {
         if self.awaits_first_block() {
             self.start_generation();
         }
-        self.has_commit_restored_receipts = !self.restored_receipts.is_empty();
-        if self.has_commit_restored_receipts {
+        if !self.restored_receipts.is_empty() {
             self.deliver_restored_receipts();
         }
         self.resume_early_segments()?;
@@ -407,10 +400,6 @@ impl Executor {
         self.source.capture_changed_rows(&mut self.state, &mut self.channels);
         let block = self.block.finish_block(&mut self.state, &mut self.channels);
         self.snapshots.count_block(&self.network.genesis.parameters, &block);
-        if !block.entries.is_empty() && !self.has_commit_restored_receipts {
-            let id_time_ms = block.entries.get_key(0).id.timestamp_ms();
-            self.entry_time_ms = self.entry_time_ms.max(id_time_ms.min(block.header.ledger_time_ms));
-        }
         self.finished_blocks.push(block);
         self.publish_version();
     }

@@ -251,8 +251,8 @@ fn ends_of_holds_are_known_after_a_move_and_after_a_restore() {
         let mut test = TestNetwork::new(2);
         let [owner, other] = test.get_wallets();
         let has_hold_end = |test: &mut TestNetwork, shard, duration_ms| {
-            let downtime_ms = test.now_ms..test.now_ms + duration_ms;
-            test.get_executor(shard).has_hold_end_in(&downtime_ms)
+            let time_ms = test.now_ms + duration_ms;
+            test.get_executor(shard).has_hold_end_by(time_ms)
         };
         assert!(!has_hold_end(&mut test, 0, HOLD_MS) && !has_hold_end(&mut test, 1, HOLD_MS));
         if is_seat_hold {
@@ -280,27 +280,4 @@ fn ends_of_holds_are_known_after_a_move_and_after_a_restore() {
             [false, true]
         );
     }
-}
-
-#[test]
-fn only_a_request_from_after_a_stop_hides_the_end_of_a_hold() {
-    let mut test = TestNetwork::new(2);
-    let [payer, other] = test.get_wallets();
-    hold_funds(&mut test, payer, other, 1).unwrap();
-    let downtime_ms = test.now_ms..test.now_ms + HOLD_MS;
-    let payment = Operation::Transfer { to: payer, amount: 1 };
-    let undecided = test.sign(payer, payment.clone());
-    // The other shard has run for longer, and its receipt is in transit at the restore.
-    test.now_ms += 30_000;
-    let in_transit = test.sign(other, payment.clone());
-    assert_eq!(test.submit(&in_transit).unwrap().status, Status::Saved);
-    let replay = test.replay_blocks(&[usize::MAX; 2], |_| 0);
-    test.restore_from(&replay);
-    test.commit(0, vec![Item::Tick]);
-    assert_eq!(test.get_final_entry(in_transit.request.key).status, Settled);
-    assert!(test.get_executor(0).has_hold_end_in(&downtime_ms), "after the restored receipt");
-    assert_eq!(test.settle(&undecided).status, Settled);
-    assert!(test.get_executor(0).has_hold_end_in(&downtime_ms), "after the request from before the stop");
-    assert_eq!(test.run(payer, payment), Settled);
-    assert!(!test.get_executor(0).has_hold_end_in(&downtime_ms));
 }
