@@ -1,6 +1,6 @@
 # A clock that had been set back stayed held after its correction
 
-**Found by** the tester of the clients' record.
+**Found by** the tester of the clients' record, and simulator seed 9104700 at `ca56119`, in which a batch was proposed again without end.
 
 **Symptom.** A committee's clocks were 12 minutes slow for 2 s. On an idle shard, reads then showed a hold 40 s after its end.
 
