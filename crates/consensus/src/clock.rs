@@ -78,9 +78,10 @@ impl Clock {
     pub fn set_offset(&mut self, offset_us: i64, now: Micros) {
         self.record_reached_time(self.get_timestamp_ms(now), now);
         let step_us = offset_us.saturating_sub(std::mem::replace(&mut self.offset_us, offset_us));
-        self.set_jump(self.get_unconfirmed_jump(now).saturating_add_signed(step_us));
         // The correction of a slow clock only returns to the earlier timestamps.
-        self.observe_time(now.saturating_add_signed(self.max_timestamp_offset_us) / MICROS_PER_MS, now);
+        let reached_time_ms = now.saturating_add_signed(self.max_timestamp_offset_us) / MICROS_PER_MS;
+        let jump = self.get_unconfirmed_jump(now).saturating_add_signed(step_us);
+        self.set_jump(jump.min(self.compute_lead(reached_time_ms, now)));
         if step_us.unsigned_abs() > self.max_jump {
             (self.stop_time_ms, self.client_time_ms) = (None, 0);
             self.restart_timeout(now);
@@ -191,6 +192,15 @@ mod tests {
             clock.set_offset((offset_minutes * MINUTE) as i64, now);
             assert_eq!(clock.get_unconfirmed_jump(now), offset_minutes * MINUTE);
         }
+    }
+
+    #[test]
+    fn jump_is_held_back_after_any_uptime() {
+        let mut clock = Clock::new(&Timing::default());
+        clock.observe_start(START / MICROS_PER_MS, START);
+        let now = START + 2 * Timing::default().clock_confirmation_timeout;
+        clock.set_offset(20 * MINUTE as i64, now);
+        assert_eq!(clock.get_unconfirmed_jump(now), 20 * MINUTE);
     }
 
     #[test]
