@@ -22,6 +22,11 @@ impl CommitteeReports {
     /// A status call's deadline follows only the round trips measured so far, which may be those of nearer validators. So if
     /// timeouts leave a committee without a quorum of answers, it asks again, up to the client's timeout.
     pub fn fetch_all(client: &Client) -> Vec<Self> {
+        Self::fetch_all_within(client, Duration::MAX)
+    }
+
+    /// Like [`Self::fetch_all`], but does not ask again after `max_wait`.
+    pub fn fetch_all_within(client: &Client, max_wait: Duration) -> Vec<Self> {
         let started_at = Instant::now();
         let awaits_quorum = |replies: &StatusReplies| {
             replies.iter().filter(|(_, reply)| reply.is_ok()).count()
@@ -30,7 +35,7 @@ impl CommitteeReports {
         };
         let mut replies = fetch_statuses(client);
         while replies.iter().any(awaits_quorum)
-            && started_at.elapsed() < Duration::from_micros(client.get_timeout())
+            && started_at.elapsed() < Duration::from_micros(client.get_timeout()).min(max_wait)
         {
             replies = fetch_statuses(client);
         }

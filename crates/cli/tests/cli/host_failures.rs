@@ -1,8 +1,10 @@
 //! A host, and the operator's commands, after an interruption, a halt, an upgrade or the loss of a shard.
 
 use std::fs;
+use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
+use std::time::Duration;
 
 use mojave_types::{Network, ShardId};
 use rustix::process::Signal;
@@ -115,17 +117,78 @@ fn validator_with_a_wrong_balance_halts_and_stays_down_until_its_data_is_moved_a
     run_host(&|_| wait_for_ready_counts(&shell, &[4]));
 }
 
-#[test]
-fn plans_avoid_a_stopped_shard_and_the_planner_aborts_a_move_to_it() {
-    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
-    let shell = Shell(directory.path());
-    create_host(&shell, 3);
+fn start_host_without_shard_2(shell: &Shell) -> Background {
+    create_host(shell, 3);
     (0..4).for_each(|index| {
         fs::remove_dir_all(shell.0.join(format!("mojave-network/validators/2-{index}"))).unwrap()
     });
     expect_success(shell.0, &INITIALIZE);
-    let _host = Background::spawn(create_command(shell.0, &INITIALIZE[..3]).env("RUST_LOG", "off"));
-    wait_for_ready_counts(&shell, &[4, 4, 0]);
+    let host = Background::spawn(create_command(shell.0, &INITIALIZE[..3]).env("RUST_LOG", "off"));
+    wait_for_ready_counts(shell, &[4, 4, 0]);
+    host
+}
+
+/// Listens on the addresses of shard 2 and never answers, like paused validators.
+fn bind_shard_2(shell: &Shell) -> Vec<TcpListener> {
+    let network = mojave_node::load_network(shell.0.join("mojave-network/genesis.json")).unwrap();
+    let validators = network.genesis.committees[2].validators.iter();
+    validators.map(|validator| TcpListener::bind(&validator.address).unwrap()).collect()
+}
+
+#[test]
+fn spread_waits_for_the_unfinished_moves_of_its_buckets() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _host = start_host_without_shard_2(&shell);
+    shell.run("plan submit 0 3 6 9 --to 1 --no-wait");
+    let spread = shell.run("plan spread 0 3 6 9");
+    assert!(shell.run("plan show")["moves"][0].is_null());
+    let destinations: Vec<_> =
+        spread["moves"].as_array().unwrap().iter().map(|route| &route["destination"]).collect();
+    assert_eq!(destinations, [0, 0]);
+}
+
+#[test]
+fn submit_to_the_source_of_an_unfinished_move_fails() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _host = start_host_without_shard_2(&shell);
+    shell.run("plan submit 3 --to 2 --no-wait");
+    shell.expect_error("plan submit 3 --to 0", "bucket 3 is moving from shard 0 to shard 2");
+}
+
+#[test]
+fn spread_plans_from_the_view_after_its_wait_for_a_silent_shard() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _host = start_host_without_shard_2(&shell);
+    let listeners = bind_shard_2(&shell);
+    let mut spread = Background::start(shell.0, &split_words("plan spread 0 3 6 9"));
+    // The command is waiting for shard 2 by then.
+    std::thread::sleep(Duration::from_secs(2));
+    shell.run("plan submit 0 3 6 9 --to 1");
+    drop(listeners);
+    let (is_success, output) = spread.wait();
+    assert!(is_success && output.contains("moved 2 buckets"), "{output}");
+}
+
+#[test]
+fn spread_does_not_await_a_silent_shard_for_an_unlimited_timeout() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _host = start_host_without_shard_2(&shell);
+    let _listeners = bind_shard_2(&shell);
+    let mut spread = Background::start(shell.0, &split_words("plan spread 0 3 6 9 --timeout 1000000"));
+    wait_until("the spread exits", || spread.child.try_wait().unwrap().is_some());
+    let (is_success, output) = spread.wait();
+    assert!(is_success && output.contains("moved 2 buckets"), "{output}");
+}
+
+#[test]
+fn plans_avoid_a_stopped_shard_and_the_planner_aborts_a_move_to_it() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _host = start_host_without_shard_2(&shell);
 
     let spread = shell.run("plan spread 0 3 6 9");
     let destinations: Vec<_> =

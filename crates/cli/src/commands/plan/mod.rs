@@ -7,7 +7,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use mojave_planner::spread_buckets;
 use mojave_types::{
-    BUCKET_COUNT, BucketId, BucketMove, ControlView, MAX_CLOCK_SKEW_MS, MoveId, PlanAction, ShardId,
+    BUCKET_COUNT, BucketId, BucketMove, ControlView, MAX_CLOCK_SKEW_MS, MoveId, MoveStatus, PlanAction,
+    ShardId,
 };
 use serde_json::json;
 
@@ -91,18 +92,31 @@ fn resolve_buckets(session: &Session, texts: &[String]) -> Result<Vec<BucketId>>
     Ok(buckets.collect::<Result<std::collections::BTreeSet<_>>>()?.into_iter().collect())
 }
 
-/// Leaves out the buckets that the destination owns already.
+/// Leaves out the buckets that the destination owns already. It fails if one of them is moving to another shard.
 fn build_routes(session: &Session, view: &ControlView, moves: &MoveArguments) -> Result<Vec<BucketMove>> {
     let (destination, shard_count) = (ShardId(moves.to), session.client.network().shard_count());
     ensure!(destination.index() < shard_count, "--to must be below {shard_count}, got {destination}");
     let to_route = |bucket| BucketMove { bucket, source: view.ownership.get_owner(bucket), destination };
-    let routes = resolve_buckets(session, &moves.buckets)?.into_iter().map(to_route);
-    Ok(routes.filter(|route| route.source != destination).collect())
+    let buckets = resolve_buckets(session, &moves.buckets)?;
+    for MoveStatus { id, route, .. } in &view.moves {
+        ensure!(
+            !buckets.contains(&route.bucket)
+                || route.source != destination
+                || view.ownership.get_owner(route.bucket) != destination,
+            "bucket {} is moving from shard {destination} to shard {}; wait for it, or run `mojave plan abort {}`",
+            route.bucket.0,
+            route.destination,
+            id.0
+        );
+    }
+    Ok(buckets.into_iter().map(to_route).filter(|route| route.source != destination).collect())
 }
 
 /// Returns the shards with a quorum of ready validators, and the others.
 fn partition_shards(session: &Session) -> (Vec<ShardId>, Vec<ShardId>) {
-    let committees = CommitteeReports::fetch_all(&session.client);
+    // `--timeout` must cover the moves, so it can be far longer than a status takes.
+    let max_wait = session.options.get_explicit_timeout().map_or(Duration::MAX, |_| DEFAULT_TIMEOUT);
+    let committees = CommitteeReports::fetch_all_within(&session.client, max_wait);
     session.client.network().shards().partition(|shard| committees[shard.index()].has_quorum())
 }
 
@@ -147,21 +161,17 @@ fn wait_for_moves(session: &Session, routes: &[BucketMove]) -> Result<()> {
     }
 }
 
-/// Submits `routes` in as many consecutive plans as the limit on concurrent moves requires. The moves of `buckets` in `view`
-/// that are among `routes`, or have switched without arriving, are awaited first and not submitted again.
+/// Submits `routes` in as many consecutive plans as the limit on concurrent moves requires. The moves in
+/// `unfinished` are awaited first and not submitted again.
 fn move_buckets(
     session: &Session,
     signer: &str,
-    (view, buckets): (&ControlView, &[BucketId]),
+    unfinished: &[BucketMove],
     routes: &[BucketMove],
     waits: bool,
 ) -> Result<()> {
-    let has_switched = |route: &BucketMove| view.ownership.get_owner(route.bucket) == route.destination;
-    let unfinished: Vec<_> = (view.moves.iter().map(|status| status.route))
-        .filter(|route| routes.contains(route) || (buckets.contains(&route.bucket) && has_switched(route)))
-        .collect();
     if waits && !unfinished.is_empty() {
-        wait_for_moves(session, &unfinished)?;
+        wait_for_moves(session, unfinished)?;
     }
     let new_routes: Vec<_> = routes.iter().copied().filter(|route| !unfinished.contains(route)).collect();
     let limit = session.client.network().genesis.parameters.max_concurrent_moves.max(1) as usize;
@@ -176,6 +186,32 @@ fn move_buckets(
     session.options.print(text, json!({ "result": result, "moves": routes }))
 }
 
+/// Returns the routes in `moves` that take one of `buckets` from one of `shards` to another.
+fn list_routes_between(moves: &[MoveStatus], buckets: &[BucketId], shards: &[ShardId]) -> Vec<BucketMove> {
+    let routes = moves.iter().map(|status| status.route).filter(|route| buckets.contains(&route.bucket));
+    routes.filter(|route| shards.contains(&route.source) && shards.contains(&route.destination)).collect()
+}
+
+/// Plans from a view that is read after the waits for the statuses and for the unfinished moves of `buckets`.
+fn run_spread(session: &Session, signer: &str, buckets: &[BucketId], is_preview: bool) -> Result<()> {
+    let (ready_shards, stopped_shards) = partition_shards(session);
+    for shard in stopped_shards {
+        print_notice(format_args!("warning: shard {shard} has no quorum, so no bucket moves to or from it"));
+    }
+    let mut view = session.client.get_control_view().wait()?;
+    let unfinished = list_routes_between(&view.moves, buckets, &ready_shards);
+    if !is_preview && !unfinished.is_empty() {
+        wait_for_moves(session, &unfinished)?;
+        view = session.client.get_control_view().wait()?;
+    }
+    let routes = spread_buckets(session.client.network(), &view, buckets, &ready_shards);
+    if is_preview {
+        show::preview(session, &view, &routes)
+    } else {
+        move_buckets(session, signer, &[], &routes, true)
+    }
+}
+
 pub fn run(Arguments { command, from, mut network }: Arguments) -> Result<()> {
     network.credential.set_default_path(network.get_names().get_key_path(&from));
     let session = network.connect()?;
@@ -187,28 +223,18 @@ pub fn run(Arguments { command, from, mut network }: Arguments) -> Result<()> {
         }
         Command::Submit { moves, no_wait } => {
             let buckets = resolve_buckets(&session, &moves.buckets)?;
-            return move_buckets(
-                &session,
-                &from,
-                (&view, &buckets),
-                &build_routes(&session, &view, &moves)?,
-                !no_wait,
-            );
+            let routes = build_routes(&session, &view, &moves)?;
+            let has_switched =
+                |route: &BucketMove| view.ownership.get_owner(route.bucket) == route.destination;
+            let unfinished: Vec<_> = (view.moves.iter().map(|status| status.route))
+                .filter(|route| {
+                    routes.contains(route) || (buckets.contains(&route.bucket) && has_switched(route))
+                })
+                .collect();
+            return move_buckets(&session, &from, &unfinished, &routes, !no_wait);
         }
         Command::Spread { buckets, preview } => {
-            let (buckets, (ready_shards, stopped_shards)) =
-                (resolve_buckets(&session, &buckets)?, partition_shards(&session));
-            for shard in stopped_shards {
-                print_notice(format_args!(
-                    "warning: shard {shard} has no quorum, so no bucket moves to or from it"
-                ));
-            }
-            let routes = spread_buckets(session.client.network(), &view, &buckets, &ready_shards);
-            return if preview {
-                show::preview(&session, &view, &routes)
-            } else {
-                move_buckets(&session, &from, (&view, &buckets), &routes, true)
-            };
+            return run_spread(&session, &from, &resolve_buckets(&session, &buckets)?, preview);
         }
         Command::Abort { move_id } => PlanAction::Abort(MoveId(move_id)),
         Command::Pin { bucket } => {
@@ -222,4 +248,22 @@ pub fn run(Arguments { command, from, mut network }: Arguments) -> Result<()> {
     };
     let verdict = submit_action(&session, &from, action)?;
     session.options.print(show::describe_verdict(&verdict), &verdict)
+}
+
+#[cfg(test)]
+mod tests {
+    use mojave_types::MovePhase;
+
+    use super::*;
+
+    #[test]
+    fn spread_awaits_no_switched_move_of_a_stopped_shard() {
+        let moves = [(0, 1, 2), (1, 2, 1), (2, 0, 1), (3, 0, 1)].map(|(bucket, source, destination)| {
+            let (source, destination) = (ShardId(source), ShardId(destination));
+            let route = BucketMove { bucket: BucketId(bucket), source, destination };
+            MoveStatus { id: MoveId(bucket.into()), route, phase: MovePhase::Switched, started_at_ms: 0 }
+        });
+        let routes = list_routes_between(&moves, &[0, 1, 2].map(BucketId), &[0, 1].map(ShardId));
+        assert_eq!(routes, [moves[2].route]);
+    }
 }
