@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use mojave_network::Waker;
-use mojave_types::{Micros, ValidatorId};
+use mojave_types::{CredentialError, Micros, ShardId, ValidatorId};
 
 use crate::{CallId, ClientCore, ClientError, ClientEvent, Driver};
 
@@ -65,6 +65,7 @@ impl Connection {
             published: (0, 0),
             calls: HashMap::default(),
             start_times: BTreeMap::new(),
+            refusals: Vec::new(),
         };
         worker.publish_measurements();
         std::thread::Builder::new().name("mojave-client".to_owned()).spawn(move || worker.run())?;
@@ -128,6 +129,14 @@ impl Drop for CallGuard {
     }
 }
 
+/// Calls that fail with `cause` if they still wait for `shard` at `deadline`.
+struct CredentialRefusal {
+    shard: ShardId,
+    cause: CredentialError,
+    calls: Vec<CallId>,
+    deadline: Micros,
+}
+
 struct Worker {
     driver: Driver,
     inbox: Arc<Mutex<Inbox>>,
@@ -136,6 +145,7 @@ struct Worker {
     calls: HashMap<CallId, (Arc<CallState>, Handler)>,
     /// The calls that need a deadline. Start times ascend with the id.
     start_times: BTreeMap<CallId, Micros>,
+    refusals: Vec<CredentialRefusal>,
 }
 
 impl Worker {
@@ -146,8 +156,10 @@ impl Worker {
             while let Some((call, _)) = self.get_first_deadline().filter(|(_, deadline)| *deadline <= now) {
                 self.finish(call, Some(Err(ClientError::Timeout { last_refusal: None })));
             }
-            let deadline_wait =
-                self.get_first_deadline().map(|(_, deadline)| Duration::from_micros(deadline - now));
+            let deadline_wait = (self.refusals.iter().map(|refusal| refusal.deadline))
+                .chain(self.get_first_deadline().map(|(_, deadline)| deadline))
+                .min()
+                .map(|deadline| Duration::from_micros(deadline.saturating_sub(now)));
             if let Err(error) =
                 self.driver.run_once(deadline_wait.unwrap_or(MAX_IDLE_WAIT).min(MAX_IDLE_WAIT))
             {
@@ -165,18 +177,36 @@ impl Worker {
                     handler(Ok(event));
                 }
             }
-            for (shard, cause) in self.driver.take_credential_refusals() {
-                let calls = self.calls.keys().filter(|call| self.driver.core.is_waiting_for(**call, shard));
-                for call in calls.copied().collect::<Vec<_>>() {
-                    self.driver.core.cancel(call);
-                    self.finish(call, Some(Err(ClientError::CredentialRefused(cause))));
-                }
-            }
+            self.fail_refused_calls();
         }
         // Dropping the handlers fails their calls with `ClientError::Stopped`.
         lock(&self.inbox).is_closed = true;
         let commands = std::mem::take(&mut lock(&self.inbox).commands);
         drop(commands);
+    }
+
+    /// A refusing shard cannot report that an account has left it, so routed calls first await a route refresh.
+    fn fail_refused_calls(&mut self) {
+        for (shard, cause) in self.driver.take_credential_refusals() {
+            let core = &mut self.driver.core;
+            let calls = self.calls.keys().copied().filter(|call| core.is_waiting_for(*call, shard));
+            let (routed_calls, calls): (Vec<_>, Vec<_>) = calls.partition(|call| core.is_routed(*call));
+            self.refusals.push(CredentialRefusal { shard, cause, calls, deadline: 0 });
+            if !routed_calls.is_empty() {
+                let deadline = core.start_rerouting(shard);
+                self.refusals.push(CredentialRefusal { shard, cause, calls: routed_calls, deadline });
+            }
+        }
+        let due: Vec<_> =
+            self.refusals.extract_if(.., |refusal| refusal.deadline <= self.driver.now()).collect();
+        for CredentialRefusal { shard, cause, calls, .. } in due {
+            for call in calls {
+                if self.driver.core.is_waiting_for(call, shard) {
+                    self.driver.core.cancel(call);
+                    self.finish(call, Some(Err(ClientError::CredentialRefused(cause))));
+                }
+            }
+        }
     }
 
     fn get_first_deadline(&self) -> Option<(CallId, Micros)> {

@@ -109,6 +109,19 @@ impl ClientCore {
             || self.status_calls.get(&call).is_some_and(|(validator, _)| validator.shard == shard)
     }
 
+    /// Returns whether a newer routing table could send `call` to another shard.
+    pub(crate) fn is_routed(&self, call: CallId) -> bool {
+        self.context.network.shard_count() > 1
+            && (self.submissions.get_awaited_shard(call, &self.context).is_some()
+                || self.reads.calls.is_routed(call))
+    }
+
+    /// Requests the routing table from any shard but `refusing_shard`. Returns the deadline for calls to follow it.
+    pub(crate) fn start_rerouting(&mut self, refusing_shard: ShardId) -> Micros {
+        self.context.refresh_routes(Some(refusing_shard));
+        self.context.add_to_now(self.get_status_timeout().min(self.get_timeout() / 2))
+    }
+
     pub fn get_counters(&self) -> ClientCounters {
         self.context.counters
     }
@@ -123,10 +136,14 @@ impl ClientCore {
         self.context.get_timeout()
     }
 
-    fn get_status_deadline(&self) -> Option<Micros> {
-        let timeout = MIN_STATUS_TIMEOUT
+    fn get_status_timeout(&self) -> Micros {
+        MIN_STATUS_TIMEOUT
             .max(self.context.max_round_trip.saturating_mul(STATUS_ROUND_TRIP_COUNT))
-            .min(self.context.get_timeout());
+            .min(self.context.get_timeout())
+    }
+
+    fn get_status_deadline(&self) -> Option<Micros> {
+        let timeout = self.get_status_timeout();
         self.status_calls.values().next().map(|(_, started_at)| started_at.saturating_add(timeout))
     }
 

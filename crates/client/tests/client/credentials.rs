@@ -7,12 +7,15 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use mojave_client::{Client, ClientConfig, ClientError};
-use mojave_network::{Endpoint, EndpointConfig, Identity, Limits};
-use mojave_types::testing::{build_genesis, derive_validator_key};
-use mojave_types::{CredentialError, Genesis, Network, Query, ShardId};
+use mojave_network::{Endpoint, EndpointConfig, Event, Identity, Limits};
+use mojave_types::testing::{build_genesis, derive_key, derive_validator_key};
+use mojave_types::{
+    AccountId, Answer, BUCKET_COUNT, ClientCredential, ClientMessage, CredentialError, Epoch, Genesis,
+    Height, Lane, Network, Ownership, Query, ServerMessage, ShardId, decode, encode,
+};
 
-#[test]
-fn refusal_by_one_shard_fails_no_call_to_another() {
+/// Returns a network of two shards that requires credentials, and its validators' listeners.
+fn bind_network() -> (Arc<Network>, Vec<TcpListener>) {
     let mut genesis = Genesis { is_test_network: false, ..build_genesis(2, 4) };
     let mut listeners = Vec::new();
     for validator in genesis.committees.iter_mut().flat_map(|committee| &mut committee.validators) {
@@ -20,7 +23,12 @@ fn refusal_by_one_shard_fails_no_call_to_another() {
         validator.address = listener.local_addr().unwrap().to_string();
         listeners.push(listener);
     }
-    let network = Arc::new(Network::new(genesis).unwrap());
+    (Arc::new(Network::new(genesis).unwrap()), listeners)
+}
+
+#[test]
+fn refusal_by_one_shard_fails_no_call_to_another() {
+    let (network, mut listeners) = bind_network();
     // Shard 0 runs until `guard` is dropped. Shard 1 never answers.
     let guard = Arc::new(());
     for (id, listener) in network.validators().zip(listeners.drain(..4)) {
@@ -45,5 +53,70 @@ fn refusal_by_one_shard_fails_no_call_to_another() {
         let result = client.read_shard(ShardId(0), Query::Header).wait();
         assert_eq!(result, Err(ClientError::CredentialRefused(CredentialError::Missing)));
     }
+    // No other shard reports a new owner for this account of shard 0.
+    let result = client.read(Query::Account(AccountId(Default::default()))).wait();
+    assert_eq!(result, Err(ClientError::CredentialRefused(CredentialError::Missing)));
     assert!(other_read.poll(&mut Context::from_waker(Waker::noop())).is_pending());
+}
+
+/// Answers like a shard 1 that owns every bucket and has no account.
+fn build_reply(frame: &[u8]) -> Option<ServerMessage> {
+    let answer_query = |query: &Query| match query {
+        Query::Ownership => {
+            let ownership = Ownership { epoch: Epoch(1), owners: vec![ShardId(1); BUCKET_COUNT] };
+            Answer::Ownership(ownership)
+        }
+        _ => Answer::Account(None),
+    };
+    Some(match decode(frame).ok()? {
+        ClientMessage::ProbeHeight { id } => ServerMessage::Height { id, executed: Height(1) },
+        ClientMessage::Read { id, queries, .. } => {
+            ServerMessage::Answers { id, answers: queries.iter().map(answer_query).collect() }
+        }
+        ClientMessage::ReadFrom { id, min_height: height, queries, .. } => {
+            ServerMessage::AnswersAt { id, height, answers: queries.iter().map(answer_query).collect() }
+        }
+        _ => return None,
+    })
+}
+
+#[test]
+fn read_follows_an_account_that_left_a_refusing_shard() {
+    let (network, listeners) = bind_network();
+    let (secret_key, guard) = (derive_key("planner"), Arc::new(()));
+    for (id, listener) in network.validators().zip(listeners) {
+        let config = EndpointConfig {
+            network: network.clone(),
+            identity: Identity::Validator(id, derive_validator_key(id)),
+            listener: Some(listener),
+            emulation: None,
+            limits: Limits { uses_datagrams: false, ..Limits::default() },
+        };
+        let (mut endpoint, weak_guard) = (Endpoint::new(config).unwrap(), Arc::downgrade(&guard));
+        if id.shard == ShardId(0) {
+            endpoint.set_revoked_credentials(&[(secret_key.public_key(), u64::MAX)].into());
+        }
+        std::thread::spawn(move || {
+            while weak_guard.strong_count() > 0 {
+                let mut replies = Vec::new();
+                let result = endpoint.poll(Some(Duration::from_millis(100)), &mut |event| {
+                    if let Event::Frame { from, bytes } = event {
+                        replies.extend(build_reply(bytes).map(|reply| (from, reply)));
+                    }
+                });
+                result.unwrap();
+                replies
+                    .into_iter()
+                    .for_each(|(peer, reply)| endpoint.send(peer, Lane::Data, &encode(&reply)));
+                endpoint.flush();
+            }
+        });
+    }
+    let credential = Some(ClientCredential { secret_key, signed: None });
+    let client =
+        Client::connect(network, ClientConfig { credential, ..ClientConfig::default() }, None).unwrap();
+    // Shard 0 owns the account in genesis. On a stalled machine, the refresh can outlast the first read.
+    let read_account = || client.read(Query::Account(AccountId(Default::default()))).wait();
+    let result = read_account().or_else(|_| read_account());
+    assert_eq!(result.map(|read| read.answer), Ok(Answer::Account(None)));
 }

@@ -203,6 +203,13 @@ impl ReadCalls {
         self.calls.get(&call).map(|read| read.shard)
     }
 
+    /// Returns whether the routing table selects the shard of `call`.
+    pub fn is_routed(&self, call: CallId) -> bool {
+        self.calls
+            .get(&call)
+            .is_some_and(|read| read.target == Target::Owner && read.query.get_bucket().is_some())
+    }
+
     pub(super) fn get_query(&self, call: CallId) -> Option<&Query> {
         self.calls.get(&call).map(|read| &read.query)
     }
