@@ -7,7 +7,9 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use mojave_client::{Client, ClientConfig, ClientError, KeyFile};
 use mojave_indexer::{BlockSource, DatabaseLocation, FollowerOptions, IndexWriter, Indexer};
-use mojave_types::{BlockHeader, CertifiedBlock, EventId, Height, Operation, SeatChoice, ShardId, TicketId};
+use mojave_types::{
+    BlockHeader, CertifiedBlock, EventId, Height, Operation, ReceiptBody, SeatChoice, ShardId, Step, TicketId,
+};
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -496,4 +498,49 @@ fn index_with_a_gap_refunds_only_later_events() {
     }
     shell.run("ticket refund-event --from treasury --event 2");
     assert_eq!(["alice", "bob"].map(|name| shell.get_balance(name)), [1000, 800]);
+}
+
+/// A source without the last hop of failed recalls, which the index therefore shows in transit.
+struct OpenRecallSource(Client);
+
+impl BlockSource for OpenRecallSource {
+    fn fetch_blocks(&self, shard: ShardId, first_height: Height) -> Result<Vec<CertifiedBlock>, ClientError> {
+        let mut blocks = self.0.fetch_blocks(shard, first_height)?;
+        for block in &mut blocks {
+            block
+                .entries
+                .retain(|entry| !matches!(entry.step, Step::Receipt(ReceiptBody::RecallReturn { .. })));
+        }
+        Ok(blocks)
+    }
+
+    fn fetch_newest_header(&self, shard: ShardId) -> Option<BlockHeader> {
+        self.0.fetch_newest_header(shard)
+    }
+}
+
+#[test]
+fn cheaper_recall_in_transit_leaves_the_rest_of_the_premium_owed() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = Background::start_localnet(shell.0, &["--shards", "1", "--no-planner", "--no-indexer"]);
+    let network = mojave_node::load_network(shell.0.join("mojave-network/genesis.json")).unwrap();
+    let source = OpenRecallSource(Client::connect(network.clone(), ClientConfig::default(), None).unwrap());
+    let location = DatabaseLocation::Sqlite(shell.0.join("mojave-network/index.sqlite"));
+    let writer = IndexWriter::open(&location, &network).unwrap();
+    let _indexer = Indexer::start(Arc::new(source), writer, FollowerOptions::default());
+    for (name, amount) in [("promoter", 100), ("alice", 1000), ("bob", 1000)] {
+        shell.run(&format!("account open {name}"));
+        shell.run(&format!("transfer --from treasury --to {name} --amount {amount}"));
+    }
+    shell.run("ticket issue --from promoter --event 1 --count 1 --price 100");
+    shell.run("ticket set-rules --from promoter --event 1 --refund-policy resale-price");
+    shell.run("ticket buy promoter/1 --from alice --max-total 100");
+    shell.run("ticket list promoter/1/1 --from alice --price 400");
+    shell.run("ticket buy promoter/1 --from bob --seller alice --seats 1 --max-total 400");
+    shell.run("ticket cancel-event --from promoter --event 1");
+    let recall = "ticket recall promoter/1/1 --from promoter --holder alice --refund 100 --premium 20";
+    assert!(!create_command(shell.0, &split_words(recall)).output().unwrap().status.success());
+    let refund = "ticket refund-event --from promoter --event 1";
+    shell.expect_error(refund, "needed an available balance of 280,");
 }

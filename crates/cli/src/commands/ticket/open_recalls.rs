@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use mojave_indexer::{Cursor, FeedFilter, Gap, IndexReader, IndexedEntry};
-use mojave_types::{EventId, MAX_PAGE_SIZE, Operation, ReceiptBody, RequestKey, Status, Step};
+use mojave_types::{Amount, EventId, MAX_PAGE_SIZE, Operation, ReceiptBody, RequestKey, Status, Step};
 
 use crate::commands::funds::Funds;
 use crate::commands::index_wait::poll_until;
@@ -44,31 +44,45 @@ pub fn lock_event(session: &Session, event: EventId, timeout: Duration) -> Resul
     }
 }
 
+/// The money that has left the issuer for one ticket.
+#[derive(Clone, Copy, Default)]
+pub struct PaidAmounts {
+    pub refund: Amount,
+    pub premium: Amount,
+}
+
+impl PaidAmounts {
+    /// Nothing more is owed for a ticket that has returned to the issuer.
+    const RETURNED: Self = Self { refund: Amount::MAX, premium: Amount::MAX };
+}
+
 #[derive(Default)]
 pub struct OpenRecalls {
     cursor: Option<Cursor>,
-    seats: BTreeMap<RequestKey, u32>,
+    seats: BTreeMap<RequestKey, (u32, PaidAmounts)>,
 }
 
 impl OpenRecalls {
     /// Reads the new entries of `event`, and returns the seats that have a recall in transit.
     pub fn read_seats(&mut self, index: &IndexReader, event: EventId) -> Result<BTreeSet<u32>> {
         self.read_entries(index, event, |_| true)?;
-        Ok(self.seats.values().copied().collect())
+        Ok(self.seats.values().map(|(seat, _)| *seat).collect())
     }
 
     /// Returns the seats whose refunds `funds` has paid, apart from those that had returned at the last
     /// [`Self::read_seats`]. That call must precede the read of `funds`, and `index` must have its block.
+    /// A recall in transit counts only with its own amounts, since it may fail and return no more.
     pub fn read_paid_seats(
         mut self,
         index: &IndexReader,
         event: EventId,
         funds: &Funds,
-    ) -> Result<BTreeSet<u32>> {
+    ) -> Result<BTreeMap<u32, PaidAmounts>> {
         let is_included =
             |indexed: &IndexedEntry| indexed.shard == funds.shard && indexed.height <= funds.height;
-        let mut seats = self.read_entries(index, event, is_included)?;
-        seats.extend(self.seats.values());
+        let returned_seats = self.read_entries(index, event, is_included)?;
+        let mut seats = BTreeMap::from_iter(self.seats.into_values());
+        seats.extend(returned_seats.into_iter().map(|seat| (seat, PaidAmounts::RETURNED)));
         Ok(seats)
     }
 
@@ -92,10 +106,11 @@ impl OpenRecalls {
                 // Such a gap may have the recall's last hop.
                 let is_later = |gap: &Gap| gap.shard == shard && gap.first_height > height;
                 match entry.step {
-                    Step::Request { operation: Operation::RecallTicket { ticket, .. }, .. }
-                        if entry.status == Status::Saved && !gaps.iter().any(is_later) =>
-                    {
-                        self.seats.insert(entry.key, ticket.seat);
+                    Step::Request {
+                        operation: Operation::RecallTicket { ticket, refund, premium, .. },
+                        ..
+                    } if entry.status == Status::Saved && !gaps.iter().any(is_later) => {
+                        self.seats.insert(entry.key, (ticket.seat, PaidAmounts { refund, premium }));
                     }
                     Step::Receipt(ReceiptBody::Recalled { seat, .. }) => {
                         self.seats.remove(&entry.key);

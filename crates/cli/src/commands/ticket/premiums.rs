@@ -109,13 +109,17 @@ impl Premiums {
         for ((event, sale), (holdings, recalls)) in events.into_iter().zip(&funds.sales).zip(tickets) {
             let paid_seats = recalls.read_paid_seats(index, event, &funds)?;
             let mut face_total = 0_u128;
-            for holding in holdings.iter().filter(|holding| !paid_seats.contains(&holding.seat)) {
-                face_total += u128::from(holding.face_price);
-                if event == refunded {
-                    needed_amount += u128::from(self.find_premium(holding).unwrap_or(0));
+            for holding in &holdings {
+                let premium = if event == refunded {
+                    self.find_premium(holding).unwrap_or(0)
                 } else if event < refunded && sale.rules.refund_policy == Some(RefundPolicy::ResalePrice) {
-                    needed_amount += u128::from(holding.resale_price.saturating_sub(holding.face_price));
-                }
+                    holding.resale_price.saturating_sub(holding.face_price)
+                } else {
+                    0
+                };
+                let paid = paid_seats.get(&holding.seat).copied().unwrap_or_default();
+                face_total += u128::from(holding.face_price.saturating_sub(paid.refund));
+                needed_amount += u128::from(premium.saturating_sub(paid.premium));
             }
             needed_amount += face_total.saturating_sub(sale.escrow.into());
         }
