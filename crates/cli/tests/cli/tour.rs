@@ -336,6 +336,47 @@ fn premium_needs_no_surplus_while_holders_claim_refunds() {
     assert_eq!(["alice", "promoter"].map(|name| shell.get_balance(name)), [150, 0]);
 }
 
+#[test]
+fn needed_balance_is_exact_while_holders_claim_refunds_and_the_issuer_moves() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = Background::start_localnet(shell.0, &["--shards", "2", "--no-planner"]);
+    let buyer = EscrowBuyer::start_sale(&shell);
+    let purchases = Vec::from_iter(
+        (1..=ESCROW_SEAT_COUNT).map(|seat| buyer.submit_operation(buyer.build_purchase(seat))),
+    );
+    purchases.into_iter().for_each(|purchase| _ = purchase.wait().unwrap());
+    // Each event with a sold ticket adds a read, during which the issuer can move.
+    for event in 2..40 {
+        shell.run(&format!("ticket issue --from promoter --event {event} --count 1 --price 0"));
+        shell.run(&format!("ticket buy promoter/{event} --from treasury --max-total 0"));
+    }
+    shell.run("ticket set-rules --from promoter --event 2 --refund-policy resale-price");
+    shell.run("account open alice");
+    shell.run("transfer --from treasury --to alice --amount 500");
+    shell.run("ticket list promoter/2/1 --from treasury --price 500");
+    shell.run("ticket buy promoter/2 --from alice --seller treasury --seats 1 --max-total 500");
+    (1..=2).for_each(|event| _ = shell.run(&format!("ticket cancel-event --from promoter --event {event}")));
+    let initial_shard = shell.run("account show promoter")["shard"].as_u64().unwrap();
+    let move_issuer = || {
+        for index in 1..=8 {
+            shell.run(&format!("plan submit promoter --to {}", (initial_shard + index) % 2));
+        }
+    };
+    let refund = "ticket refund-event --from promoter --event 2 --max-refund 500";
+    std::thread::scope(|scope| {
+        let mover = scope.spawn(move_issuer);
+        buyer.run_under_load(
+            |seat| Operation::RefundTicket { ticket: TicketId { event: buyer.event, seat } },
+            || {
+                while !mover.is_finished() {
+                    shell.expect_error(refund, "needed an available balance of 500,");
+                }
+            },
+        );
+    });
+}
+
 /// Dropping it resumes the validators.
 struct PausedShard(Vec<u32>);
 

@@ -72,18 +72,23 @@ impl OpenRecalls {
     /// Returns the seats whose refunds `funds` has paid, apart from those that had returned at the last
     /// [`Self::read_seats`]. That call must precede the read of `funds`, and `index` must have its block.
     /// A recall in transit counts only with its own amounts, since it may fail and return no more.
+    ///
+    /// Returns `None` if the issuer has a new entry on another shard, which may be before or after that block.
     pub fn read_paid_seats(
         mut self,
         index: &IndexReader,
         event: EventId,
         funds: &Funds,
-    ) -> Result<BTreeMap<u32, PaidAmounts>> {
-        let is_included =
-            |indexed: &IndexedEntry| indexed.shard == funds.shard && indexed.height <= funds.height;
+    ) -> Result<Option<BTreeMap<u32, PaidAmounts>>> {
+        let mut has_moved = false;
+        let is_included = |indexed: &IndexedEntry| {
+            has_moved |= indexed.shard != funds.shard && indexed.entry.account == event.issuer;
+            indexed.shard == funds.shard && indexed.height <= funds.height
+        };
         let returned_seats = self.read_entries(index, event, is_included)?;
         let mut seats = BTreeMap::from_iter(self.seats.into_values());
         seats.extend(returned_seats.into_iter().map(|seat| (seat, PaidAmounts::RETURNED)));
-        Ok(seats)
+        Ok((!has_moved).then_some(seats))
     }
 
     /// Applies the new entries for which `is_included` holds, and returns the seats that they return to the issuer.
@@ -91,7 +96,7 @@ impl OpenRecalls {
         &mut self,
         index: &IndexReader,
         event: EventId,
-        is_included: impl Fn(&IndexedEntry) -> bool,
+        mut is_included: impl FnMut(&IndexedEntry) -> bool,
     ) -> Result<BTreeSet<u32>> {
         let mut returned_seats = BTreeSet::new();
         let gaps = index.get_status()?.gaps;
@@ -102,7 +107,8 @@ impl OpenRecalls {
             if page.entries.is_empty() {
                 return Ok(returned_seats);
             }
-            for IndexedEntry { shard, height, entry, .. } in page.entries.into_iter().filter(&is_included) {
+            for IndexedEntry { shard, height, entry, .. } in page.entries.into_iter().filter(&mut is_included)
+            {
                 // Such a gap may have the recall's last hop.
                 let is_later = |gap: &Gap| gap.shard == shard && gap.first_height > height;
                 match entry.step {

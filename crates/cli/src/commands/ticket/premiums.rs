@@ -3,13 +3,15 @@
 //! Two accounts can trade a ticket at any price up to its cap. So a premium needs a limit that the issuer has chosen, and
 //! must not use the money that other holders are owed.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use mojave_indexer::{Holding, HoldingState, IndexReader};
 use mojave_types::{Amount, Answer, EventId, MAX_PAGE_SIZE, Query, RefundPolicy, SeatRange};
 
 use super::open_recalls::OpenRecalls;
 use crate::commands::funds::read_funds;
-use crate::commands::index_wait::wait_for_block;
+use crate::commands::index_wait::{poll_until, wait_for_block};
 use crate::session::Session;
 
 /// Without a resale cap and `--max-refund`, a ticket is refunded only up to this multiple of its face price.
@@ -68,7 +70,14 @@ impl Premiums {
         if premium_count == 0 {
             return Ok(premiums);
         }
-        let (needed_amount, available_balance) = premiums.read_needed_and_available(session, index, event)?;
+        let (timeout, mut amounts) = (Duration::from_micros(session.client.get_timeout()), None);
+        poll_until(timeout, || {
+            amounts = premiums.read_needed_and_available(session, index, event)?;
+            Ok(amounts.is_some())
+        })?;
+        let (needed_amount, available_balance) = amounts.with_context(|| {
+            format!("the issuer moved during each read of its funds for {timeout:?}; nothing was refunded")
+        })?;
         if needed_amount > available_balance.into() {
             premiums.has_funds = false;
             premiums.withheld_count += premium_count;
@@ -84,30 +93,35 @@ impl Premiums {
     /// Returns what the issuer of `refunded` owes and its available balance, after one block. It owes the face prices of
     /// all its cancelled events, without those that their escrows pay, and these premiums. The highest premiums of the
     /// events with lower numbers count too, so that of two concurrent runs one counts the premiums of both.
+    /// Returns `None` if a move of the issuer's bucket requires another read.
     fn read_needed_and_available(
         &self,
         session: &Session,
         index: &IndexReader,
         refunded: EventId,
-    ) -> Result<(u128, Amount)> {
-        let (mut events, mut tickets) = (Vec::new(), Vec::new());
+    ) -> Result<Option<(u128, Amount)>> {
+        let mut cancelled_events = Vec::new();
         for event in index.list_sold_events(refunded.issuer)? {
             let select = |answer| if let Answer::Event(state) = answer { state } else { None };
             if session.client.read_with(Query::Event(event), select).wait()?.is_cancelled {
-                let mut recalls = OpenRecalls::default();
-                recalls.read_seats(index, event)?;
-                let holdings = list_outstanding_tickets(index, event)?;
-                if !holdings.is_empty() {
-                    events.push(event);
-                    tickets.push((holdings, recalls));
-                }
+                cancelled_events.push(event);
+            }
+        }
+        let (mut events, mut tickets) = (Vec::new(), Vec::new());
+        for event in cancelled_events {
+            let mut recalls = OpenRecalls::default();
+            recalls.read_seats(index, event)?;
+            let holdings = list_outstanding_tickets(index, event)?;
+            if !holdings.is_empty() {
+                events.push(event);
+                tickets.push((holdings, recalls));
             }
         }
         let funds = read_funds(&session.client, refunded.issuer, &events)?;
         wait_for_block(&session.client, index, funds.shard, funds.height).context("nothing was refunded")?;
         let mut needed_amount = 0;
         for ((event, sale), (holdings, recalls)) in events.into_iter().zip(&funds.sales).zip(tickets) {
-            let paid_seats = recalls.read_paid_seats(index, event, &funds)?;
+            let Some(paid_seats) = recalls.read_paid_seats(index, event, &funds)? else { return Ok(None) };
             let mut face_total = 0_u128;
             for holding in &holdings {
                 let premium = if event == refunded {
@@ -123,7 +137,7 @@ impl Premiums {
             }
             needed_amount += face_total.saturating_sub(sale.escrow.into());
         }
-        Ok((needed_amount, funds.available_balance))
+        Ok(Some((needed_amount, funds.available_balance)))
     }
 
     /// Returns `None` if the ticket must not be recalled now, since no later run could add its premium.
