@@ -2,6 +2,8 @@
 //!
 //! A block waits until the entries that emitted its receipts are in the order, and a bucket's activation waits
 //! for the source's cut. Shards only act on certified blocks of other shards, so these dependencies have no cycle.
+//!
+//! The dependencies of a gap are unknown, so the first block after it waits for the older blocks of all shards.
 
 use std::collections::VecDeque;
 
@@ -73,6 +75,8 @@ pub(crate) struct PreparedBlock {
     satisfied_count: usize,
     /// The hops that this block emitted and did not apply.
     outgoing_hops: HashSet<Hop>,
+    /// Whether a deadlock has ended its wait for hops and older blocks.
+    is_released: bool,
 }
 
 impl PreparedBlock {
@@ -84,7 +88,7 @@ impl PreparedBlock {
             incoming_hops.extend(get_hop(entry).filter(|hop| hop.1 > 0 && !outgoing_hops.remove(hop)));
             outgoing_hops.extend(get_next_hop(entry));
         }
-        Self { block, incoming_hops, satisfied_count: 0, outgoing_hops }
+        Self { block, incoming_hops, satisfied_count: 0, outgoing_hops, is_released: false }
     }
 
     pub fn get_height(&self) -> Height {
@@ -213,10 +217,18 @@ impl Sequencer {
     pub fn pop_block(&mut self) -> Option<CertifiedBlock> {
         let mut oldest: Option<(u64, usize)> = None;
         let is_emitted = |hop: &Hop| self.open_hops.contains_key(hop) || self.gap_hops.contains(hop);
+        // `None` if a queue is empty, since its next block may have any time.
+        let oldest_time_ms = (self.queues.iter())
+            .map(|queue| queue.front().map(|head| head.block.certificate.header.ledger_time_ms))
+            .min()
+            .flatten();
         for (index, queue) in self.queues.iter_mut().enumerate() {
             let Some(head) = queue.front_mut() else { continue };
             let candidate = (head.block.certificate.header.ledger_time_ms, index);
-            if oldest.is_none_or(|oldest| candidate < oldest) && is_ready(head, &self.cut, is_emitted) {
+            if oldest.is_none_or(|oldest| candidate < oldest)
+                && is_ready(head, &self.cut, is_emitted)
+                && (oldest_time_ms == Some(candidate.0) || !waits_for_older_blocks(head, &self.cut))
+            {
                 oldest = Some(candidate);
             }
         }
@@ -229,13 +241,16 @@ impl Sequencer {
         Some(prepared.block)
     }
 
-    /// Ends the wait of one block for hops that were emitted in a gap. Call it only in a deadlock, after the lookahead.
-    /// Returns whether a block waited for a hop.
+    /// Ends the wait of one block for hops that were emitted in a gap, and for older blocks. Call it only in a deadlock,
+    /// after the lookahead. Returns whether a block waited for either.
     pub fn release_skipped_hops(&mut self) -> bool {
         let heads = self.queues.iter().enumerate().filter_map(|(index, queue)| Some((index, queue.front()?)));
-        let waits = heads.filter(|(_, head)| head.satisfied_count < head.incoming_hops.len());
+        let waits = heads.filter(|(_, head)| {
+            head.satisfied_count < head.incoming_hops.len() || waits_for_older_blocks(head, &self.cut)
+        });
         let best = waits.min_by_key(|(_, head)| self.compute_release_rank(head)).map(|(index, _)| index);
         let Some(head) = best.and_then(|index| self.queues[index].front_mut()) else { return false };
+        head.is_released = true;
         let first_index = std::mem::replace(&mut head.satisfied_count, head.incoming_hops.len());
         let previous_hops: Vec<_> = head.incoming_hops[first_index..].iter().map(get_previous_hop).collect();
         previous_hops.iter().for_each(|hop| self.close_hop(hop));
@@ -282,6 +297,10 @@ impl Sequencer {
             ledger_time_ms: header.ledger_time_ms,
         };
     }
+}
+
+fn waits_for_older_blocks(head: &PreparedBlock, cut: &LogCut) -> bool {
+    !head.is_released && cut.ends_in_gap(head.block.certificate.header.shard)
 }
 
 fn is_ready(head: &mut PreparedBlock, cut: &LogCut, is_emitted: impl Fn(&Hop) -> bool) -> bool {

@@ -309,3 +309,33 @@ fn later_hops_stay_in_order_after_more_receipts_ended_in_a_gap_than_the_indexer_
     let hops = Vec::from_iter(harness.list_feed().into_iter().filter(|entry| entry.key == request.key));
     assert_eq!(hops, [request, order, refund]);
 }
+
+/// Shard 1 has an old order whose request and refund are in the gap of shard 0.
+fn assert_older_block_precedes_the_end_of_a_gap(is_fetched_late: bool) {
+    let harness = Harness::new(2);
+    let [request, order, refund] = build_failed_purchase(1, RejectCode::SeatUnavailable);
+    harness.append_block(0, vec![], vec![request]);
+    harness.append_block(1, vec![], vec![order.clone()]);
+    harness.append_block(0, vec![], vec![refund]);
+    harness.ledger_time_ms.set(60_000);
+    harness.append_freezes(0, 2..3);
+    harness.prune_blocks(0, 2);
+    harness.withhold_blocks(1, is_fetched_late.into());
+    let _indexer = harness.start_indexer(FollowerOptions { skip_gaps: true });
+    if is_fetched_late {
+        std::thread::sleep(std::time::Duration::from_secs(1));
+        harness.withhold_blocks(1, 0);
+    }
+    harness.wait_for_heights(&[3, 1]);
+    assert_eq!(harness.list_feed(), [order, build_freeze(2)]);
+}
+
+#[test]
+fn block_after_a_gap_waits_for_an_older_block_with_a_skipped_hop() {
+    assert_older_block_precedes_the_end_of_a_gap(false);
+}
+
+#[test]
+fn block_after_a_gap_waits_for_an_older_block_that_is_not_fetched() {
+    assert_older_block_precedes_the_end_of_a_gap(true);
+}

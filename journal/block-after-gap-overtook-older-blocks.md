@@ -1,0 +1,15 @@
+# Blocks after a gap overtook older blocks of another shard
+
+**Found** by the tester of the finance fixes, without clock skew. With `--skip-gaps`, a listing was indexed before the sale of 66 s earlier, so the holding stayed in flight.
+An account that had moved during the gap had its entries out of order, and a wrong past balance.
+
+**Cause.** Since [every hop waits for its emitting entry](refund-paid-reordered-resale.md), an old block with a skipped hop waits until a deadlock.
+Meanwhile the sequencer took the blocks after the gap, which depended on the old block through skipped entries.
+
+**Fix.** The first block after a gap is ready only if every shard has a queued block and none is older. Otherwise it waits for a deadlock,
+where it is ranked with the other waiting blocks, so it still goes first if they depend on it.
+
+**Cost.** That block can wait a few seconds, and for every shard to answer. Validators may prune more blocks in that time.
+Across a gap only ledger times give the order, so clock skew above the time between two entries can still reverse them.
+
+**Tests.** `block_after_a_gap_waits_for_an_older_block_with_a_skipped_hop` and `block_after_a_gap_waits_for_an_older_block_that_is_not_fetched`.
