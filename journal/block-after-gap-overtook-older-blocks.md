@@ -10,6 +10,8 @@ Meanwhile the sequencer took the blocks after the gap, which depended on the old
 where it is ranked with the other waiting blocks, so it still goes first if they depend on it.
 
 **Cost.** That block can wait a few seconds, and for every shard to answer. Validators may prune more blocks in that time.
-Across a gap only ledger times give the order, so clock skew above the time between two entries can still reverse them.
+
+**Open.** Across a gap only ledger times give the order, so clock skew above the time between two entries can still reverse them.
 
 **Tests.** `block_after_a_gap_waits_for_an_older_block_with_a_skipped_hop` and `block_after_a_gap_waits_for_an_older_block_that_is_not_fetched`.
+`block_after_a_gap_waits_for_an_older_block_whose_clock_is_ahead` is expected to fail.

@@ -310,12 +310,14 @@ fn later_hops_stay_in_order_after_more_receipts_ended_in_a_gap_than_the_indexer_
     assert_eq!(hops, [request, order, refund]);
 }
 
-/// Shard 1 has an old order whose request and refund are in the gap of shard 0.
-fn assert_older_block_precedes_the_end_of_a_gap(is_fetched_late: bool) {
+/// Shard 1 has an old order whose request and refund are in the gap of shard 0. Its clock is `skew_ms` ahead.
+fn assert_older_block_precedes_the_end_of_a_gap(is_fetched_late: bool, skew_ms: u64) {
     let harness = Harness::new(2);
     let [request, order, refund] = build_failed_purchase(1, RejectCode::SeatUnavailable);
     harness.append_block(0, vec![], vec![request]);
+    harness.ledger_time_ms.set(skew_ms);
     harness.append_block(1, vec![], vec![order.clone()]);
+    harness.ledger_time_ms.set(0);
     harness.append_block(0, vec![], vec![refund]);
     harness.ledger_time_ms.set(60_000);
     harness.append_freezes(0, 2..3);
@@ -327,15 +329,22 @@ fn assert_older_block_precedes_the_end_of_a_gap(is_fetched_late: bool) {
         harness.withhold_blocks(1, 0);
     }
     harness.wait_for_heights(&[3, 1]);
-    assert_eq!(harness.list_feed(), [order, build_freeze(2)]);
+    assert_eq!(harness.list_feed(), [order, build_freeze(2)], "the entries are reordered");
 }
 
 #[test]
 fn block_after_a_gap_waits_for_an_older_block_with_a_skipped_hop() {
-    assert_older_block_precedes_the_end_of_a_gap(false);
+    assert_older_block_precedes_the_end_of_a_gap(false, 0);
 }
 
 #[test]
 fn block_after_a_gap_waits_for_an_older_block_that_is_not_fetched() {
-    assert_older_block_precedes_the_end_of_a_gap(true);
+    assert_older_block_precedes_the_end_of_a_gap(true, 0);
+}
+
+/// The bug is open: `journal/block-after-gap-overtook-older-blocks.md`.
+#[test]
+#[should_panic(expected = "the entries are reordered")]
+fn block_after_a_gap_waits_for_an_older_block_whose_clock_is_ahead() {
+    assert_older_block_precedes_the_end_of_a_gap(false, 61_000);
 }
