@@ -8,6 +8,8 @@ use mojave_execution::{ChannelMessage, Executor, parse_segment};
 use mojave_types::storage::allow_blocking_reads;
 use mojave_types::{Answer, Bundle, Item, Operation, Query, Receipt, ReceiptBody, Request, VerifiedItems};
 
+use crate::cost::{Cost, estimate_message};
+
 /// The items that were undecided at a stop have times within this after that of the last block.
 const STOP_TIME_MARGIN_MS: u64 = 10_000;
 
@@ -15,10 +17,9 @@ fn is_payment(operation: &Operation) -> bool {
     matches!(operation, Operation::Transfer { .. } | Operation::Payout { .. })
 }
 
-/// Returns whether no message of `bundle` reads a hold or moves a bucket.
-fn is_independent_of_holds(bundle: &Bundle) -> bool {
-    let mut messages = bundle.run.segments.iter().flat_map(|segment| parse_segment(segment).1);
-    messages.all(|message| match message {
+/// Returns whether no message of `segment` reads a hold or moves a bucket.
+fn is_independent_of_holds(segment: impl AsRef<[u8]>) -> bool {
+    parse_segment(segment.as_ref()).1.all(|message| match message {
         ChannelMessage::Receipt(Receipt { body, .. }) | ChannelMessage::FirstReceipt { body, .. } => {
             matches!(
                 body,
@@ -44,9 +45,13 @@ fn is_independent_of_holds(bundle: &Bundle) -> bool {
     })
 }
 
-/// Returns whether `bundle` may be ordered while the guard is active. The segments that wait behind a gap would execute with it.
-pub(crate) fn can_order_bundle(bundle: &Bundle, executor: &Executor) -> bool {
-    executor.list_early_ranges(bundle.source()).is_empty() && is_independent_of_holds(bundle)
+/// Returns whether `bundle` may be ordered while the guard is active. The segments that wait behind a gap would execute
+/// with it, and reading them is added to `read_cost`.
+pub(crate) fn can_order_bundle(bundle: &Bundle, executor: &Executor, read_cost: &mut Cost) -> bool {
+    let mut early_segments = (executor.iter_early_segments(bundle.source()))
+        .inspect(|segment| *read_cost += estimate_message(segment));
+    bundle.run.segments.iter().all(is_independent_of_holds)
+        && allow_blocking_reads(|| early_segments.all(is_independent_of_holds))
 }
 
 /// Returns whether `request` may be ordered while reads omit the holds that end by `hold_time_ms`. It may read the disk.
@@ -87,7 +92,7 @@ impl HoldGuard {
                 Item::Request(signed) if !is_payment(&signed.request.operation) => {
                     signed.request.key.id.timestamp_ms()
                 }
-                Item::Bundle(bundle) if !is_independent_of_holds(bundle) => {
+                Item::Bundle(bundle) if !bundle.run.segments.iter().all(is_independent_of_holds) => {
                     bundle.certificate.header.ledger_time_ms
                 }
                 _ => 0,

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use mojave_state::StoreReads;
+use mojave_state::keys::RowKey;
 use mojave_types::volume::RecordWitness;
 use mojave_types::{
     AccountId, Answer, BlockHeader, BucketId, ChannelState, Height, Item, MoveTask, ProtocolConfig,
@@ -111,6 +112,14 @@ impl Executor {
     /// Returns the ascending runs of segments from `peer` that wait in the early window, each after a gap.
     pub fn list_early_ranges(&self, peer: ShardId) -> Vec<Range<u64>> {
         self.channels.as_slice().get(peer.index()).map(Channel::list_early_ranges).unwrap_or_default()
+    }
+
+    /// Returns the segments of [`Self::list_early_ranges`]. It may read the store.
+    pub fn iter_early_segments(&self, peer: ShardId) -> impl Iterator<Item = Vec<u8>> {
+        let sequences = self.list_early_ranges(peer).into_iter().flatten();
+        sequences.filter_map(move |sequence| {
+            self.state.rows.get_uncached(RowKey::for_early_segment(peer, sequence))
+        })
     }
 
     /// Returns the unacknowledged segments from `first_sequence` that `state`, this shard's view at any height,

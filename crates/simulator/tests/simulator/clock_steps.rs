@@ -6,6 +6,7 @@ use mojave_types::{
     Amount, Answer, ClientMessage, EventId, Micros, Operation, Query, RejectCode, ScanPermit, SeatChoice,
     SeatRange, ShardId, SignedRequest, Status, TicketId, TicketTerms,
 };
+use mojave_validator::PeerMessage;
 
 use crate::support::{SECOND, Script, TestResult, get_validator_id};
 
@@ -249,6 +250,35 @@ fn old_payments_settle_beside_a_hold_that_ended_during_a_long_stop() -> TestResu
     // Those payments say nothing about the clock, so the hold has still ended.
     assert_eq!(read_held_amount(&mut script)?, 0);
     assert_eq!(submit_before_confirmation(&mut script, blocked)?, Status::Settled);
+    Ok(())
+}
+
+#[test]
+fn reordered_payments_settle_beside_a_hold_that_ended_during_a_long_stop() -> TestResult {
+    let mut script = Script::start_quiet(2)?;
+    let until = script.get_time() + 5 * MINUTE;
+    hold_funds(&mut script, until)?;
+    // The first segment is lost until the stop, so the later ones wait in the early window.
+    let mut lost_sequence = None;
+    script.set_filter(move |from, _, message| match message {
+        PeerMessage::Bundle { bundle, .. } if from.shard.0 == 1 && !bundle.run.segments.is_empty() => {
+            bundle.run.first_sequence > *lost_sequence.get_or_insert(bundle.run.first_sequence)
+        }
+        _ => true,
+    });
+    let transfers = [1, 2, 3].map(|amount| script.sign_transfer(1, 2, amount));
+    for transfer in &transfers {
+        script.send_raw(0, get_validator_id(1, 0), &ClientMessage::Submit(transfer.clone()));
+        script.run_for(SECOND)?;
+    }
+    (4..8).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
+    stop_shard_for(&mut script, 15 * MINUTE)?;
+    script.set_filter(|_, _, _| true);
+    script.restart(4..8)?;
+    for transfer in &transfers {
+        script.settle(transfer)?;
+    }
+    assert_eq!(read_held_amount(&mut script)?, 0);
     Ok(())
 }
 

@@ -224,19 +224,21 @@ impl Validator {
             }
             PeerMessage::Bundle { bundle, purpose } if self.readiness.is_ready => {
                 self.consensus.observe_ledger_time(bundle.certificate.header.ledger_time_ms, now);
+                let mut read_cost = 0;
                 if self.find_unconfirmed_hold_time_ms(now).is_some()
-                    && !can_order_bundle(&bundle, self.pipeline.executor())
+                    && !can_order_bundle(&bundle, self.pipeline.executor(), &mut read_cost)
                 {
-                    return cost::estimate_message(&bundle);
+                    return read_cost + cost::estimate_message(&bundle);
                 }
-                self.relay.handle_bundle(
-                    from,
-                    bundle,
-                    purpose,
-                    self.pipeline.executor(),
-                    &mut self.outbox,
-                    now,
-                )
+                read_cost
+                    + self.relay.handle_bundle(
+                        from,
+                        bundle,
+                        purpose,
+                        self.pipeline.executor(),
+                        &mut self.outbox,
+                        now,
+                    )
             }
             PeerMessage::Bundle { .. } => 0,
             PeerMessage::ChannelPull(pull) => self.serve_pull(from, pull, StoreReads::default(), now),
