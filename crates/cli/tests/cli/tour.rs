@@ -8,7 +8,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use mojave_client::{Client, ClientConfig, ClientError, KeyFile};
 use mojave_indexer::{BlockSource, DatabaseLocation, FollowerOptions, IndexWriter, Indexer};
 use mojave_types::{
-    BlockHeader, CertifiedBlock, EventId, Height, Operation, ReceiptBody, SeatChoice, ShardId, Step, TicketId,
+    BlockHeader, CertifiedBlock, EventId, Height, Operation, ReceiptBody, RejectCode, SeatChoice, ShardId,
+    Step, TicketId,
 };
 use rustix::process::Signal;
 use serde_json::json;
@@ -539,6 +540,45 @@ fn index_with_a_gap_refunds_only_later_events() {
     }
     shell.run("ticket refund-event --from treasury --event 2");
     assert_eq!(["alice", "bob"].map(|name| shell.get_balance(name)), [1000, 800]);
+}
+
+fn assert_listed_ticket_is_refunded(is_delivery_skipped: bool) {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = Background::start_localnet(shell.0, &["--shards", "1", "--no-planner", "--no-indexer"]);
+    let network = mojave_node::load_network(shell.0.join("mojave-network/genesis.json")).unwrap();
+    let client = Client::connect(network.clone(), ClientConfig::default(), None).unwrap();
+    let read_next_height = || client.fetch_newest_header(ShardId(0)).unwrap().height + 1;
+    shell.run("account open alice");
+    shell.run("transfer --from treasury --to alice --amount 100");
+    shell.run("ticket issue --from treasury --event 1 --count 1 --price 100");
+    let first_height = read_next_height();
+    shell.run("ticket buy treasury/1 --from alice --max-total 100");
+    let missing_heights = first_height..if is_delivery_skipped { read_next_height() } else { first_height };
+    shell.run("ticket list treasury/1/1 --from alice --price 150");
+    shell.run("ticket cancel-event --from treasury --event 1");
+
+    let location = DatabaseLocation::Sqlite(shell.0.join("mojave-network/index.sqlite"));
+    let (source, writer) =
+        (PrunedSource { client, missing_heights }, IndexWriter::open(&location, &network).unwrap());
+    let _indexer = Indexer::start(Arc::new(source), writer, FollowerOptions { skip_gaps: true });
+    let refund = "ticket refund-event --from treasury --event 1 --timeout 10";
+    let output = create_command(shell.0, &split_words(refund)).output().unwrap();
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(!error.contains(&RejectCode::InvalidArgument.to_string()), "the recall is rejected: {error}");
+    assert_eq!(shell.get_balance("alice"), 100, "{error}");
+}
+
+#[test]
+fn listed_ticket_is_refunded() {
+    assert_listed_ticket_is_refunded(false);
+}
+
+/// The bug is open: `journal/skipped-delivery-hides-face-price.md`.
+#[test]
+#[should_panic(expected = "the recall is rejected")]
+fn listed_ticket_with_a_skipped_delivery_is_refunded() {
+    assert_listed_ticket_is_refunded(true);
 }
 
 /// A source without the last hop of failed recalls, which the index therefore shows in transit.
