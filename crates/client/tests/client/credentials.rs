@@ -11,8 +11,10 @@ use mojave_network::{Endpoint, EndpointConfig, Event, Identity, Limits};
 use mojave_types::testing::{build_genesis, derive_key, derive_validator_key};
 use mojave_types::{
     AccountId, Answer, BUCKET_COUNT, ClientCredential, ClientMessage, CredentialError, Epoch, Genesis,
-    Height, Lane, Network, Ownership, Query, ServerMessage, ShardId, decode, encode,
+    Height, Lane, Network, Ownership, Query, Refusal, ServerMessage, ShardId, decode, encode,
 };
+
+use crate::world::{World, build_account};
 
 /// Returns a network of two shards that requires credentials, and its validators' listeners.
 fn bind_network() -> (Arc<Network>, Vec<TcpListener>) {
@@ -59,11 +61,11 @@ fn refusal_by_one_shard_fails_no_call_to_another() {
     assert!(other_read.poll(&mut Context::from_waker(Waker::noop())).is_pending());
 }
 
-/// Answers like a shard 1 that owns every bucket and has no account.
-fn build_reply(frame: &[u8]) -> Option<ServerMessage> {
+/// Answers like a shard that has no account, and whose routing table gives every bucket to `owner`.
+fn build_reply(frame: &[u8], owner: ShardId) -> Option<ServerMessage> {
     let answer_query = |query: &Query| match query {
         Query::Ownership => {
-            let ownership = Ownership { epoch: Epoch(1), owners: vec![ShardId(1); BUCKET_COUNT] };
+            let ownership = Ownership { epoch: Epoch(1), owners: vec![owner; BUCKET_COUNT] };
             Answer::Ownership(ownership)
         }
         _ => Answer::Account(None),
@@ -76,12 +78,19 @@ fn build_reply(frame: &[u8]) -> Option<ServerMessage> {
         ClientMessage::ReadFrom { id, min_height: height, queries, .. } => {
             ServerMessage::AnswersAt { id, height, answers: queries.iter().map(answer_query).collect() }
         }
+        ClientMessage::Submit(signed) => ServerMessage::Refused {
+            key: signed.request.key,
+            account: signed.request.key.account,
+            signature: None,
+            refusal: Refusal::BadSignature,
+        },
         _ => return None,
     })
 }
 
-#[test]
-fn read_follows_an_account_that_left_a_refusing_shard() {
+/// Connects to a network in which shard 0 refuses the credential and shard 1 reports `owner` for every bucket. The
+/// validators run until the returned guard is dropped.
+fn connect_with_refusing_shard(owner: ShardId, config: ClientConfig) -> (Client, Arc<()>) {
     let (network, listeners) = bind_network();
     let (secret_key, guard) = (derive_key("planner"), Arc::new(()));
     for (id, listener) in network.validators().zip(listeners) {
@@ -101,7 +110,7 @@ fn read_follows_an_account_that_left_a_refusing_shard() {
                 let mut replies = Vec::new();
                 let result = endpoint.poll(Some(Duration::from_millis(100)), &mut |event| {
                     if let Event::Frame { from, bytes } = event {
-                        replies.extend(build_reply(bytes).map(|reply| (from, reply)));
+                        replies.extend(build_reply(bytes, owner).map(|reply| (from, reply)));
                     }
                 });
                 result.unwrap();
@@ -113,10 +122,54 @@ fn read_follows_an_account_that_left_a_refusing_shard() {
         });
     }
     let credential = Some(ClientCredential { secret_key, signed: None });
-    let client =
-        Client::connect(network, ClientConfig { credential, ..ClientConfig::default() }, None).unwrap();
+    (Client::connect(network, ClientConfig { credential, ..config }, None).unwrap(), guard)
+}
+
+#[test]
+fn read_follows_an_account_that_left_a_refusing_shard() {
+    let (client, _guard) = connect_with_refusing_shard(ShardId(1), ClientConfig::default());
     // Shard 0 owns the account in genesis. On a stalled machine, the refresh can outlast the first read.
     let read_account = || client.read(Query::Account(AccountId(Default::default()))).wait();
     let result = read_account().or_else(|_| read_account());
     assert_eq!(result.map(|read| read.answer), Ok(Answer::Account(None)));
+}
+
+/// The bug is open: `journal/batch-fails-at-refusing-former-owner.md`.
+#[test]
+#[should_panic(expected = "submissions failed at the former owner")]
+fn batch_follows_a_sender_that_left_a_refusing_shard() {
+    // The long `initial_retry_timeout` delays resends as their rate limit does, but at any machine speed.
+    let config = ClientConfig { initial_retry_timeout: 60_000_000, ..ClientConfig::default() };
+    let (client, _guard) = connect_with_refusing_shard(ShardId(1), config);
+    let (mut world, sender) = (World::new(), build_account(1, 0));
+    let requests: Vec<_> = (0..500).map(|_| world.sign_transfer(sender, build_account(2, 0))).collect();
+    let calls: Vec<_> = requests.iter().map(|request| client.submit(request.clone())).collect();
+    let results = calls.into_iter().map(|call| call.wait());
+    let failure_count =
+        results.filter(|result| matches!(result, Err(ClientError::CredentialRefused(_)))).count();
+    // Control: with the new routing table, a request reaches shard 1, which answers `BadSignature`.
+    let read_account = || client.read(Query::Account(sender)).wait();
+    assert!((0..10).any(|_| read_account().is_ok()), "the routing table was not refreshed");
+    let error = client.submit(requests[0].clone()).wait().err();
+    assert_eq!(error, Some(ClientError::Refused(Refusal::BadSignature)));
+    assert!(failure_count == 0, "{failure_count} submissions failed at the former owner");
+}
+
+/// The bug is open: `journal/refused-credential-times-out-under-load.md`.
+#[test]
+#[should_panic(expected = "awaits another route refresh")]
+fn refusal_fails_a_call_for_an_account_whose_route_was_just_refreshed() {
+    let (client, _guard) = connect_with_refusing_shard(ShardId(0), ClientConfig::default());
+    let read_account = || client.read(Query::Account(build_account(1, 0)));
+    assert!(matches!(read_account().wait(), Err(ClientError::CredentialRefused(_))));
+    // A stall that outlasts the refresh deadline hides the bug for one iteration.
+    for _ in 0..5 {
+        let account_read = pin!(read_account());
+        let result = client.read_shard(ShardId(0), Query::Header).wait();
+        assert!(matches!(result, Err(ClientError::CredentialRefused(_))));
+        // This answer follows all effects of that refusal.
+        client.read_shard(ShardId(1), Query::Ownership).wait().unwrap();
+        let is_ready = account_read.poll(&mut Context::from_waker(Waker::noop())).is_ready();
+        assert!(is_ready, "account_read awaits another route refresh");
+    }
 }
