@@ -8,6 +8,6 @@
 
 **Fix.** A spread awaits the moves of its buckets in any phase, and then plans from a new view. `plan submit` and `plan preview` fail for a bucket that is about to leave the destination.
 
-**Cost.** A spread also waits for the planner's moves of its buckets, and fails if one is aborted.
+**Cost.** A spread also waits for the planner's moves of its buckets. It failed if one was aborted, until [a later fix](spread-failed-after-earlier-abort.md).
 
 **Test.** `spread_waits_for_the_unfinished_moves_of_its_buckets`, `submit_to_the_source_of_an_unfinished_move_fails`.

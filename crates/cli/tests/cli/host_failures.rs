@@ -16,13 +16,17 @@ const INITIALIZE: [&str; 4] = ["host", "--directory", "mojave-network", "--initi
 
 /// Writes the keys of all validators of a test network to one host directory.
 fn create_host(shell: &Shell, shard_count: usize) {
+    create_host_with_settings(shell, shard_count, "");
+}
+
+fn create_host_with_settings(shell: &Shell, shard_count: usize, settings: &str) {
     let subnet = create_random_subnet();
     let hosts: String = (1..=4)
         .map(|host| format!("[[hosts]]\nname = 'h{host}'\naddress = '{subnet}.{host}'\nsite = 's{host}'\n"))
         .collect();
     shell.write(
         "hosts.toml",
-        &format!("name = 'test'\nshards = {shard_count}\nvalidators_per_shard = 4\n{hosts}"),
+        &format!("name = 'test'\nshards = {shard_count}\nvalidators_per_shard = 4\n{hosts}{settings}"),
     );
     for host in 1..=4 {
         let command =
@@ -119,12 +123,17 @@ fn validator_with_a_wrong_balance_halts_and_stays_down_until_its_data_is_moved_a
 
 fn start_host_without_shard_2(shell: &Shell) -> Background {
     create_host(shell, 3);
-    (0..4).for_each(|index| {
+    start_host_with_partial_shard_2(shell, 0)
+}
+
+/// Starts shards 0 and 1, and the first `validator_count` validators of shard 2.
+fn start_host_with_partial_shard_2(shell: &Shell, validator_count: u64) -> Background {
+    (validator_count..4).for_each(|index| {
         fs::remove_dir_all(shell.0.join(format!("mojave-network/validators/2-{index}"))).unwrap()
     });
     expect_success(shell.0, &INITIALIZE);
     let host = Background::spawn(create_command(shell.0, &INITIALIZE[..3]).env("RUST_LOG", "off"));
-    wait_for_ready_counts(shell, &[4, 4, 0]);
+    wait_for_ready_counts(shell, &[4, 4, validator_count]);
     host
 }
 
@@ -146,6 +155,36 @@ fn spread_waits_for_the_unfinished_moves_of_its_buckets() {
     let destinations: Vec<_> =
         spread["moves"].as_array().unwrap().iter().map(|route| &route["destination"]).collect();
     assert_eq!(destinations, [0, 0]);
+}
+
+#[test]
+fn spread_continues_after_an_earlier_move_is_aborted() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    // A move to shard 2 waits for its missing validator for the whole grace period.
+    create_host_with_settings(&shell, 3, "[parameters]\nstaging_grace_ms = 3600000");
+    let _host = start_host_with_partial_shard_2(&shell, 3);
+    let mut submit = Background::start(shell.0, &split_words("plan submit 3 --to 2"));
+    submit.read_until("moving 1 buckets");
+    let mut spread = Background::start(shell.0, &split_words("plan spread 0 2 3"));
+    spread.read_until("moving 1 buckets");
+    shell.run("plan abort 0");
+    let (is_success, output) = spread.wait();
+    assert!(is_success && output.contains("moved 1 buckets"), "{output}");
+    let (is_success, output) = submit.wait();
+    assert!(!is_success && output.contains("were aborted"), "{output}");
+}
+
+#[test]
+fn spread_subtracts_unrelated_moves_from_the_concurrency_limit() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    create_host_with_settings(&shell, 3, "[parameters]\nmax_concurrent_moves = 2");
+    let _host = start_host_with_partial_shard_2(&shell, 0);
+    shell.run("plan submit 12 --to 2 --no-wait");
+    assert_eq!(shell.run("plan spread 0 3 6 9")["moves"].as_array().unwrap().len(), 2);
+    assert!(shell.run("plan spread 0 3 6 9 --preview")["moves"][0].is_null());
+    assert!(shell.run("plan spread 15 18 21 24 --preview")["rejection"].is_null());
 }
 
 #[test]

@@ -121,7 +121,8 @@ fn partition_shards(session: &Session) -> (Vec<ShardId>, Vec<ShardId>) {
 }
 
 /// Waits until `--timeout`, or without it for as long as the shards of the unfinished moves have a quorum.
-fn wait_for_moves(session: &Session, routes: &[BucketMove]) -> Result<()> {
+/// Returns the first view in which each of `routes` has completed or was aborted.
+fn wait_for_moves(session: &Session, routes: &[BucketMove]) -> Result<ControlView> {
     print_notice(format_args!("moving {} buckets; Ctrl-C stops waiting, not the moves", routes.len()));
     let progress = indicatif::ProgressBar::new(routes.len() as u64);
     let (started_at, mut checked_at) = (Instant::now(), Instant::now());
@@ -133,15 +134,7 @@ fn wait_for_moves(session: &Session, routes: &[BucketMove]) -> Result<()> {
         progress.set_position(routes.len().saturating_sub(moving_count) as u64);
         if moving_count == 0 {
             progress.finish_and_clear();
-            let aborted =
-                routes.iter().filter(|route| view.ownership.get_owner(route.bucket) == route.source);
-            let aborted: Vec<u16> = aborted.map(|route| route.bucket.0).collect();
-            ensure!(
-                aborted.is_empty(),
-                "the moves of buckets {aborted:?} were aborted: by a plan, because the source lost its snapshot, or because \
-                 the destination's ledger time is over {MAX_CLOCK_SKEW_MS} ms ahead of the source's; see `mojave status`"
-            );
-            return Ok(());
+            return Ok(view);
         }
         let advice = format!("{moving_count} moves are still in progress; see `mojave plan show`");
         let timeout = session.options.get_explicit_timeout();
@@ -161,6 +154,24 @@ fn wait_for_moves(session: &Session, routes: &[BucketMove]) -> Result<()> {
     }
 }
 
+/// Fails if a bucket of `routes`, whose moves have ended in `view`, is still at its source.
+fn check_not_aborted(view: &ControlView, routes: &[BucketMove]) -> Result<()> {
+    let aborted = routes.iter().filter(|route| view.ownership.get_owner(route.bucket) == route.source);
+    let aborted: Vec<u16> = aborted.map(|route| route.bucket.0).collect();
+    ensure!(
+        aborted.is_empty(),
+        "the moves of buckets {aborted:?} were aborted: by a plan, because the source lost its snapshot, or because \
+                 the destination's ledger time is over {MAX_CLOCK_SKEW_MS} ms ahead of the source's; see `mojave status`"
+    );
+    Ok(())
+}
+
+/// Returns `max_concurrent_moves` minus the moves in progress in `view`, and at least 1.
+fn compute_route_limit(session: &Session, view: &ControlView) -> usize {
+    let limit = session.client.network().genesis.parameters.max_concurrent_moves as usize;
+    limit.saturating_sub(view.moves.len()).max(1)
+}
+
 /// Submits `routes` in as many consecutive plans as the limit on concurrent moves requires. The moves in
 /// `unfinished` are awaited first and not submitted again.
 fn move_buckets(
@@ -171,14 +182,21 @@ fn move_buckets(
     waits: bool,
 ) -> Result<()> {
     if waits && !unfinished.is_empty() {
-        wait_for_moves(session, unfinished)?;
+        check_not_aborted(&wait_for_moves(session, unfinished)?, unfinished)?;
     }
     let new_routes: Vec<_> = routes.iter().copied().filter(|route| !unfinished.contains(route)).collect();
-    let limit = session.client.network().genesis.parameters.max_concurrent_moves.max(1) as usize;
-    for routes in new_routes.chunks(if waits { limit } else { usize::MAX }) {
+    let mut pending_routes = new_routes.as_slice();
+    while !pending_routes.is_empty() {
+        let limit = if waits {
+            compute_route_limit(session, &session.client.get_control_view().wait()?)
+        } else {
+            usize::MAX
+        };
+        let (routes, remainder) = pending_routes.split_at(limit.min(pending_routes.len()));
+        pending_routes = remainder;
         submit_action(session, signer, PlanAction::Move(routes.to_vec()))?;
         if waits {
-            wait_for_moves(session, routes)?;
+            check_not_aborted(&wait_for_moves(session, routes)?, routes)?;
         }
     }
     let result = if waits { "moved" } else { "started" };
@@ -201,8 +219,7 @@ fn run_spread(session: &Session, signer: &str, buckets: &[BucketId], is_preview:
     let mut view = session.client.get_control_view().wait()?;
     let unfinished = list_routes_between(&view.moves, buckets, &ready_shards);
     if !is_preview && !unfinished.is_empty() {
-        wait_for_moves(session, &unfinished)?;
-        view = session.client.get_control_view().wait()?;
+        view = wait_for_moves(session, &unfinished)?;
     }
     let routes = spread_buckets(session.client.network(), &view, buckets, &ready_shards);
     if is_preview {

@@ -9,6 +9,7 @@ use mojave_planner::{build_plan, estimate_ledger_time_ms};
 use mojave_types::{BUCKET_COUNT, BucketId, BucketMove, ControlView, PlanAction, PlanVerdict};
 use serde_json::json;
 
+use super::compute_route_limit;
 use crate::session::Session;
 
 const LISTED_BUCKET_COUNT: usize = 10;
@@ -43,7 +44,7 @@ pub fn describe_verdict(verdict: &PlanVerdict) -> String {
 /// Runs the control state's own check on the first plan that `routes` need.
 pub fn preview(session: &Session, view: &ControlView, routes: &[BucketMove]) -> Result<()> {
     let network = session.client.network();
-    let first_routes = routes.chunks(network.genesis.parameters.max_concurrent_moves.max(1) as usize).next();
+    let first_routes = routes.chunks(compute_route_limit(session, view)).next();
     let plan = first_routes.map(|routes| build_plan(view, PlanAction::Move(routes.to_vec())));
     let rejection = plan.and_then(|plan| check_plan(network, view, &plan, true).err());
     let (before, after) =
