@@ -299,8 +299,13 @@ impl Sequencer {
     }
 }
 
+/// An activation waits too, since its source's cut may be in a gap.
 fn waits_for_older_blocks(head: &PreparedBlock, cut: &LogCut) -> bool {
-    !head.is_released && cut.ends_in_gap(head.block.certificate.header.shard)
+    let has_activation =
+        || head.block.events.iter().any(|event| matches!(event, ShardEvent::BucketActivated { .. }));
+    !head.is_released
+        && (cut.ends_in_gap(head.block.certificate.header.shard)
+            || has_activation() && cut.gaps.iter().any(|gap| cut.ends_in_gap(gap.shard)))
 }
 
 fn is_ready(head: &mut PreparedBlock, cut: &LogCut, is_emitted: impl Fn(&Hop) -> bool) -> bool {

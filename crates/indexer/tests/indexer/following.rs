@@ -348,3 +348,27 @@ fn block_after_a_gap_waits_for_an_older_block_that_is_not_fetched() {
 fn block_after_a_gap_waits_for_an_older_block_whose_clock_is_ahead() {
     assert_older_block_precedes_the_end_of_a_gap(false, 61_000);
 }
+
+/// A bucket moves from shard 1 through the gap of shard 0 to shard 2.
+#[test]
+fn activation_from_a_gap_waits_for_an_older_block_with_a_skipped_hop() {
+    let (harness, bucket) = (Harness::new(3), build_account(0).bucket());
+    let credit = build_credit(1, Status::Settled);
+    harness.append_block(0, vec![], vec![build_debit(1)]);
+    harness.append_block(1, vec![], vec![credit.clone()]);
+    harness.ledger_time_ms.set(30_000);
+    for (id, source, destination) in [(MoveId(1), 1, 0), (MoveId(2), 0, 2)] {
+        let route = BucketMove { bucket, source: ShardId(source), destination: ShardId(destination) };
+        let cut = ShardEvent::EpochStarted { moves: vec![(id, route)] };
+        (0..3).for_each(|shard| harness.append_block(shard, vec![cut.clone()], vec![]));
+        let activation = ShardEvent::BucketActivated { id, bucket, size_bytes: 0 };
+        harness.append_block(destination, vec![activation], vec![]);
+    }
+    harness.append_freezes(2, 2..3);
+    harness.ledger_time_ms.set(60_000);
+    harness.append_block(0, vec![], vec![]);
+    harness.prune_blocks(0, 4);
+    let _indexer = harness.start_indexer(FollowerOptions { skip_gaps: true });
+    harness.wait_for_heights(&[5, 3, 4]);
+    assert_eq!(harness.list_feed(), [credit, build_freeze(2)]);
+}
