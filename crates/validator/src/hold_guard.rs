@@ -45,6 +45,15 @@ fn is_independent_of_holds(segment: impl AsRef<[u8]>) -> bool {
     })
 }
 
+/// Cuts `bundle` before its first segment that depends on a hold, unless none would remain.
+pub(crate) fn retain_independent_prefix(bundle: &mut Bundle) {
+    let run = &mut bundle.run;
+    let count = run.segments.iter().take_while(|segment| is_independent_of_holds(segment)).count();
+    if count > 0 {
+        run.retain_segments(run.first_sequence..run.first_sequence.saturating_add(count as u64));
+    }
+}
+
 /// Returns whether `bundle` may be ordered while the guard is active. The segments that wait behind a gap would execute
 /// with it, and reading them is added to `read_cost`.
 pub(crate) fn can_order_bundle(bundle: &Bundle, executor: &Executor, read_cost: &mut Cost) -> bool {

@@ -281,3 +281,24 @@ fn ends_of_holds_are_known_after_a_move_and_after_a_restore() {
         );
     }
 }
+
+#[test]
+fn end_of_a_hold_stays_known_after_a_restored_receipt_and_an_old_request() {
+    let mut test = TestNetwork::new(2);
+    let [payer, other] = test.get_wallets();
+    hold_funds(&mut test, payer, other, 1).unwrap();
+    let end_ms = test.now_ms + HOLD_MS;
+    let payment = Operation::Transfer { to: payer, amount: 1 };
+    let undecided = test.sign(payer, payment.clone());
+    // The other shard has run for longer, and its receipt is in transit at the restore.
+    test.now_ms += 30_000;
+    let in_transit = test.sign(other, payment);
+    assert_eq!(test.submit(&in_transit).unwrap().status, Status::Saved);
+    let replay = test.replay_blocks(&[usize::MAX; 2], |_| 0);
+    test.restore_from(&replay);
+    test.commit(0, vec![Item::Tick]);
+    assert_eq!(test.get_final_entry(in_transit.request.key).status, Settled);
+    assert!(test.get_executor(0).has_hold_end_by(end_ms), "after the restored receipt");
+    assert_eq!(test.settle(&undecided).status, Settled);
+    assert!(test.get_executor(0).has_hold_end_by(end_ms), "after the request from before the stop");
+}

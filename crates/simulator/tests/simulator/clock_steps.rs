@@ -282,6 +282,35 @@ fn reordered_payments_settle_beside_a_hold_that_ended_during_a_long_stop() -> Te
     Ok(())
 }
 
+#[test]
+fn payment_ahead_of_a_capture_settles_after_a_long_stop() -> TestResult {
+    let mut script = Script::start_quiet(2)?;
+    let until_ms = (script.get_time() + 5 * MINUTE) / 1000;
+    let hold = script.sign(0, Operation::HoldFunds { to: get_account_id(1), amount: 7, until_ms });
+    script.settle(&hold)?;
+    let capture = script
+        .sign(1, Operation::CaptureFunds { payer: get_account_id(0), hold: hold.request.key.id, amount: 7 });
+    let balance = script.read_balance(0)?;
+    (0..4).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
+    let transfer = script.sign_transfer(1, 2, 3);
+    for request in [transfer.clone(), capture] {
+        script.send_raw(0, get_validator_id(1, 0), &ClientMessage::Submit(request));
+        script.run_for(2 * SECOND)?;
+    }
+    (4..8).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
+    stop_shard_for(&mut script, 15 * MINUTE)?;
+    // The payment arrives only in a bundle with the capture.
+    script.set_filter(|from, _, message| match message {
+        PeerMessage::Bundle { bundle, .. } if from.shard.0 == 1 => bundle.run.segments.len() != 1,
+        _ => true,
+    });
+    script.restart(4..8)?;
+    script.settle(&transfer)?;
+    script.run_for(10 * SECOND)?;
+    assert_eq!((read_held_amount(&mut script)?, script.read_balance(0)?), (0, balance));
+    Ok(())
+}
+
 /// Returns a shard that has a hold of 5 minutes, and has restarted with clocks that are an hour fast.
 fn restart_with_fast_clocks_during_hold() -> Result<Script, String> {
     let mut script = Script::start_quiet(1)?;

@@ -32,7 +32,7 @@ use crate::cost::{self, Cost};
 use crate::disk_space::{DiskGuard, DiskPressure};
 use crate::effect::{Completion, Effect, JobResult};
 use crate::gap_search::GapSearch;
-use crate::hold_guard::{HoldGuard, can_order_bundle};
+use crate::hold_guard::{HoldGuard, can_order_bundle, retain_independent_prefix};
 use crate::mempool::Mempool;
 use crate::message::PeerMessage;
 use crate::outbox::Outbox;
@@ -222,13 +222,15 @@ impl Validator {
             PeerMessage::Certificate(certificate) => {
                 certification.handle_certificate(from.index, *certificate, outbox, now)
             }
-            PeerMessage::Bundle { bundle, purpose } if self.readiness.is_ready => {
+            PeerMessage::Bundle { mut bundle, purpose } if self.readiness.is_ready => {
                 self.consensus.observe_ledger_time(bundle.certificate.header.ledger_time_ms, now);
                 let mut read_cost = 0;
-                if self.find_unconfirmed_hold_time_ms(now).is_some()
-                    && !can_order_bundle(&bundle, self.pipeline.executor(), &mut read_cost)
-                {
-                    return read_cost + cost::estimate_message(&bundle);
+                if self.find_unconfirmed_hold_time_ms(now).is_some() {
+                    read_cost = cost::estimate_message(&bundle);
+                    retain_independent_prefix(&mut bundle);
+                    if !can_order_bundle(&bundle, self.pipeline.executor(), &mut read_cost) {
+                        return read_cost;
+                    }
                 }
                 read_cost
                     + self.relay.handle_bundle(
