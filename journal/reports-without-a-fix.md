@@ -34,5 +34,3 @@ The fixer of validators and restores examined these.
 | A restore wrongly counts decided blocks that its host has not signed as discarded | By reading | The count is right. The other 2f+1 validators may have certified such a block, and nothing on the host shows whether they have. |
 | `handoff_sources` is stale while shard 0 is down, and stalls a move or an audit | By reading | Neither uses it. Only a gateway has it, to order its queue and to tell whether a route is stalled. |
 | Before protocol 4, a restore loses a settled transfer if one of f+1 survivors has missed a move | Shown by the tester of the operator's tools | That survivor accepts the bucket only from f+1 validators, and the release with protocol 3 sends no prepare signatures. The fix is the activation of protocol 4, under which the same script passes. |
-| Simulator seed 9110829 fails at `ca56119` and `b6f7e0d` | Replayed with the times of its batches | Beside a faulty validator, a request is first proposed 1,161 ms after a pause of a correct one has ended, and its block is dated 1,085 ms before that. The simulator allows 1 s, and the protocol the [stall duration](../docs/consensus.md#ledger-time). Why the rounds lagged for that second is not known, so the limit is unchanged. |
-| Simulator seed 9201104 fails at `afe69da` | Replayed | The same invariant fails with 2,442 ms, also just after an outage. It was not examined further. |

@@ -21,7 +21,6 @@ use crate::fault::Fault;
 use crate::invariants::fairness::FairnessMonitor;
 use crate::invariants::fetches::FetchMonitor;
 use crate::invariants::latency::LatencyMonitor;
-use crate::invariants::ledger_time::LedgerTimeMonitor;
 use crate::invariants::log_age::LogAgeMonitor;
 use crate::invariants::progress::ProgressMonitor;
 use crate::invariants::resources::{Exposure, check_validator_usage};
@@ -253,10 +252,7 @@ impl Attack<'_> {
                 self.progress[node.index] = ProgressMonitor::default();
             }
         }
-        if self.disturbances.has_recent_outage(now) {
-            // A request that joins a stalled round gets the time of that round.
-            self.world.ledger_time = LedgerTimeMonitor::default();
-        }
+        self.world.ledger_time.observe_outage(self.disturbances.has_recent_outage(now), now);
         self.world.cluster.network.clone().shards().try_for_each(|shard| self.observe_new_blocks(shard))?;
         for (recipient, request) in self.latency.take_due_resends(now) {
             self.world.send_raw(FIRST_DISCARDING_CONNECTION, recipient, &ClientMessage::Submit(request));

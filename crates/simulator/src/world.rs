@@ -202,7 +202,11 @@ impl World {
             }
         }
         if let PeerMessage::Consensus(Message::Batch(batch)) = &message {
-            self.ledger_time.observe_batch(batch, self.cluster.agenda.now);
+            self.ledger_time.observe_batch(
+                batch,
+                self.cluster.nodes[node].is_honest(),
+                self.cluster.agenda.now,
+            );
         }
         if let Some(filter) = &mut self.filter {
             to = to

@@ -7,22 +7,29 @@ use mojave_types::{CertifiedBlock, Item, Micros, RequestKey, Step, decode};
 
 /// A block's time comes from vertices of the rounds around its payload, on skewed clocks.
 const MAX_TIME_LAG: Micros = 1_000_000;
-/// Larger batches are floods, whose keys would take more memory than the rest of the run.
+/// Larger batches of a faulty author are floods, whose keys would take more memory than the rest of the run.
 const MAX_OBSERVED_BATCH_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub struct LedgerTimeMonitor {
     proposal_times: BTreeMap<RequestKey, Micros>,
+    outage_start: Option<Micros>,
 }
 
 impl LedgerTimeMonitor {
-    pub fn observe_batch(&mut self, batch: &Batch, now: Micros) {
-        if batch.bytes().len() > MAX_OBSERVED_BATCH_BYTES {
+    /// A request that joins a stalled round gets the time of that round. So one that is first proposed while
+    /// `has_outage` holds counts as proposed at the start of the outage.
+    pub fn observe_outage(&mut self, has_outage: bool, now: Micros) {
+        self.outage_start = has_outage.then_some(self.outage_start.unwrap_or(now));
+    }
+
+    pub fn observe_batch(&mut self, batch: &Batch, is_honest: bool, now: Micros) {
+        if !is_honest && batch.bytes().len() > MAX_OBSERVED_BATCH_BYTES {
             return;
         }
         for item in decode::<Vec<Item>>(batch.bytes()).unwrap_or_default() {
             if let Item::Request(signed) = item {
-                self.proposal_times.entry(signed.request.key).or_insert(now);
+                self.proposal_times.entry(signed.request.key).or_insert(self.outage_start.unwrap_or(now));
             }
         }
     }
