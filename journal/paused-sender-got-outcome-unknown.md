@@ -12,7 +12,20 @@ and ends as `outcome_unknown` only if that is still not final.
 
 **Cost.** Four more reads before such an answer, and a timeout instead of it while either shard is stopped. Protocol 4 has a new query, for which each readable height keeps 16 bytes per shard.
 
-**Limit.** A receipt or outcome that a third shard must forward after a move gets only the fixed time. If that shard is stopped, the call ends as `outcome_unknown`, and a later resend gets the outcome.
-
 **Tests.** `calls_await_a_returned_outcome_while_either_channel_is_stalled` and `segment_counts_show_a_receipt_and_its_returned_outcome_in_transit`.
-`resend_awaits_an_outcome_that_a_third_shard_must_forward` is expected to fail.
+
+## Moves and restores
+
+**Symptom.** A sender left its shard while that was cut off from the recipient's. A resend and a look-up ended as `outcome_unknown` while the payment was in transit.
+In the client's model, so did calls whose receipt was parked for a handoff or by a restore, and calls whose request a restore had discarded.
+
+**Cause.** The two channels between the current owners show none of these.
+
+**Fix.** If they bring no outcome, `OutcomeWait` waits until neither bucket has an unfinished handoff, drains the channels of all shards, and checks that neither owner has parked value.
+It starts again if the epoch has changed, as it does with every move and restore. If the sender's record is gone, a look-up returns `None` and a submission a timeout.
+A call that awaits a segment count from before a restore times out.
+
+**Cost.** `outcome_unknown` takes 2 more reads per shard, plus 6. With 3 shards, 2,000 such resends took 8.7 s instead of 6.7 s, in one run each. While any shard is stopped,
+or if epochs change faster than those reads end, the call times out instead.
+
+**Tests.** Those in `client/tests/client/outcome_wait.rs`. They replace `resend_awaits_an_outcome_that_a_third_shard_must_forward`, whose model had no third shard, so no read showed its outcome in transit.

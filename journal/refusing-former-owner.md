@@ -10,4 +10,6 @@
 
 **Cost.** With several shards, such calls report an invalid credential 2 s later, so a gateway request with a shorter `timeout_ms` times out instead. A batch of 100 duplicates took 14 s to fail, instead of 0.5 s. If the refresh takes longer, the call fails and a later one succeeds.
 
-**Test.** `read_follows_an_account_that_left_a_refusing_shard`. No test covers a submission.
+**Test.** `read_follows_an_account_that_left_a_refusing_shard`.
+
+**Later fixes.** [Batches](batch-fails-at-refusing-former-owner.md) and [repeated waits](refused-credential-times-out-under-load.md).

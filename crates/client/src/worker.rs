@@ -201,8 +201,9 @@ impl Worker {
             self.refusals.extract_if(.., |refusal| refusal.deadline <= self.driver.now()).collect();
         for CredentialRefusal { shard, cause, calls, .. } in due {
             for call in calls {
-                if self.driver.core.is_waiting_for(call, shard) {
-                    self.driver.core.cancel(call);
+                let core = &mut self.driver.core;
+                if core.is_waiting_for(call, shard) && !core.redirect_submission(call, shard) {
+                    core.cancel(call);
                     self.finish(call, Some(Err(ClientError::CredentialRefused(cause))));
                 }
             }

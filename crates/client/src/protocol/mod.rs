@@ -10,6 +10,7 @@ mod follower;
 mod health;
 mod latency;
 mod liveness;
+mod outcome_wait;
 mod procedures;
 mod reads;
 mod reply;
@@ -46,6 +47,8 @@ const TIMER_BATCH_SIZE: usize = 32;
 /// The timeout of a call for one validator's status, which may have to connect first.
 const MIN_STATUS_TIMEOUT: Micros = 2_000_000;
 const STATUS_ROUND_TRIP_COUNT: u64 = 5;
+/// After a longer interval between a shard's refusals of the credential, calls await a route refresh again.
+const MAX_REFUSAL_INTERVAL: Micros = 10_000_000;
 
 /// A client of all shards. It is deterministic, given its seed.
 ///
@@ -64,6 +67,8 @@ pub struct ClientCore {
     status_calls: BTreeMap<CallId, (ValidatorId, Micros)>,
     /// The internal read of a header for the id clock.
     ledger_time_reads: Vec<CallId>,
+    /// The last result of `start_rerouting` for each shard, and the time until which it is reused.
+    rerouting_deadlines: BTreeMap<ShardId, (Micros, Micros)>,
 }
 
 impl ClientCore {
@@ -79,6 +84,7 @@ impl ClientCore {
             followers: BTreeMap::new(),
             status_calls: BTreeMap::new(),
             ledger_time_reads: Vec::new(),
+            rerouting_deadlines: BTreeMap::new(),
         }
     }
 
@@ -117,9 +123,22 @@ impl ClientCore {
     }
 
     /// Requests the routing table from any shard but `refusing_shard`. Returns the deadline for calls to follow it.
+    ///
+    /// Each refusal refreshes the table, so those in close succession share the deadline of the first.
     pub(crate) fn start_rerouting(&mut self, refusing_shard: ShardId) -> Micros {
         self.context.refresh_routes(Some(refusing_shard));
-        self.context.add_to_now(self.get_status_timeout().min(self.get_timeout() / 2))
+        let deadline = match self.rerouting_deadlines.get(&refusing_shard) {
+            Some((deadline, expires_at)) if self.context.now < *expires_at => *deadline,
+            _ => self.context.add_to_now(self.get_status_timeout().min(self.get_timeout() / 2)),
+        };
+        let expires_at = deadline.max(self.context.now).saturating_add(MAX_REFUSAL_INTERVAL);
+        self.rerouting_deadlines.insert(refusing_shard, (deadline, expires_at));
+        deadline
+    }
+
+    /// Resends `call` if it is an unsaved submission whose sender has left `refusing_shard`. Returns whether it is.
+    pub(crate) fn redirect_submission(&mut self, call: CallId, refusing_shard: ShardId) -> bool {
+        self.submissions.redirect_submit(call, refusing_shard, &mut self.context)
     }
 
     pub fn get_counters(&self) -> ClientCounters {

@@ -1,17 +1,18 @@
 //! Calls that consist of consecutive reads: status look-ups, proofs by key, waits for returned outcomes and plans.
 
 use mojave_types::{
-    AccountId, Answer, CONTROL_SHARD, ClientMessage, Micros, Query, Refusal, RequestKey, ShardId, SignedPlan,
+    AccountId, Answer, CONTROL_SHARD, ClientMessage, Micros, Query, Refusal, RequestKey, SignedPlan,
     ValidatorSet,
 };
 
 use super::context::Context;
+use super::outcome_wait::OutcomeWait;
 use super::reads::Target;
 use super::submissions::Submission;
 use crate::{CallId, ClientError, ClientEvent, ReadResult, RequestRecord};
 
 /// The pause between reads that wait for a verdict or for a request's first record.
-const POLL_INTERVAL: Micros = 100_000;
+pub const POLL_INTERVAL: Micros = 100_000;
 
 pub enum Procedure {
     /// `sender_record` is set while the counterparty's record is being read.
@@ -38,86 +39,12 @@ pub enum Continuation {
     Finish(Box<ClientEvent>),
 }
 
-fn read_record(key: RequestKey, account: AccountId, delay: Micros) -> Continuation {
+pub fn read_record(key: RequestKey, account: AccountId, delay: Micros) -> Continuation {
     Continuation::Read { query: Query::Record { key, account }, target: Target::Owner, delay }
 }
 
-fn finish(event: ClientEvent) -> Continuation {
+pub fn finish(event: ClientEvent) -> Continuation {
     Continuation::Finish(Box::new(event))
-}
-
-/// Decides whether the outcome of a saved request, whose id the counterparty has pruned, still returns to the sender.
-///
-/// It waits until the counterparty's shard has executed all that the sender's had queued for it, and then for the reverse.
-/// The sender's record is read last.
-pub struct OutcomeWait {
-    key: RequestKey,
-    /// False for a look-up.
-    needs_proof: bool,
-    /// The shards whose segment counts remain to be read, last first.
-    shards: Vec<ShardId>,
-    /// The previous shard, and how many of its segments the next one must have executed.
-    awaited_segments: (ShardId, u64),
-}
-
-impl OutcomeWait {
-    pub fn new(key: RequestKey, [sender, counterparty]: [ShardId; 2], needs_proof: bool) -> Self {
-        Self { key, needs_proof, shards: vec![sender, counterparty, sender], awaited_segments: (sender, 0) }
-    }
-
-    fn start_read(&self, delay: Micros) -> Continuation {
-        match self.shards.last() {
-            Some(shard) => {
-                Continuation::Read { query: Query::SEGMENT_COUNTS, target: Target::Shard(*shard), delay }
-            }
-            None => read_record(self.key, self.key.account, delay),
-        }
-    }
-
-    fn handle_read(
-        &mut self,
-        call: CallId,
-        started_at: Micros,
-        result: Result<ReadResult, ClientError>,
-        context: &mut Context,
-    ) -> Continuation {
-        let error = match result {
-            Ok(ReadResult { shard, answer: Answer::SegmentCounts(counts), .. }) => {
-                let (source, queued_count) = self.awaited_segments;
-                if counts[source.index()].executed_count < queued_count {
-                    return self.start_read(POLL_INTERVAL);
-                }
-                self.shards.pop();
-                if let Some(next) = self.shards.last() {
-                    self.awaited_segments = (shard, counts[next.index()].queued_count);
-                }
-                return self.start_read(0);
-            }
-            // A protocol without the query returns no outcomes.
-            Err(ClientError::Refused(Refusal::Malformed)) if !self.shards.is_empty() => {
-                self.shards.clear();
-                return self.start_read(0);
-            }
-            Ok(ReadResult { shard, answer: Answer::Record(Some(record)), .. })
-                if record.status.is_final() =>
-            {
-                return if self.needs_proof {
-                    let submission =
-                        Submission::watch(call, self.key, record.digest, None, started_at, context);
-                    Continuation::Watch(Box::new(submission))
-                } else {
-                    let found = RequestRecord { account: self.key.account, shard, record };
-                    finish(ClientEvent::LookedUp { call, result: Ok(Some(found)) })
-                };
-            }
-            Ok(_) => ClientError::Refused(Refusal::OutcomeUnknown),
-            Err(error) => error,
-        };
-        finish(match self.needs_proof {
-            true => ClientEvent::Finished { call, result: Err(error) },
-            false => ClientEvent::LookedUp { call, result: Err(error) },
-        })
-    }
 }
 
 impl Procedure {
@@ -158,14 +85,14 @@ impl Procedure {
                 Self::LookUp { key, sender_record, outcome_deadline },
             ) if context.is_id_current(key.id) && sender_record.is_some() => {
                 let next_hop = sender_record.take().and_then(|sender| sender.record.next_hop);
-                let shard = context.routes.get_owner(next_hop.unwrap_or(key.account).bucket());
+                let counterparty = next_hop.unwrap_or(key.account);
+                let shard = context.routes.get_owner(counterparty.bucket());
                 let deadline =
                     outcome_deadline.get_or_insert_with(|| context.compute_outcome_deadline(key.id, shard));
                 if context.now < *deadline {
                     return read_record(*key, key.account, POLL_INTERVAL);
                 }
-                let shards = [context.routes.get_owner(key.account.bucket()), shard];
-                *self = Self::AwaitOutcome(OutcomeWait::new(*key, shards, false));
+                *self = Self::AwaitOutcome(OutcomeWait::new(*key, counterparty, false, context));
                 return self.start(context);
             }
             (Err(error), Self::LookUp { .. }) => {

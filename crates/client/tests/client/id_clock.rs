@@ -2,7 +2,7 @@
 
 use mojave_client::{ClientError, ClientEvent};
 use mojave_types::testing::certify_header;
-use mojave_types::{BlockHeader, BucketId, Query, Refusal, ShardId, Status};
+use mojave_types::{BlockHeader, BucketId, Query, Refusal, SegmentCounts, ShardId, Status};
 
 use crate::world::{Behavior, World, build_account};
 
@@ -18,7 +18,7 @@ fn list_id_leads_ms(world: &World) -> [u64; 2] {
 fn id_time_follows_the_certified_ledger_time_of_the_senders_current_shard() {
     let mut world = World::new();
     let ledger_time_ms = world.now / 1000 + LEAD_MS;
-    world.ledger_times_ms = [ledger_time_ms, 1];
+    world.ledger_times_ms = vec![ledger_time_ms, 1];
     world.run_transfers(1);
     assert_eq!(list_id_leads_ms(&world), [ledger_time_ms - world.now / 1000, 0]);
     assert_eq!(world.core.create_request_id(world.now).timestamp_ms(), world.now / 1000);
@@ -36,7 +36,7 @@ fn id_time_follows_the_certified_ledger_time_of_the_senders_current_shard() {
 fn refusal_of_a_current_id_as_too_old_makes_the_client_read_the_ledger_time() {
     let mut world = World::new();
     let ledger_time_ms = world.now / 1000 + LEAD_MS;
-    world.ledger_times_ms = [ledger_time_ms; 2];
+    world.ledger_times_ms = vec![ledger_time_ms; 2];
     world.set_behavior(10, Behavior::Refuse(Refusal::OutcomeUnknown));
     let call = world.submit_transfer();
     assert!(matches!(world.wait_for_outcome(call), Err(ClientError::Refused(Refusal::OutcomeUnknown))));
@@ -48,7 +48,7 @@ fn refusal_of_a_current_id_as_too_old_makes_the_client_read_the_ledger_time() {
 fn id_time_follows_the_time_that_the_senders_bucket_has_inherited() {
     let mut world = World::new();
     let inherited_ms = world.now / 1000 + LEAD_MS;
-    world.ledger_times_ms = [1, inherited_ms + LEAD_MS];
+    world.ledger_times_ms = vec![1, inherited_ms + LEAD_MS];
     world.run_transfers(1);
     world.inherited_times_ms = vec![(BucketId(0), inherited_ms)];
     world.set_behavior(10, Behavior::Refuse(Refusal::OutcomeUnknown));
@@ -129,7 +129,8 @@ fn calls_await_a_returned_outcome_while_either_channel_is_stalled() {
         world.ledger_times_ms[1] = world.now / 1000 + LEAD_MS;
         world.set_behavior(10, Behavior::Refuse(Refusal::OutcomeUnknown));
         world.behaviors.retain(|validator, _| validator.shard == ShardId(1));
-        world.has_unexecuted_segment[stalled_shard] = true;
+        let counts = SegmentCounts { queued_count: 1, executed_count: 0 };
+        world.segment_counts.insert((1 - stalled_shard, stalled_shard), counts);
         let submission = world.core.submit(request.clone(), world.now).unwrap();
         // The client resends during this pause, so the first block also has a replay entry.
         world.stalled_until = world.now + 12_000_000;
@@ -138,7 +139,7 @@ fn calls_await_a_returned_outcome_while_either_channel_is_stalled() {
         let look_up = world.core.look_up(key, world.now).unwrap();
         let proof = world.core.prove(key, world.now).unwrap();
         world.run_for(30_000_000);
-        world.has_unexecuted_segment[stalled_shard] = false;
+        world.segment_counts.clear();
         let record = world.ledgers[0].records.get_mut(&(key, key.account)).unwrap();
         (record.status, record.next_hop) = (Status::Settled, None);
         for call in [submission, resend, proof] {
@@ -147,26 +148,6 @@ fn calls_await_a_returned_outcome_while_either_channel_is_stalled() {
         let ClientEvent::LookedUp { result, .. } = world.wait(look_up) else { panic!("expected LookedUp") };
         assert_eq!(result.unwrap().unwrap().record.status, Status::Settled);
     }
-}
-
-/// See journal/paused-sender-got-outcome-unknown.md.
-#[test]
-#[should_panic(expected = "Refused(OutcomeUnknown)")]
-fn resend_awaits_an_outcome_that_a_third_shard_must_forward() {
-    let mut world = World::new();
-    let request = world.sign_transfer(build_account(1, 0), build_account(2, 1));
-    let key = request.request.key;
-    world.ledger_times_ms[1] = world.now / 1000 + LEAD_MS;
-    world.set_behavior(10, Behavior::Refuse(Refusal::OutcomeUnknown));
-    world.behaviors.retain(|validator, _| validator.shard == ShardId(1));
-    world.core.submit(request.clone(), world.now).unwrap();
-    world.run_for(1_000_000);
-    let resend = world.core.submit(request, world.now).unwrap();
-    // The outcome is delayed, while the channels between the two shards are empty.
-    world.run_for(30_000_000);
-    let record = world.ledgers[0].records.get_mut(&(key, key.account)).unwrap();
-    (record.status, record.next_hop) = (Status::Settled, None);
-    assert_eq!(world.wait_for_outcome(resend).map(|outcome| outcome.status()), Ok(Status::Settled));
 }
 
 #[test]

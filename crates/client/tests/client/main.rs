@@ -11,6 +11,7 @@ mod ledger;
 mod links;
 mod long_delay;
 mod on_sale;
+mod outcome_wait;
 mod overload;
 mod reads;
 mod submissions;

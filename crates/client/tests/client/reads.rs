@@ -110,7 +110,7 @@ fn look_up_and_proof_follow_the_route() {
 fn answer_to_another_query_is_never_returned() {
     let mut world = World::new();
     // The model answers this query with an account.
-    let call = world.core.read(Query::Control, world.now).unwrap();
+    let call = world.core.read(Query::Reserves(build_account(1, 0)), world.now).unwrap();
     assert!(matches!(world.wait(call), ClientEvent::Read { result: Err(ClientError::Timeout { .. }), .. }));
     assert_eq!(world.core.get_invalid_reply_counts().len(), 10);
 }
@@ -119,7 +119,7 @@ fn answer_to_another_query_is_never_returned() {
 fn header_of_a_discarded_block_ends_no_read() {
     for (kept_time_ms, is_expected) in [(100, true), (99, false)] {
         let mut world = World::new();
-        world.ledger_times_ms = [100; 2];
+        world.ledger_times_ms = vec![100; 2];
         let (heights, shard_times_ms) = (vec![Height(5); 2], vec![kept_time_ms; 2]);
         let restores =
             vec![Restore { heights, ledger_time_ms: kept_time_ms, shard_times_ms, ..Restore::default() }];

@@ -1,4 +1,4 @@
-//! One client core and the validators of two modelled shards, 25 ms apart.
+//! One client core and the validators of modelled shards, two by default, 25 ms apart.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -54,9 +54,12 @@ pub struct World {
     pub behaviors: BTreeMap<ValidatorId, Behavior>,
     pub eligible: ValidatorSet,
     /// Indexed by shard.
-    pub ledger_times_ms: [u64; 2],
-    /// Whether each shard has yet to execute the one segment that the other has sent.
-    pub has_unexecuted_segment: [bool; 2],
+    pub ledger_times_ms: Vec<u64>,
+    /// By source and destination. On any other channel, one segment is queued and executed.
+    pub segment_counts: BTreeMap<(usize, usize), SegmentCounts>,
+    pub moves: Vec<MoveStatus>,
+    /// The `totals.parked` of every shard.
+    pub parked_value: Value,
     pub inherited_times_ms: Vec<(BucketId, u64)>,
     pub lead_certificate: Option<mojave_types::Certificate>,
     /// No shard closes a block before this time.
@@ -85,7 +88,11 @@ impl World {
     }
 
     pub fn with_config(config: ClientConfig) -> Self {
-        let network = Arc::new(Network::new(build_genesis(2, 10)).unwrap());
+        Self::with_shard_count(2, config)
+    }
+
+    pub fn with_shard_count(shard_count: usize, config: ClientConfig) -> Self {
+        let network = Arc::new(Network::new(build_genesis(shard_count as u16, 10)).unwrap());
         Self {
             core: ClientCore::new(network.clone(), config, [7; 32]),
             network,
@@ -93,13 +100,15 @@ impl World {
             one_way_delay: ONE_WAY_DELAY,
             links: Links::new(0),
             proves_from_recent_blocks: false,
-            ownership: Ownership::for_genesis(2),
+            ownership: Ownership::for_genesis(shard_count),
             migrating_bucket: None,
-            ledgers: vec![Ledger::default(), Ledger::default()],
+            ledgers: (0..shard_count).map(|_| Ledger::default()).collect(),
             behaviors: BTreeMap::new(),
             eligible: ValidatorSet::full(10),
-            ledger_times_ms: [0; 2],
-            has_unexecuted_segment: [false; 2],
+            ledger_times_ms: vec![0; shard_count],
+            segment_counts: BTreeMap::new(),
+            moves: Vec::new(),
+            parked_value: Value::default(),
             inherited_times_ms: Vec::new(),
             lead_certificate: None,
             stalled_until: 0,
@@ -314,10 +323,13 @@ impl World {
             };
         }
         if *query == Query::SEGMENT_COUNTS {
-            let mut counts = vec![SegmentCounts::default(); 2];
-            let executed_count = u64::from(!self.has_unexecuted_segment[shard.index()]);
-            counts[1 - shard.index()] = SegmentCounts { queued_count: 1, executed_count };
-            return Answer::SegmentCounts(counts);
+            let idle_counts = SegmentCounts { queued_count: 1, executed_count: 1 };
+            let get_counts = |channel| self.segment_counts.get(&channel).unwrap_or(&idle_counts);
+            let counts = (0..self.ledgers.len()).map(|peer| SegmentCounts {
+                queued_count: get_counts((shard.index(), peer)).queued_count,
+                executed_count: get_counts((peer, shard.index())).executed_count,
+            });
+            return Answer::SegmentCounts(counts.collect());
         }
         let owner = query.get_bucket().map_or(shard, |bucket| self.ownership.get_owner(bucket));
         match query {
@@ -326,7 +338,25 @@ impl World {
                 shard,
                 height,
                 ledger_time_ms: self.ledger_times_ms[shard.index()],
+                epoch: self.ownership.epoch,
+                totals: Totals { parked: self.parked_value, ..Default::default() },
                 ..Default::default()
+            })),
+            Query::Control => Answer::Control(Box::new(ControlView {
+                ledger_time_ms: self.ledger_times_ms[shard.index()],
+                ownership: self.ownership.clone(),
+                next_plan_number: 0,
+                is_planner_paused: false,
+                loads: Vec::new(),
+                moves: self.moves.clone(),
+                pinned: Vec::new(),
+                cooling_down: Vec::new(),
+                verdicts: Vec::new(),
+                system_config: SystemConfig {
+                    protocol_version: ProtocolVersion::V4,
+                    revoked_credentials: Default::default(),
+                },
+                supported_versions: Vec::new(),
             })),
             Query::Ownership => Answer::Ownership(self.ownership.clone()),
             Query::Record { key, .. }

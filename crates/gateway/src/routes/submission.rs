@@ -51,6 +51,19 @@ struct LatencyLimit {
     duration: Duration,
 }
 
+impl LatencyLimit {
+    /// `result` is `None` if the limit has passed.
+    fn classify_result(&self, result: Option<&SubmitResult>) -> Completion {
+        match result {
+            Some(Ok(_)) if self.sent_at.elapsed() < self.duration / 4 => Completion::Fast,
+            // A refusing shard does no work for a request, so a small window would only delay the error.
+            Some(Ok(_) | Err(ClientError::CredentialRefused(_))) => Completion::Timely,
+            Some(Err(_)) => Completion::Inconclusive,
+            None => Completion::Late,
+        }
+    }
+}
+
 type SubmitResult = Result<Outcome, ClientError>;
 
 /// A request that is in a client. Dropping it cancels the client's call.
@@ -100,12 +113,7 @@ impl SentRequest {
             Some(Ok(_) | Err(ClientError::Refused(_) | ClientError::IdConflict(_))) => Some(Effect::Wasted),
             _ => None,
         };
-        permit.completion = match result {
-            Some(Ok(_)) if limit.sent_at.elapsed() < limit.duration / 4 => Completion::Fast,
-            Some(Ok(_)) => Completion::Timely,
-            Some(Err(_)) => Completion::Inconclusive,
-            None => Completion::Late,
-        };
+        permit.completion = limit.classify_result(result.as_ref());
         result
     }
 
@@ -363,7 +371,19 @@ pub fn submit_requests(
 
 #[cfg(test)]
 mod tests {
+    use mojave_types::CredentialError;
+
     use super::*;
+
+    #[test]
+    fn refused_credential_grows_the_window_unlike_a_refused_request() {
+        let limit = LatencyLimit { sent_at: Instant::now(), duration: Duration::from_secs(1) };
+        let classify_error = |error| limit.classify_result(Some(&Err(error)));
+        assert!(
+            classify_error(ClientError::CredentialRefused(CredentialError::Expired)) == Completion::Timely
+        );
+        assert!(classify_error(ClientError::Refused(Refusal::UnknownKey)) == Completion::Inconclusive);
+    }
 
     #[test]
     fn batch_yields_its_thread_although_its_requests_are_refused_at_once() {

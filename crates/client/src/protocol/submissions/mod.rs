@@ -20,7 +20,8 @@ use submission::get_test_token;
 
 use super::certificates::verify_certificates;
 use super::context::Context;
-use super::procedures::{OutcomeWait, Procedure};
+use super::outcome_wait::OutcomeWait;
+use super::procedures::Procedure;
 use crate::outcome::VerifiedEntries;
 use crate::{CallId, CallTable, ClientError, ClientEvent, Outcome};
 
@@ -126,6 +127,10 @@ impl Submissions {
             true => submission.get_awaited_shard(context),
             false => submission.get_sender_validator().shard,
         })
+    }
+
+    pub fn redirect_submit(&mut self, call: CallId, former_owner: ShardId, context: &mut Context) -> bool {
+        self.calls.get_mut(call).is_some_and(|submission| submission.redirect_submit(former_owner, context))
     }
 
     pub fn handle_entries(&mut self, reply: Reply, frame_bytes: usize, context: &mut Context) {
@@ -248,10 +253,9 @@ impl Submissions {
             return None;
         }
         let (key, started_at) = (submission.key, submission.started_at);
-        let shards =
-            [context.routes.get_owner(key.account.bucket()), submission.get_counterparty_shard(context)];
+        let counterparty = submission.legs[leg::Role::Recipient as usize].account;
         self.cancel(call, context);
-        Some((Procedure::AwaitOutcome(OutcomeWait::new(key, shards, true)), started_at))
+        Some((Procedure::AwaitOutcome(OutcomeWait::new(key, counterparty, true, context)), started_at))
     }
 
     pub fn handle_new_routes(&mut self) {

@@ -356,6 +356,20 @@ impl Submission {
         }
     }
 
+    /// Returns whether the request is unsaved and its sender has left `former_owner`, and if so sends it to the new one.
+    pub fn redirect_submit(&mut self, former_owner: ShardId, context: &mut Context) -> bool {
+        if self.is_saved() || context.routes.get_owner(self.key.account.bucket()) == former_owner {
+            return false;
+        }
+        let leg = &mut self.legs[Role::Sender as usize];
+        leg.hint = None;
+        if leg.is_waiting() {
+            self.send(Role::Sender, context);
+        }
+        self.follow_move(context);
+        true
+    }
+
     /// Resends what waits for a failed validator, and the watches and overdue submits on a shard that no longer owns
     /// their account.
     pub fn reroute(&mut self, is_failed: impl Fn(ValidatorId) -> bool, context: &mut Context) {
