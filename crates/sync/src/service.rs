@@ -75,6 +75,11 @@ impl SyncService {
         self.state_sync.is_installing()
     }
 
+    /// Returns whether a snapshot is being downloaded or installed.
+    pub fn has_chosen_snapshot(&self) -> bool {
+        self.state_sync.blocks_execution()
+    }
+
     /// Returns whether a snapshot is being sought, downloaded or installed.
     pub fn is_syncing(&self) -> bool {
         self.state_sync.is_active()
@@ -142,9 +147,9 @@ impl SyncService {
         }
     }
 
-    /// Returns whether the download of a snapshot has stalled, even if no source has refused it. Its timeout then doubles.
-    pub fn poll_snapshot_stall(&mut self, now: Micros) -> bool {
-        self.state_sync.poll_download_stall(&self.downloader, now)
+    /// Returns whether the download of a snapshot has made no progress for `timeout`, even if no source has refused it.
+    pub fn poll_snapshot_stall(&mut self, timeout: Micros, now: Micros) -> bool {
+        self.state_sync.poll_download_stall(&self.downloader, timeout, now)
     }
 
     /// Ends a stalled download, and unblocks execution. [`Self::set_move_tasks`] must follow.

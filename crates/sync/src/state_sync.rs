@@ -234,15 +234,15 @@ impl StateSync {
         flusher.submit_installation(height, Box::new(job), outbox);
     }
 
-    /// Returns whether the download of the target has made no progress for `stall_timeout`, which then doubles.
-    pub fn poll_download_stall(&mut self, downloader: &Downloader, now: Micros) -> bool {
-        let is_overdue =
-            |start| compute_deadline(start, self.config.tuning.stall_timeout, self.stall_count) <= now;
+    /// Returns whether the download of the target has made no progress for `timeout`. The caller then abandons it.
+    pub fn poll_download_stall(&mut self, downloader: &Downloader, timeout: Micros, now: Micros) -> bool {
+        let is_overdue = |start| now.saturating_sub(start) >= timeout;
         let is_stalled = self.target.is_some()
             && !self.is_installing()
             && !downloader.is_ingesting()
             && downloader.get_stall_start().is_some_and(is_overdue);
-        self.stall_count += u32::from(is_stalled);
+        // The next search replaces the one that `poll` would start.
+        self.stall_count += u32::from(is_stalled && downloader.has_refusal());
         is_stalled
     }
 

@@ -143,7 +143,7 @@ impl EventLoop {
     }
 
     fn receive_frames(&mut self) -> Result<()> {
-        let Self { endpoint, protocol, clock, start_gate, quorum_watch, .. } = self;
+        let Self { endpoint, protocol, clock, start_gate, .. } = self;
         let delay =
             protocol.get_deadline().map_or(Micros::MAX, |deadline| deadline.saturating_sub(clock.now()));
         let timeout = Some(Duration::from_micros(delay).min(MAX_POLL_INTERVAL));
@@ -203,9 +203,6 @@ impl EventLoop {
             protocol.get_validator().send_uncertified_block(client, height);
         }
         for &client in backlog_clients.iter().filter(|client| endpoint.is_archiver(**client)) {
-            if !quorum_watch.has_quorum(protocol.get_validator(), endpoint, clock.now()) {
-                protocol.get_validator().abandon_stalled_sync(clock.now());
-            }
             protocol.get_validator().report_uncertified_blocks(client, clock.now());
         }
         if confirming_clients.into_iter().any(|client| endpoint.is_archiver(client)) {

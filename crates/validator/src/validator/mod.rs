@@ -389,9 +389,11 @@ impl Validator {
         status.is_active.then_some(status.round)
     }
 
-    /// Returns the height of the oldest decided block that waits for its certificate.
+    /// Returns the height of the oldest decided block that waits for its certificate. No block does once a snapshot is chosen,
+    /// which replaces them. Peers may have deleted their certificates.
     pub fn get_first_uncertified_height(&self) -> Option<Height> {
-        self.pipeline.certification.iter_pending().next().map(|pending| pending.block.header.height)
+        let pending = self.pipeline.certification.iter_pending().next()?;
+        (!self.sync.has_chosen_snapshot()).then_some(pending.block.header.height)
     }
 
     /// Returns the measured round trip within the committee.

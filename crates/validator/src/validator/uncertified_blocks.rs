@@ -12,6 +12,10 @@ use super::Validator;
 
 /// A shorter wait for a certificate is not reported.
 const MIN_STALL_DURATION: Micros = 5_000_000;
+/// A download is abandoned after the longer of these without progress. That timeout must not grow with earlier stalls, since
+/// step 1 of `docs/restore.md` waits 30 s for a change of height.
+const MIN_DOWNLOAD_TIMEOUT: Micros = 10_000_000;
+const DOWNLOAD_TIMEOUT_ROUND_TRIPS: u64 = 8;
 
 /// It advances only with the polls of an archiver.
 #[derive(Default)]
@@ -36,13 +40,13 @@ impl CertificationStall {
 }
 
 impl Validator {
-    /// Returns from a stalled state sync to the log. Call it at an archiver's poll while the committee has no quorum. A download
-    /// needs f+1 sources, which may be lost, but the log of one survivor suffices.
-    pub fn abandon_stalled_sync(&mut self, now: Micros) {
-        if !self.pipeline.executor().is_before_restore() && self.sync.poll_snapshot_stall(now) {
-            tracing::info!(
-                "the download of the snapshot has stalled without a quorum; executing the log instead"
-            );
+    /// Returns from a stalled state sync to the log. A download needs f+1 sources, which may be lost although they are
+    /// connected, but the log of one survivor suffices.
+    fn abandon_stalled_sync(&mut self, now: Micros) {
+        let timeout =
+            self.get_round_trip().saturating_mul(DOWNLOAD_TIMEOUT_ROUND_TRIPS).max(MIN_DOWNLOAD_TIMEOUT);
+        if !self.pipeline.executor().is_before_restore() && self.sync.poll_snapshot_stall(timeout, now) {
+            tracing::info!("the download of the snapshot has stalled; executing the log instead");
             allow_blocking_reads(|| {
                 self.consensus.set_position(self.pipeline.get_position(), &mut *self.log, now)
             });
@@ -52,6 +56,7 @@ impl Validator {
 
     /// Handles an `ArchiveRequest::GetBacklog` of `client`. The caller must have checked that it is an archiver.
     pub fn report_uncertified_blocks(&mut self, client: ClientId, now: Micros) {
+        self.abandon_stalled_sync(now);
         let is_waiting = self.pipeline.iter_uncertified_blocks().next().is_some()
             || allow_blocking_reads(|| self.consensus.peek_undecided_commit(&mut *self.log)).is_some();
         self.certification_stall.update(self.pipeline.chain.get_height(), is_waiting, now);

@@ -400,8 +400,7 @@ fn certified_block_is_stored_although_one_of_two_survivors_has_started_a_state_s
         };
         let (mut committee, expected) = (0..30).find_map(lose_block).expect("no case has lost a certificate");
         for _ in 0..8 {
-            committee.members[1].validator.as_mut().unwrap().abandon_stalled_sync(committee.now);
-            committee.run_for_ms(1000);
+            poll_replies(&mut committee, 1);
         }
         assert!(
             poll_stored_hashes(&mut committee).contains(&expected),
@@ -414,4 +413,72 @@ fn certified_block_is_stored_although_one_of_two_survivors_has_started_a_state_s
         committee.members[3].validator = None;
         committee.open_accounts(1..2);
     }
+}
+
+/// Polls member 1 like an archiver, until it has abandoned its download and started another. It receives no batch or manifest.
+fn stall_download(committee: &mut Committee) {
+    use mojave_sync::Message::{GetManifest, GetOffer};
+    let mut has_searched = false;
+    for _ in 0..100_000 {
+        committee.members[1]
+            .validator
+            .as_mut()
+            .unwrap()
+            .report_uncertified_blocks(ClientId(9), committee.now);
+        committee.run_for_ms(1);
+        let mut has_chosen = false;
+        committee.in_flight.retain(|(_, to, message)| match message {
+            PeerMessage::Consensus(mojave_consensus::Message::FetchedBatch { .. }) => *to != 1,
+            PeerMessage::Sync(GetOffer { .. }) => {
+                has_searched = true;
+                true
+            }
+            PeerMessage::Sync(GetManifest { .. }) => {
+                has_chosen = has_searched;
+                false
+            }
+            _ => true,
+        });
+        if has_chosen {
+            return;
+        }
+    }
+    panic!("member 1 has started no further download");
+}
+
+#[test]
+fn certified_block_is_stored_although_the_download_of_a_survivor_has_stalled_many_times() {
+    let lose_block = |isolation_ms, stall_count| {
+        let mut committee = start_with_syncing_member(true, true);
+        (0..stall_count).for_each(|_| stall_download(&mut committee));
+        let paused = committee.members[1].validator.take();
+        let expected = lose_quorum(&mut committee, isolation_ms)?;
+        committee.members[1].validator = paused;
+        Some((committee, expected))
+    };
+    let (mut committee, expected) = (0..30)
+        .filter(|isolation_ms| lose_block(*isolation_ms, 0).is_some())
+        .find_map(|isolation_ms| lose_block(isolation_ms, 3))
+        .expect("no case has lost a certificate");
+    let height = committee.get_status(1).executed_height;
+    // Step 1 of `docs/restore.md` ends after 30 s without a change of height.
+    for _ in 0..25 {
+        poll_replies(&mut committee, 1);
+    }
+    assert!(committee.get_status(1).executed_height > height, "the download still blocks execution");
+    assert!(poll_stored_hashes(&mut committee).contains(&expected), "a certified block is lost");
+}
+
+#[test]
+fn blocks_that_a_chosen_snapshot_replaces_await_no_certificate() {
+    let mut committee = start_with_absent_member(8000);
+    committee.restart_member(1, ProtocolVersion::LATEST);
+    // The peers have deleted the certificates of the blocks that member 1 replays.
+    collect_messages(&mut committee, 2000, |to, message| match message {
+        PeerMessage::Certificate(_) => to == 1,
+        _ => matches!(message, PeerMessage::Sync(mojave_sync::Message::GetManifest { .. })),
+    });
+    let status = committee.get_status(1);
+    assert!(status.executed_height > status.certified_height);
+    assert_eq!(committee.members[1].validator.as_ref().unwrap().get_first_uncertified_height(), None);
 }
