@@ -66,7 +66,10 @@ impl Record {
 
     /// Decodes the start of `bytes`, which have passed the log's checksum.
     pub fn decode(mut bytes: &[u8]) -> Self {
-        Self::deserialize(&mut bytes).expect("the log holds only records of this format version")
+        match Self::deserialize(&mut bytes).expect("the log holds only records of this format version") {
+            Self::Certified(references) if references.is_empty() && !bytes.is_empty() => Self::decode(bytes),
+            record => record,
+        }
     }
 
     pub fn read(log: &dyn Log, position: LogPosition) -> Option<Self> {
@@ -75,8 +78,10 @@ impl Record {
 }
 
 /// Appends `certificate`. It follows the decision on its block, so the log retains it until a later snapshot.
+///
+/// Older releases cannot decode `Record::Prepared`. It is the suffix of an empty `Record::Certified`, which they ignore.
 pub fn log_prepared_certificate(certificate: PreparedCertificate, log: &mut dyn Log) {
-    Record::Prepared(Box::new(certificate)).append_to(log);
+    log.append(&[&encode(&Record::Certified(Vec::new())), &encode(&Record::Prepared(Box::new(certificate)))]);
 }
 
 pub(crate) fn append_batch(log: &mut dyn Log, batch: &Batch) -> LogPosition {
