@@ -73,6 +73,9 @@ class Handler(BaseHTTPRequestHandler):
         self.server.last_headers = self.headers
         if self.path != "/v1/network":
             self.run_step()
+        elif self.server.connect_statuses[:1] == [None]:
+            self.server.connect_statuses.pop(0)
+            self.close_connection = True
         elif self.server.connect_statuses:
             self.send_json(self.server.connect_statuses.pop(0), "proxy error")
         else:

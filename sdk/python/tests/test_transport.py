@@ -70,6 +70,13 @@ def test_transient_status_of_a_proxy_is_retried(gateway: Any, status: int, body:
         assert ledger.submit_batch([ledger.sign(SIGNER, mojave.FreezeAccount())])[0].code == "unknown_key"
 
 
+def test_connect_retries_an_unreachable_gateway(gateway: Any) -> None:
+    # Each None closes the connection without a response. aiohttp itself repeats a GET once.
+    gateway.connect_statuses = [None] * 4
+    mojave.Ledger(gateway.url, NETWORK).close()
+    assert gateway.connect_statuses == []
+
+
 def test_retry_after_and_login_of_a_proxy_are_reported(gateway: Any, ledger: mojave.Ledger) -> None:
     gateway.script = [lambda _: (429, {}, {"retry-after": "120"}), 401]
     for expected in [("unavailable", 120_000), ("unauthorized", 0)]:

@@ -110,7 +110,7 @@ export class Ledger {
 
   /**
    * `network` is a pinned genesis, or a pinned network id, whose genesis is then fetched and checked by its hash.
-   * A wrong URL or network fails at once. Later calls retry transient errors for up to `timeoutMs`.
+   * A wrong network fails at once. This and all later calls retry transient errors for up to `timeoutMs`.
    */
   static async connect(url: string, network: Network | Digest, options: ConnectOptions = {}): Promise<Ledger> {
     requireKnownKeys(options, ["timeoutMs", "token", "headers"], "option");

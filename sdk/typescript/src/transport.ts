@@ -183,7 +183,6 @@ export class Transport {
     return document;
   }
 
-  /** Retries only while a proxy reports the gateway as unavailable, so a wrong URL fails at once. */
   async fetchNetwork(
     timeoutMs: number,
   ): Promise<{ genesis: Buffer; leads: LedgerLead[]; restores: RestoreDocument[] }> {
@@ -192,7 +191,7 @@ export class Transport {
       genesis,
       ledger_leads: leads = [],
       restores = [],
-    } = await repeatCall(timer, new Set(["unavailable"]), () =>
+    } = await repeatCall(timer, TRANSIENT_CODES, () =>
       this.#getDocument<{ genesis?: unknown; ledger_leads?: LedgerLead[]; restores?: RestoreDocument[] }>(
         "/v1/network",
         timer.getRemainingMs(),

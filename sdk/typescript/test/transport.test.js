@@ -63,6 +63,15 @@ test("token and headers are sent", async (context) => {
   }
 });
 
+test("connect retries an unreachable gateway", async (context) => {
+  const { url } = await startGateway(context, []);
+  const fetch = context.mock.method(globalThis, "fetch");
+  fetch.mock.mockImplementationOnce(() => Promise.reject(new TypeError("fetch failed")));
+  const ledger = await Ledger.connect(url, network.id);
+  assert.equal(ledger.network.id, network.id);
+  assert.ok(fetch.mock.callCount() > 1);
+});
+
 test("errors omit secrets", async (context) => {
   const { url } = await startGateway(context, [null]);
   for (const [userInfo, options] of [

@@ -103,10 +103,7 @@ class Transport:
         return document
 
     async def fetch_network(self, timeout_s: float) -> tuple[bytes, dict[str, Any]]:
-        """Returns genesis and the whole response.
-
-        It retries only while a proxy reports the gateway as unavailable, so a wrong URL fails at once.
-        """
+        """Returns genesis and the whole response."""
         timer = RetryTimer(timeout_s)
         while True:
             try:
@@ -116,7 +113,7 @@ class Transport:
             except (KeyError, TypeError, ValueError):
                 raise LedgerError("invalid_response", "the response to /v1/network has no genesis") from None
             except LedgerError as error:
-                if error.code != "unavailable" or not await timer.wait_for_retry(error.retry_after_ms):
+                if error.code not in TRANSIENT_CODES or not await timer.wait_for_retry(error.retry_after_ms):
                     raise
 
     def _plan_read(self, timeout_ms: int, is_long_poll: bool, is_first_attempt: bool) -> tuple[ConnectionQuota, int]:
