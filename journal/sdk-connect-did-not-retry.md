@@ -1,6 +1,6 @@
 # The SDKs did not retry an unreachable gateway when they connected
 
-**Found by** a tester's lead, and reproduced by the fixer of the clients.
+**Found by** a model's review, and then reproduced.
 
 **Symptom.** `connect` failed at once as `unreachable`, although the guide says that each call retries that error. A backend could not start while its gateway restarted.
 

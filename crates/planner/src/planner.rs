@@ -2,6 +2,8 @@
 
 #![deny(clippy::disallowed_methods)]
 
+use std::collections::BTreeSet;
+
 use mojave_control::{check_plan, project_shard_loads};
 use mojave_types::{ControlView, Network, PlanAction, ShardId, ValidatorId};
 
@@ -33,6 +35,15 @@ struct ShardHistory {
     trend: LoadTrend,
     ignored_until_ms: u64,
     down_since_ms: Option<u64>,
+    /// The destinations of this shard's aborted moves. They expire together, so that retries reach every other shard.
+    failed_destinations: BTreeSet<ShardId>,
+    failures_expire_at_ms: u64,
+}
+
+impl ShardHistory {
+    fn list_destinations(&self, available: &[ShardId]) -> Vec<ShardId> {
+        available.iter().copied().filter(|shard| !self.failed_destinations.contains(shard)).collect()
+    }
 }
 
 /// Everything that it remembers can be rebuilt from a few views, so it needs no storage.
@@ -70,9 +81,16 @@ impl Planner {
     ) -> Option<PlanAction> {
         self.shards.resize(network.shard_count(), ShardHistory::default());
         self.stalls.observe_view(view, network.committee_size, now_ms);
+        for history in self.shards.iter_mut().filter(|history| history.failures_expire_at_ms <= now_ms) {
+            history.failed_destinations.clear();
+        }
         // The ledger aborts every move to a shard whose time is ahead.
         for route in self.aborts.take_aborted_routes(view) {
             self.ignore_destination(route.destination, now_ms);
+            let source = &mut self.shards[route.source.index()];
+            source.failed_destinations.insert(route.destination);
+            source.failures_expire_at_ms =
+                (now_ms + STUCK_DESTINATION_MS).saturating_add(network.genesis.parameters.move_cooldown_ms);
         }
         let action = match self.stalls.find_stalled_move(&self.config, view, now_ms, round_trip_ms) {
             Some(stalled) => {
@@ -179,11 +197,13 @@ impl Planner {
 
         let mut selection = Selection::new(network, view, loads, &self.smoothed_costs);
         for (shard, _) in hot_shards.iter().filter(|(_, urgency)| *urgency == Urgency::Immediate) {
-            selection.relieve(*shard, (mean_load * self.config.target_ratio) as u64, &available);
+            let destinations = self.shards[shard.index()].list_destinations(&available);
+            selection.relieve(*shard, (mean_load * self.config.target_ratio) as u64, &destinations);
         }
         for (shard, _) in hot_shards {
             if view.moves.is_empty() && selection.is_empty() {
-                selection.relieve_gradually(shard, mean_load, &available);
+                let destinations = self.shards[shard.index()].list_destinations(&available);
+                selection.relieve_gradually(shard, mean_load, &destinations);
             }
         }
         (!selection.is_empty()).then(|| PlanAction::Move(selection.into_routes()))

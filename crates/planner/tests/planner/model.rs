@@ -26,8 +26,8 @@ pub struct Model {
     pub down_shard: Option<ShardId>,
     /// A shard that reports but never completes a move to it.
     pub stuck_shard: Option<ShardId>,
-    /// A shard whose incoming moves are aborted before the next view.
-    pub leading_shard: Option<ShardId>,
+    /// The shards whose incoming moves are aborted before the next view.
+    pub leading_shards: Vec<ShardId>,
     /// The ledger time of every view that the planner gets.
     pub frozen_time_ms: Option<u64>,
     pub started: Vec<BucketMove>,
@@ -54,7 +54,7 @@ impl Model {
             move_ms: 1500,
             down_shard: None,
             stuck_shard: None,
-            leading_shard: None,
+            leading_shards: Vec::new(),
             frozen_time_ms: None,
             started: Vec::new(),
             abort_count: 0,
@@ -155,7 +155,7 @@ impl Model {
                     [self.down_shard, self.stuck_shard].contains(&Some(status.route.destination));
                 match status.phase {
                     MovePhase::Switched => self.state.apply_activated(status.id, self.now_ms),
-                    _ if self.leading_shard == Some(status.route.destination) => {
+                    _ if self.leading_shards.contains(&status.route.destination) => {
                         self.state.abort_move(status.id, self.now_ms, &mut effects)
                     }
                     _ if is_blocked || self.now_ms < status.started_at_ms + self.move_ms => {}

@@ -97,7 +97,7 @@ fn catch_up_after_a_long_outage_causes_no_plan() {
 #[test]
 fn hot_shard_is_relieved_without_a_shard_whose_moves_are_aborted() {
     let mut model = Model::new(4, 16_000.0);
-    model.leading_shard = Some(ShardId(2));
+    model.leading_shards = vec![ShardId(2)];
     model.run(10_000);
     model.scale_shard_cost(ShardId(2), 0.2);
     model.add_promoter_cost(64, 12_000.0);
@@ -109,4 +109,18 @@ fn hot_shard_is_relieved_without_a_shard_whose_moves_are_aborted() {
     model.run(55_000);
     assert_eq!(model.abort_count, abort_count);
     assert!(model.compute_peak_ratio() < 1.5, "the peak ratio is {}", model.compute_peak_ratio());
+}
+
+#[test]
+fn few_hot_buckets_reach_the_only_shard_that_is_not_ahead() {
+    let mut model = Model::new(8, 32_000.0);
+    model.leading_shards = (2..8).map(ShardId).collect();
+    model.run(10_000);
+    (2..8).for_each(|index| model.scale_shard_cost(ShardId(index), 0.8));
+    model.add_promoter_cost(2, 12_000.0);
+    model.run(240_000);
+    let ownership = model.build_view().ownership;
+    let buckets = model.list_promoter_buckets(2);
+    let moved_count = buckets.iter().filter(|bucket| ownership.get_owner(**bucket) == ShardId(0)).count();
+    assert_eq!(moved_count, 1, "abort_count is {}", model.abort_count);
 }
