@@ -1,14 +1,13 @@
-# A skipped delivery hides a ticket's face price
+# A skipped delivery hid a ticket's holder and face price
 
-**Open. Found** by the fixer of the indexer. With `--skip-gaps`, a ticket was delivered in a gap and listed after it. Its holding had a `face_price` of 0.
-The ledger rejected each recall of `refund-event` as `invalid_argument`, so the command exited with 1. No money is lost.
+**Found** by the fixer of the indexer. With `--skip-gaps`, a ticket that was delivered in a gap had no holding, stayed in flight or had a `face_price` of 0.
+`refund-event` left 11,734 of 20,000 such tickets unpaid, and exited with 1.
 
-**Cause.** Only receipts that carry a seat have its terms, so the index keeps the default of 0, which `refund-event` sends as the refund.
-The event's ranges cannot replace it, since a sold seat keeps its terms after `UpdateSeats`.
+**Cause.** The command took each holder and face price from the index. The event's ranges cannot replace the price, since a sold seat keeps its terms after `UpdateSeats`.
 
-**Why it is open.** The command could read the terms from the holder's shard, but that helps only if a later entry names the holder.
-Otherwise the holding is missing or in flight. A full fix rebuilds the holdings from the ledger's state after a gap.
+**Fix.** If a gap [may have changed the event's holdings](gap-changed-holdings-and-balances.md), the command reads them from the ledger: the tickets of every account in every bucket that has any.
+Reading only the accounts that the index names for the event still left 10,603 unpaid.
 
-**Workaround.** Index from the archive, let the holder claim the refund, or use `mojave ticket recall` with the face price.
+**Cost.** One read per account and pass. With 20,000 accounts, the whole refund took 1.4 s. Larger ledgers have not been measured.
 
-**Test.** `listed_ticket_with_a_skipped_delivery_is_refunded` is expected to fail. `listed_ticket_is_refunded` has no gap, and passes.
+**Tests.** `listed_ticket_with_a_skipped_delivery_is_refunded` and `ticket_without_an_indexed_entry_is_refunded`.

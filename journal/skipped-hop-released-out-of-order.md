@@ -12,7 +12,8 @@ of the blocks that are not sequenced. Dependencies have no cycle, so some block 
 
 **Cost.** In a deadlock, up to 131,072 more entries of each shard are in memory, and the waiting shards must answer too. Each hop between blocks takes one more insertion into a hash set.
 
-**Open.** Beyond that limit, ledger times still decide, which is wrong if the skew spans more entries: 5 s at 25,000 entries/s. These alternatives were rejected by reasoning:
+**Open.** Beyond that limit, ledger times still decide, which is wrong if the skew spans more entries: 5 s at 25,000 entries/s. The feed then has the hops out of order,
+and the holdings of their event are [refused](gap-changed-holdings-and-balances.md). These alternatives were rejected by reasoning:
 
 - Headers commit to the channel cursors only by a Merkle root, and blocks lack the leaves.
 - The time in a request id does not exclude a gap, since protocol 4 accepts ids up to an account's inherited time.

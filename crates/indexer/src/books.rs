@@ -1,4 +1,4 @@
-//! What is derived from table `entries`: table `tickets`, table `sale_parts` and the postings of events and cancellations.
+//! What is derived from table `entries`: table `tickets`, table `sale_parts` and the postings of events, issues and cancellations.
 //!
 //! They have their own position in the feed, so a database that an older indexer has filled catches up by the same code.
 
@@ -67,13 +67,28 @@ fn find_event(entry: &Entry) -> Option<EventId> {
 }
 
 /// Returns the event that `entry` cancels. Both hops count, since a gap may hide either.
-pub(crate) fn find_cancelled_event(entry: &Entry) -> Option<EventId> {
+/// A first hop that is `Settled` is of protocol 1, whose cancellations stop no resale.
+fn find_cancelled_event(entry: &Entry) -> Option<EventId> {
     let is_cancellation = matches!(
-        entry.step,
-        Step::Request { operation: Operation::CancelEvent { .. }, .. }
-            | Step::Receipt(ReceiptBody::Cancellation { .. })
+        (&entry.step, entry.status),
+        (Step::Request { operation: Operation::CancelEvent { .. }, .. }, Status::Saved)
+            | (Step::Receipt(ReceiptBody::Cancellation { .. }), _)
     );
-    find_event(entry).filter(|_| is_cancellation && !matches!(entry.status, Status::Rejected(_)))
+    find_event(entry).filter(|_| is_cancellation)
+}
+
+/// Returns the event to which `entry` adds seats, and their number.
+pub(crate) fn find_issue(entry: &Entry) -> Option<(EventId, u32)> {
+    let Step::Request { operation: Operation::IssueTickets { range, .. }, .. } = &entry.step else {
+        return None;
+    };
+    Some((find_event(entry).filter(|_| entry.status == Status::Settled)?, range.seat_count))
+}
+
+/// Returns the key of `entry` if it is an issue or a cancellation. The release with protocol 3 wrote no such posting.
+pub(crate) fn find_lifecycle_key(entry: &Entry) -> Option<PostingKey> {
+    let issue_key = find_issue(entry).map(|(event, _)| PostingKey::for_issue(event));
+    issue_key.or_else(|| find_cancelled_event(entry).map(PostingKey::for_cancellation))
 }
 
 pub(crate) fn has_cancellation(
@@ -109,18 +124,15 @@ pub(crate) fn apply_entries<'a>(
     first_sequence: u64,
     entries: impl Iterator<Item = &'a Entry> + Clone,
 ) -> Result<Vec<Posting>, IndexError> {
-    holdings::apply_entries(connection, entries.clone())?;
+    let arrival_postings = holdings::apply_entries(connection, (first_sequence..).zip(entries.clone()))?;
     sale_amounts::insert_sale_parts(connection, (first_sequence..).zip(entries.clone()))?;
     let entry_count = first_sequence + entries.clone().count() as u64;
     let sql = "INSERT INTO books_progress VALUES (0, $1) ON CONFLICT (id) DO UPDATE SET entry_count = $1";
     connection.execute_statement(sql, &[Parameter::from_unsigned(entry_count)])?;
     resale_prices::mark_corrected(connection, first_sequence..entry_count)?;
     let build_postings = |(sequence, entry)| {
-        let keys = [
-            find_event(entry).map(PostingKey::for_event),
-            find_cancelled_event(entry).map(PostingKey::for_cancellation),
-        ];
+        let keys = [find_event(entry).map(PostingKey::for_event), find_lifecycle_key(entry)];
         keys.into_iter().flatten().map(move |key| key.build_posting(sequence))
     };
-    Ok((first_sequence..).zip(entries).flat_map(build_postings).collect())
+    Ok((first_sequence..).zip(entries).flat_map(build_postings).chain(arrival_postings).collect())
 }

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use mojave_client::ClientError;
 use mojave_crypto::Digest;
-use mojave_types::{Height, ShardId};
+use mojave_types::{AccountId, Height, ShardId};
 use rusqlite::ErrorCode;
 use tokio_postgres::error::SqlState;
 
@@ -32,6 +32,10 @@ pub enum IndexError {
         "listings, holdings, sale amounts and event feeds reflect {applied_count} of {entry_count} entries so far; retry once the indexer has caught up"
     )]
     BooksBehind { applied_count: u64, entry_count: u64 },
+    #[error(
+        "the index has skipped blocks that may decide the balance of account {account} at time_ms {time_ms}"
+    )]
+    SkippedBalance { account: AccountId, time_ms: u64 },
     #[error("another indexer writes to this database")]
     ConcurrentWriter,
     #[error("the cursor is from another database, or from entries that a restore of this one has replaced")]

@@ -7,8 +7,10 @@ use std::collections::BTreeMap;
 use foldhash::{HashMap, HashSet};
 use mojave_types::{Epoch, EventId, Height, Operation, ReceiptBody, ShardId, Status, Step};
 
+use crate::books::find_issue;
 use crate::database::Connection;
-use crate::entries::{IndexedEntry, read_entry_range};
+use crate::entries::IndexedEntry;
+use crate::gap_order::is_after_gaps;
 use crate::holdings::find_new_state;
 use crate::key_search::KeySearch;
 use crate::postings::PostingKey;
@@ -16,9 +18,7 @@ use crate::progress::Progress;
 use crate::sequencer::get_hop;
 use crate::{Gap, IndexError};
 
-const PAGE_SIZE: u64 = 1000;
-/// The most entries before an issue that are searched for requests that it follows.
-const MAX_SEARCHED_ENTRY_COUNT: u64 = 1_000_000;
+const PAGE_SIZE: usize = 1000;
 
 /// Where the indexed entries show the seats of one event.
 #[derive(Default)]
@@ -41,7 +41,7 @@ impl SeatLocations {
         let (mut departures, mut arrivals) = (HashSet::default(), HashSet::default());
         let mut last_hop_indexes = HashMap::default();
         loop {
-            let (entries, end) = search.read_oldest(start, PAGE_SIZE as usize)?;
+            let (entries, end) = search.read_oldest(start, PAGE_SIZE)?;
             if entries.is_empty() {
                 return Ok(Self { lacks_arrival: !departures.is_subset(&arrivals), ..locations });
             }
@@ -85,33 +85,6 @@ impl SeatLocations {
     }
 }
 
-/// Returns whether a chain of requests and their receipts leads from the end of each of `gaps` to `issue`.
-fn is_after_gaps(
-    connection: &mut Connection,
-    issue: &IndexedEntry,
-    gaps: &[&Gap],
-) -> Result<bool, IndexError> {
-    // The highest block of each shard that is known to precede `issue`, and the requests of the receipts up to there.
-    let (mut heights, mut keys) = (BTreeMap::from([(issue.shard, issue.height)]), HashSet::default());
-    let (start, mut end) = (issue.sequence.saturating_sub(MAX_SEARCHED_ENTRY_COUNT), issue.sequence);
-    while !gaps.iter().all(|gap| heights.get(&gap.shard).is_some_and(|height| *height > gap.last_height)) {
-        if end == start {
-            return Ok(false);
-        }
-        let page = end.saturating_sub(PAGE_SIZE).max(start)..end;
-        end = page.start;
-        for IndexedEntry { shard, height, entry, .. } in read_entry_range(connection, page)?.into_iter().rev()
-        {
-            match entry.step {
-                Step::Receipt(_) if heights.contains_key(&shard) => _ = keys.insert(entry.key),
-                Step::Request { .. } if keys.remove(&entry.key) => _ = heights.entry(shard).or_insert(height),
-                _ => {}
-            }
-        }
-    }
-    Ok(true)
-}
-
 /// `seat_count` is the number of seats that the ledger has for `event`. The events of genesis have no issue.
 pub(crate) fn has_complete_history(
     connection: &mut Connection,
@@ -126,12 +99,44 @@ pub(crate) fn has_complete_history(
     if locations.issued_count != seat_count || locations.has_reordered_hops {
         return Ok(false);
     }
-    let gaps: Vec<_> =
-        progress.cut.gaps.iter().filter(|gap| !locations.is_first_arrival_after(gap, progress)).collect();
+    let gaps: Vec<_> = progress
+        .cut
+        .gaps
+        .iter()
+        .filter(|gap| !locations.is_first_arrival_after(gap, progress))
+        .copied()
+        .collect();
     for issue in locations.first_issues.values() {
-        if !is_after_gaps(connection, issue, &gaps)? {
+        if !is_after_gaps(connection, progress, issue, &gaps)? {
             return Ok(false);
         }
     }
     Ok(true)
+}
+
+/// Returns the number of seats in the indexed issues of `event`, or 0 if a gap may have changed one of their holdings.
+/// Unlike [`has_complete_history`], it reads all entries of the event only on a network that has had no move.
+pub(crate) fn count_tracked_seats(
+    connection: &mut Connection,
+    progress: &Progress,
+    event: EventId,
+) -> Result<u64, IndexError> {
+    let (cut, key) = (&progress.cut, PostingKey::for_unmatched_arrival(event));
+    if !progress.postings.find_sequences(connection, key, cut.entry_count, 1)?.is_empty() {
+        return Ok(0);
+    }
+    let mut search = KeySearch { connection, progress, key: PostingKey::for_issue(event) };
+    let issues = search.read_selected(0..cut.entry_count, usize::MAX, |_| true)?;
+    let seat_count =
+        issues.iter().filter_map(|issue| find_issue(&issue.entry)).map(|(_, count)| u64::from(count)).sum();
+    // `issues` is newest first, so each shard keeps its first one.
+    for issue in BTreeMap::from_iter(issues.iter().map(|issue| (issue.shard, issue))).into_values() {
+        if !is_after_gaps(connection, progress, issue, &cut.gaps)? {
+            let is_complete = !cut.may_have_moves()
+                && cut.gaps.iter().all(|gap| gap.shard != issue.shard || gap.last_height < issue.height)
+                && has_complete_history(connection, progress, event, seat_count)?;
+            return Ok(if is_complete { seat_count } else { 0 });
+        }
+    }
+    Ok(seat_count)
 }

@@ -103,6 +103,8 @@ fn follow_logs(
         let fetcher = ShardFetcher::new(source.clone(), shard, skips_gaps, tip);
         feeds.push(start_fetcher(shard, fetcher, error_sender.clone()));
     }
+    // `gap_found_at` is `None` once the bounds of the first `gap_count` gaps are recorded.
+    let (mut gap_count, mut gap_found_at) = (0, None);
     while !should_stop.load(Ordering::Relaxed) {
         if let Ok(error) = error_receiver.try_recv() {
             if let IndexError::BrokenChain { shard, height } = error {
@@ -117,6 +119,19 @@ fn follow_logs(
         let result = collect_blocks(&mut sequencer, &mut feeds, &mut blocks);
         if !blocks.is_empty() {
             writer.commit_blocks(&blocks, sequencer.get_cut())?;
+        }
+        if sequencer.count_gaps() > gap_count {
+            (gap_count, gap_found_at) = (sequencer.count_gaps(), Some(Instant::now()));
+        }
+        if let Some(time) = gap_found_at
+            && writer.count_gaps() == gap_count
+            && let Some(heights) = feeds
+                .iter_mut()
+                .map(|feed| feed.find_height_bound(&sequencer, time))
+                .collect::<Option<Vec<_>>>()
+        {
+            writer.record_gap_bounds(gap_count, &heights)?;
+            gap_found_at = None;
         }
         if result? < MAX_ENTRIES_PER_COMMIT
             && !writer.backfill_returns()?

@@ -1,6 +1,6 @@
 //! Table `tickets`: where each sold ticket is now, and the listings of each event by price.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use mojave_types::{
     AccountId, Amount, Entry, EventId, Operation, ReceiptBody, Status, Step, TicketId, decode,
@@ -8,7 +8,8 @@ use mojave_types::{
 
 use crate::IndexError;
 use crate::database::{Connection, Parameter, Row, run_in_chunks};
-use crate::postings::list_entry_tickets;
+use crate::postings::{Posting, PostingKey, list_entry_tickets};
+use crate::returns::has_emitted_return;
 
 /// Its discriminant is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,7 +99,8 @@ pub(crate) fn find_new_state(entry: &Entry) -> Option<HoldingState> {
             Delivery { .. } | ReturnTicket { .. } => Some(State::Held),
             Scan { .. } => is_settled.then_some(State::Redeemed),
             Order { .. } | Recall { .. } => (!entry.seats.is_empty()).then_some(State::InFlight),
-            // A `ReturnTicket` follows a claim that failed.
+            RefundClaim { .. } if has_emitted_return(entry) == Some(true) => None,
+            // Only the `ReturnTicket` shows that the claim of a free ticket has failed.
             RefundClaim { .. } | Recalled { .. } => Some(State::Returned),
             Open { .. }
             | Credit { .. }
@@ -148,17 +150,29 @@ impl Holding {
     }
 }
 
+/// Returns whether `entry` brings a ticket that `holding` does not show in transit. Only a gap causes that.
+fn is_unmatched_arrival(entry: &Entry, holding: Option<Holding>) -> bool {
+    let Step::Receipt(body) = &entry.step else { return false };
+    match (holding.map(|holding| holding.state), body) {
+        (Some(HoldingState::InFlight), _)
+        | (Some(HoldingState::Returned), ReceiptBody::ReturnTicket { .. }) => false,
+        _ => body.get_seats().is_some(),
+    }
+}
+
+/// Each of `entries` has its sequence number. Returns the postings of unmatched arrivals, which the caller must insert.
 pub(crate) fn apply_entries<'a>(
     connection: &mut Connection,
-    entries: impl Iterator<Item = &'a Entry>,
-) -> Result<(), IndexError> {
+    entries: impl Iterator<Item = (u64, &'a Entry)>,
+) -> Result<BTreeSet<Posting>, IndexError> {
     let mut changes: BTreeMap<TicketId, Vec<_>> = BTreeMap::new();
-    for (entry, state) in entries.filter_map(|entry| Some((entry, find_new_state(entry)?))) {
+    for (sequence, entry) in entries {
+        let Some(state) = find_new_state(entry) else { continue };
         list_entry_tickets(entry)
             .into_iter()
-            .for_each(|ticket| changes.entry(ticket).or_default().push((entry, state)));
+            .for_each(|ticket| changes.entry(ticket).or_default().push((sequence, entry, state)));
     }
-    if changes.is_empty() { Ok(()) } else { rewrite_rows(connection, &changes) }
+    if changes.is_empty() { Ok(BTreeSet::new()) } else { rewrite_rows(connection, &changes) }
 }
 
 /// `history` has all entries about `ticket`, oldest first.
@@ -180,8 +194,8 @@ pub(crate) fn recompute_resale_price<'a>(
 
 fn rewrite_rows(
     connection: &mut Connection,
-    changes: &BTreeMap<TicketId, Vec<(&Entry, HoldingState)>>,
-) -> Result<(), IndexError> {
+    changes: &BTreeMap<TicketId, Vec<(u64, &Entry, HoldingState)>>,
+) -> Result<BTreeSet<Posting>, IndexError> {
     let keys: Vec<_> = changes.keys().copied().map(encode_ticket_key).collect();
     let sql = connection.select_dialect(
         "DELETE FROM tickets WHERE ticket IN (SELECT unhex(value) FROM json_each($1)) \
@@ -196,10 +210,17 @@ fn rewrite_rows(
         })?);
         Ok(())
     })?;
+    let mut postings = BTreeSet::new();
     let build_row = |((ticket, entries), key): ((&TicketId, &Vec<_>), &Vec<u8>)| {
         let TicketId { event, seat } = *ticket;
-        let mut holding = old_rows.get(key).copied().unwrap_or(Holding::create_unsold(*ticket));
-        entries.iter().for_each(|&(entry, state)| holding.apply_entry(entry, state));
+        let (mut holding, unsold) = (old_rows.get(key).copied(), Holding::create_unsold(*ticket));
+        for &(sequence, entry, state) in entries {
+            if is_unmatched_arrival(entry, holding) {
+                postings.insert(PostingKey::for_unmatched_arrival(event).build_posting(sequence));
+            }
+            holding.get_or_insert(unsold).apply_entry(entry, state);
+        }
+        let holding = holding.unwrap_or(unsold);
         let is_listed = holding.state == HoldingState::Listed;
         (holding, if is_listed { encode_listing_key(event, holding.listed_price, seat) } else { Vec::new() })
     };
@@ -218,7 +239,8 @@ fn rewrite_rows(
             Parameter::Bytes(listing_key),
         ]
     });
-    connection.insert_rows("tickets", rows)
+    connection.insert_rows("tickets", rows)?;
+    Ok(postings)
 }
 
 /// Runs `sql`, which selects the keys above `$1` and below `$2`.

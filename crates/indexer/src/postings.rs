@@ -59,6 +59,15 @@ impl PostingKey {
         Self::new(5, &hash_value("mojave/event:", &event).0)
     }
 
+    pub fn for_issue(event: EventId) -> Self {
+        Self::new(6, &hash_value("mojave/event:", &event).0)
+    }
+
+    /// The key of the entries in which a ticket of `event` arrives although no earlier entry shows its departure.
+    pub fn for_unmatched_arrival(event: EventId) -> Self {
+        Self::new(7, &hash_value("mojave/event:", &event).0)
+    }
+
     pub fn build_posting(self, sequence: u64) -> Posting {
         let mut posting = [0; POSTING_BYTES];
         posting[..KEY_BYTES].copy_from_slice(&self.0);

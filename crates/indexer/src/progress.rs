@@ -46,6 +46,11 @@ pub(crate) struct LogCut {
 }
 
 impl LogCut {
+    /// Returns whether a bucket may have changed its shard. A gap can hide every entry that would show it.
+    pub fn may_have_moves(&self) -> bool {
+        self.shards.len() > 1 && self.shards.iter().any(|shard| shard.epoch > Epoch(0))
+    }
+
     /// Returns whether the height of `shard` is that of a skipped block. Its time and hash are then those of an older one.
     pub fn ends_in_gap(&self, shard: ShardId) -> bool {
         self.gaps.iter().any(|gap| gap.shard == shard && gap.last_height == self.shards[shard.index()].height)
@@ -171,13 +176,18 @@ impl Progress {
                     tip_hash.is_some_and(|hash| hash != kept_hash)
                         || height > network.get_last_kept_height(shard, generation)
                 }
-                None => network.is_discarded(&BlockHeader {
-                    shard,
-                    height,
-                    epoch,
-                    ledger_time_ms,
-                    ..Default::default()
-                }),
+                // At the end of a gap, `epoch` is that of the next block, which may be the first after a restore.
+                None => {
+                    [height, height + u64::from(progress.cut.ends_in_gap(shard))].into_iter().all(|height| {
+                        network.is_discarded(&BlockHeader {
+                            shard,
+                            height,
+                            epoch,
+                            ledger_time_ms,
+                            ..Default::default()
+                        })
+                    })
+                }
             };
             if is_discarded {
                 progress.chain.lost_block = Some((shard, tip.height));

@@ -9,9 +9,10 @@ use crate::books::{has_cancellation, require_current_books};
 use crate::chain::Cursor;
 use crate::database::Connection;
 use crate::entries::{IndexedEntry, read_entry_range};
-use crate::event_gaps::has_complete_history;
+use crate::event_gaps::{count_tracked_seats, has_complete_history};
 use crate::holdings::{Holding, read_holdings, read_listings, read_sold_events};
 use crate::key_search::KeySearch;
+use crate::past_balances::find_balance;
 use crate::postings::{PostingKey, is_in_ticket_history};
 use crate::progress::{LogCut, Progress};
 use crate::resale_prices::require_correct_prices;
@@ -143,6 +144,15 @@ impl IndexReader {
         })
     }
 
+    /// In an index with gaps, the holdings and listings of `event` that were read before the call are correct only if the
+    /// result equals the number of its seats in the ledger after the call.
+    pub fn count_tracked_seats(&self, event: EventId) -> Result<u64, IndexError> {
+        self.read_snapshot(|connection, progress| {
+            require_correct_prices(connection, &progress)?;
+            count_tracked_seats(connection, &progress, event)
+        })
+    }
+
     /// Lists the entries of all shards from `cursor`, or from the start, oldest first.
     pub fn list_changes(&self, cursor: Option<Cursor>, limit: usize) -> Result<EntryPage, IndexError> {
         self.read_snapshot(|connection, progress| {
@@ -215,17 +225,12 @@ impl IndexReader {
         })
     }
 
-    /// Returns the balance of `account` after its entries up to `time_ms`, or `None` if it has no entry at any time.
+    /// Returns the balance of `account` after its entries up to `time_ms`, or `None` if no indexed entry shows it and it is
+    /// the current one in the ledger.
     pub fn find_balance(&self, account: AccountId, time_ms: u64) -> Result<Option<Amount>, IndexError> {
+        let max_id_lead_ms = self.network.genesis.parameters.max_id_lead_ms;
         self.read_snapshot(|connection, progress| {
-            let mut search =
-                KeySearch { connection, progress: &progress, key: PostingKey::for_account(account) };
-            let boundary = search.find_time_boundary(account.bucket(), time_ms, 0, &[])?;
-            if let Some(previous) = search.read_newest(0, boundary)? {
-                return Ok(Some(previous.entry.balance));
-            }
-            let first = search.read_oldest(boundary, 1)?.0.pop();
-            Ok(first.map(|first| first.entry.balance.wrapping_sub_signed(first.entry.balance_change)))
+            find_balance(connection, &progress, account, time_ms, max_id_lead_ms)
         })
     }
 

@@ -1,5 +1,5 @@
 //! Corrects `tickets.resale_price` where an older indexer stored the price of a purchase from oneself, and adds the
-//! postings of the cancellations that end listings.
+//! postings of issues and cancellations.
 //!
 //! Row 1 of table `books_progress` has the number of entries that need neither correction.
 
@@ -9,7 +9,7 @@ use std::ops::Range;
 use mojave_types::{ReceiptBody, Step};
 
 use crate::IndexError;
-use crate::books::{find_cancelled_event, has_cancellation};
+use crate::books::find_lifecycle_key;
 use crate::database::{Connection, Parameter};
 use crate::entries::{IndexedEntry, read_entry_range};
 use crate::holdings::recompute_resale_price;
@@ -48,7 +48,7 @@ pub(crate) fn require_correct_prices(
 }
 
 /// Recomputes the price of each ticket that its holder has bought in `sequences`, and adds the missing postings of
-/// cancellations. The books must be current.
+/// issues and cancellations. The books must be current.
 pub(crate) fn correct_prices(
     connection: &mut Connection,
     progress: &mut Progress,
@@ -57,10 +57,10 @@ pub(crate) fn correct_prices(
     let (mut tickets, mut postings) = (BTreeSet::new(), Vec::new());
     for IndexedEntry { sequence, entry, .. } in read_entry_range(connection, sequences.clone())? {
         // The entries after an older indexer's last one have their postings.
-        if let Some(event) = find_cancelled_event(&entry)
-            && !has_cancellation(connection, progress, event)?
+        if let Some(key) = find_lifecycle_key(&entry)
+            && progress.postings.find_sequences(connection, key, sequence + 1, 1)? != [sequence]
         {
-            postings.push(PostingKey::for_cancellation(event).build_posting(sequence));
+            postings.push(key.build_posting(sequence));
         }
         if matches!(entry.step, Step::Receipt(ReceiptBody::Order { .. }))
             && entry.account == entry.key.account

@@ -16,7 +16,7 @@ pub(crate) fn encode_request_key(entry: &Entry) -> Vec<u8> {
 }
 
 /// Returns whether `entry` emitted a return, or `None` if it does not show that: a refund or a capture of 0.
-fn has_emitted_return(entry: &Entry) -> Option<bool> {
+pub(crate) fn has_emitted_return(entry: &Entry) -> Option<bool> {
     use ReceiptBody::*;
     let Step::Receipt(body) = &entry.step else { return Some(false) };
     match body {

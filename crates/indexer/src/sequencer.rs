@@ -177,8 +177,8 @@ impl Sequencer {
         self.queue_sizes[shard.index()] >= MAX_LOOKAHEAD_SIZE
     }
 
-    pub fn has_gaps(&self) -> bool {
-        !self.cut.gaps.is_empty()
+    pub fn count_gaps(&self) -> usize {
+        self.cut.gaps.len()
     }
 
     /// Adds the next blocks of `shard`.

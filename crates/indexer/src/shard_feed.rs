@@ -85,35 +85,37 @@ impl ShardFeed {
         }
     }
 
-    /// Queues the blocks that were certified before `time`. Returns whether all are queued, or no more can be.
-    fn read_ahead(&mut self, sequencer: &mut Sequencer, time: Instant) -> bool {
-        loop {
-            self.check_samples(sequencer);
-            if self.fetched_until > Some(time)
-                || sequencer.is_queue_full(self.shard)
-                || self.pending_error.is_some()
-            {
-                return true;
-            }
-            if !self.receive_page(sequencer) {
-                return false;
-            }
-        }
+    /// Returns a height at or above every block that was certified before `time`, once those blocks are fetched.
+    pub fn find_height_bound(&mut self, sequencer: &Sequencer, time: Instant) -> Option<Height> {
+        self.check_samples(sequencer);
+        (self.fetched_until > Some(time)).then(|| sequencer.get_fetched_height(self.shard))
+    }
+
+    /// Queues the fetched pages up to the limit, so that the fetcher stays ahead of the validators' pruning.
+    fn read_ahead(&mut self, sequencer: &mut Sequencer) {
+        while self.can_queue_blocks(sequencer) && self.receive_page(sequencer) {}
+        self.check_samples(sequencer);
+    }
+
+    fn can_queue_blocks(&self, sequencer: &Sequencer) -> bool {
+        !sequencer.is_queue_full(self.shard) && self.pending_error.is_none()
     }
 }
 
 /// Returns whether the first queued blocks, none of which is ready, will never become ready, and `sequencer` has the
 /// later blocks that show which of them wait only for a gap.
 pub(crate) fn is_deadlocked(feeds: &mut [ShardFeed], sequencer: &mut Sequencer) -> bool {
-    if !sequencer.has_gaps() {
+    if sequencer.count_gaps() == 0 {
         return false;
     }
     feeds.iter_mut().for_each(|feed| feed.check_samples(sequencer));
-    let (drained, waiting): (Vec<_>, Vec<_>) =
+    let (drained, mut waiting): (Vec<_>, Vec<_>) =
         feeds.iter_mut().partition(|feed| sequencer.needs_blocks(feed.shard));
     let head_times = waiting.iter().filter_map(|feed| feed.known_heights.front().map(|(_, time)| *time));
     let Some(head_time) = head_times.max() else { return false };
+    waiting.iter_mut().for_each(|feed| feed.read_ahead(sequencer));
     drained.iter().all(|feed| feed.fetched_until > Some(head_time))
-        // `count` visits every shard, so that they are fetched concurrently.
-        && waiting.into_iter().map(|feed| feed.read_ahead(sequencer, head_time)).filter(|is_done| !is_done).count() == 0
+        && waiting
+            .iter()
+            .all(|feed| feed.fetched_until > Some(head_time) || !feed.can_queue_blocks(sequencer))
 }

@@ -8,6 +8,7 @@ use crate::books::{apply_entries, load_applied_count};
 use crate::database::{Connection, WriterLock};
 use crate::entries::{insert_entries, read_entry_range};
 use crate::fetcher::ChainTip;
+use crate::gap_order::save_gap_bounds;
 use crate::postings::list_posting_keys;
 use crate::progress::{LogCut, Progress};
 use crate::resale_prices::{correct_prices, load_corrected_count};
@@ -145,6 +146,20 @@ impl IndexWriter {
             progress.chain.lost_block = Some((shard, height));
             Ok(())
         })
+    }
+
+    /// No block above `heights` was certified before the first `gap_count` gaps were found.
+    pub(crate) fn record_gap_bounds(
+        &mut self,
+        gap_count: usize,
+        heights: &[Height],
+    ) -> Result<(), IndexError> {
+        self.commit_change(|connection, _, _| save_gap_bounds(connection, gap_count, heights))
+    }
+
+    /// Returns the number of gaps that are committed.
+    pub(crate) fn count_gaps(&self) -> usize {
+        self.progress.cut.gaps.len()
     }
 
     /// Applies one page of the entries that an older indexer wrote to the books. Returns whether more remain.

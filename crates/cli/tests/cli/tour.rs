@@ -410,7 +410,8 @@ fn open_account_on_shard(shell: &Shell, shard: u16) -> String {
 }
 
 /// `run_refunds` gets a `refund-event` command for one ticket at 100, whose holder's shard is paused.
-fn assert_one_recall_is_in_transit(run_refunds: impl FnOnce(&Shell, &Background, &str)) {
+/// With `omits_recalls`, its index lacks their first hops.
+fn assert_one_recall_is_in_transit(omits_recalls: bool, run_refunds: impl FnOnce(&Shell, &Background, &str)) {
     let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
     let shell = Shell(directory.path());
     let localnet = Background::start_localnet(shell.0, &["--shards", "2", "--no-planner"]);
@@ -421,13 +422,17 @@ fn assert_one_recall_is_in_transit(run_refunds: impl FnOnce(&Shell, &Background,
     shell.run(&format!("ticket issue --from {promoter} --event 1 --count 1 --price 100"));
     shell.run(&format!("ticket buy {promoter}/1 --from {fan} --max-total 100"));
     shell.run(&format!("ticket cancel-event --from {promoter} --event 1"));
+    let database = if omits_recalls { "filtered.sqlite" } else { "mojave-network/index.sqlite" };
+    let is_recall =
+        |step: &Step| matches!(step, Step::Request { operation: Operation::RecallTicket { .. }, .. });
+    let _indexer = omits_recalls.then(|| start_filtered_indexer(&shell, database, is_recall));
     // It waits until the index has the delivery.
-    shell.run(&format!("statement {fan}"));
+    shell.run(&format!("statement {fan} --database {database}"));
     let (initial_balance, refund) =
         (shell.get_balance(&promoter), format!("ticket refund-event --from {promoter} --event 1"));
 
     let paused_shard = PausedShard::pause_validators(&localnet, 1);
-    run_refunds(&shell, &localnet, &format!("{refund} --timeout 10"));
+    run_refunds(&shell, &localnet, &format!("{refund} --timeout 10 --database {database}"));
     let balance = shell.get_balance(&promoter);
     assert!(balance >= initial_balance - 100, "the issuer has paid for two recalls");
     assert_eq!(balance, initial_balance - 100);
@@ -438,25 +443,32 @@ fn assert_one_recall_is_in_transit(run_refunds: impl FnOnce(&Shell, &Background,
 
 #[test]
 fn repeated_refund_takes_the_money_of_a_recall_in_transit_once() {
-    assert_one_recall_is_in_transit(|shell, _, refund| {
+    assert_one_recall_is_in_transit(false, |shell, _, refund| {
         (0..2).for_each(|_| shell.expect_error(refund, "1 tickets are not refunded"));
     });
 }
 
 #[test]
 fn concurrent_refunds_of_one_event_send_one_recall() {
-    assert_one_recall_is_in_transit(|shell, _, refund| {
+    assert_one_recall_is_in_transit(false, |shell, _, refund| {
         let runs = [(); 2].map(|()| Background::start(shell.0, &split_words(refund)));
         runs.into_iter().for_each(|mut run| assert!(!run.wait().0));
     });
 }
 
-/// The bug is open: `journal/concurrent-refunds-repeated-recalls.md`. To a run on another machine, the index is as
-/// outdated as a paused indexer makes it here.
+/// The bug is open: `journal/concurrent-refunds-repeated-recalls.md`. A run's index lacks the recalls that another machine
+/// sends at the same time.
 #[test]
 #[should_panic(expected = "the issuer has paid for two recalls")]
+fn refund_does_not_repeat_a_concurrent_recall_of_another_machine() {
+    assert_one_recall_is_in_transit(true, |shell, _, refund| {
+        (0..2).for_each(|_| shell.expect_error(refund, "1 tickets are not refunded"));
+    });
+}
+
+#[test]
 fn refund_does_not_repeat_a_recall_that_is_not_indexed() {
-    assert_one_recall_is_in_transit(|shell, localnet, refund| {
+    assert_one_recall_is_in_transit(false, |shell, localnet, refund| {
         // The indexer runs in this process, and the validators in its children.
         send_signal(localnet.child.id(), Signal::STOP);
         let refund = refund.replace("--timeout 10", "--timeout 4");
@@ -542,7 +554,7 @@ fn index_with_a_gap_refunds_only_later_events() {
     assert_eq!(["alice", "bob"].map(|name| shell.get_balance(name)), [1000, 800]);
 }
 
-fn assert_listed_ticket_is_refunded(is_delivery_skipped: bool) {
+fn assert_listed_ticket_is_refunded(is_delivery_skipped: bool, ticket_count: u64) {
     let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
     let shell = Shell(directory.path());
     let _localnet = Background::start_localnet(shell.0, &["--shards", "1", "--no-planner", "--no-indexer"]);
@@ -551,9 +563,10 @@ fn assert_listed_ticket_is_refunded(is_delivery_skipped: bool) {
     let read_next_height = || client.fetch_newest_header(ShardId(0)).unwrap().height + 1;
     shell.run("account open alice");
     shell.run("transfer --from treasury --to alice --amount 100");
-    shell.run("ticket issue --from treasury --event 1 --count 1 --price 100");
+    let price = 100 / ticket_count;
+    shell.run(&format!("ticket issue --from treasury --event 1 --count {ticket_count} --price {price}"));
     let first_height = read_next_height();
-    shell.run("ticket buy treasury/1 --from alice --max-total 100");
+    shell.run(&format!("ticket buy treasury/1 --from alice --count {ticket_count} --max-total 100"));
     let missing_heights = first_height..if is_delivery_skipped { read_next_height() } else { first_height };
     shell.run("ticket list treasury/1/1 --from alice --price 150");
     shell.run("ticket cancel-event --from treasury --event 1");
@@ -571,33 +584,51 @@ fn assert_listed_ticket_is_refunded(is_delivery_skipped: bool) {
 
 #[test]
 fn listed_ticket_is_refunded() {
-    assert_listed_ticket_is_refunded(false);
+    assert_listed_ticket_is_refunded(false, 1);
 }
 
-/// The bug is open: `journal/skipped-delivery-hides-face-price.md`.
 #[test]
-#[should_panic(expected = "the recall is rejected")]
 fn listed_ticket_with_a_skipped_delivery_is_refunded() {
-    assert_listed_ticket_is_refunded(true);
+    assert_listed_ticket_is_refunded(true, 1);
 }
 
-/// A source without the last hop of failed recalls, which the index therefore shows in transit.
-struct OpenRecallSource(Client);
+#[test]
+fn ticket_without_an_indexed_entry_is_refunded() {
+    assert_listed_ticket_is_refunded(true, 2);
+}
 
-impl BlockSource for OpenRecallSource {
+/// A source without the entries whose step `is_omitted` selects.
+struct FilteredSource {
+    client: Client,
+    is_omitted: fn(&Step) -> bool,
+}
+
+impl BlockSource for FilteredSource {
     fn fetch_blocks(&self, shard: ShardId, first_height: Height) -> Result<Vec<CertifiedBlock>, ClientError> {
-        let mut blocks = self.0.fetch_blocks(shard, first_height)?;
+        let mut blocks = self.client.fetch_blocks(shard, first_height)?;
         for block in &mut blocks {
-            block
-                .entries
-                .retain(|entry| !matches!(entry.step, Step::Receipt(ReceiptBody::RecallReturn { .. })));
+            block.entries.retain(|entry| !(self.is_omitted)(&entry.step));
         }
         Ok(blocks)
     }
 
     fn fetch_newest_header(&self, shard: ShardId) -> Option<BlockHeader> {
-        self.0.fetch_newest_header(shard)
+        self.client.fetch_newest_header(shard)
     }
+}
+
+fn start_filtered_indexer(shell: &Shell, database: &str, is_omitted: fn(&Step) -> bool) -> Indexer {
+    let network = mojave_node::load_network(shell.0.join("mojave-network/genesis.json")).unwrap();
+    let client = Client::connect(network.clone(), ClientConfig::default(), None).unwrap();
+    let writer = IndexWriter::open(&DatabaseLocation::Sqlite(shell.0.join(database)), &network).unwrap();
+    Indexer::start(Arc::new(FilteredSource { client, is_omitted }), writer, FollowerOptions::default())
+}
+
+/// Its index shows failed recalls and claims in transit.
+fn start_indexer_without_returns(shell: &Shell) -> Indexer {
+    start_filtered_indexer(shell, "mojave-network/index.sqlite", |step| {
+        matches!(step, Step::Receipt(ReceiptBody::RecallReturn { .. } | ReceiptBody::ReturnTicket { .. }))
+    })
 }
 
 #[test]
@@ -605,11 +636,7 @@ fn cheaper_recall_in_transit_leaves_the_rest_of_the_premium_owed() {
     let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
     let shell = Shell(directory.path());
     let _localnet = Background::start_localnet(shell.0, &["--shards", "1", "--no-planner", "--no-indexer"]);
-    let network = mojave_node::load_network(shell.0.join("mojave-network/genesis.json")).unwrap();
-    let source = OpenRecallSource(Client::connect(network.clone(), ClientConfig::default(), None).unwrap());
-    let location = DatabaseLocation::Sqlite(shell.0.join("mojave-network/index.sqlite"));
-    let writer = IndexWriter::open(&location, &network).unwrap();
-    let _indexer = Indexer::start(Arc::new(source), writer, FollowerOptions::default());
+    let _indexer = start_indexer_without_returns(&shell);
     for (name, amount) in [("promoter", 100), ("alice", 1000), ("bob", 1000)] {
         shell.run(&format!("account open {name}"));
         shell.run(&format!("transfer --from treasury --to {name} --amount {amount}"));
@@ -624,4 +651,33 @@ fn cheaper_recall_in_transit_leaves_the_rest_of_the_premium_owed() {
     assert!(!create_command(shell.0, &split_words(recall)).output().unwrap().status.success());
     let refund = "ticket refund-event --from promoter --event 1";
     shell.expect_error(refund, "needed an available balance of 280,");
+}
+
+#[test]
+fn free_ticket_that_returns_from_a_failed_claim_gets_no_premium_without_a_check_of_funds() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = Background::start_localnet(shell.0, &["--shards", "1", "--no-planner", "--no-indexer"]);
+    let _indexer = start_indexer_without_returns(&shell);
+    for (name, amount) in [("promoter", 100), ("alice", 1000), ("bob", 1000)] {
+        shell.run(&format!("account open {name}"));
+        shell.run(&format!("transfer --from treasury --to {name} --amount {amount}"));
+    }
+    for (event, price) in [(1, 0), (2, 200)] {
+        shell.run(&format!("ticket issue --from promoter --event {event} --count 2 --price {price}"));
+        shell.run(&format!("ticket buy promoter/{event} --from alice --count 2 --max-total 400"));
+    }
+    shell.run("ticket set-rules --from promoter --event 1 --refund-policy resale-price");
+    shell.run("ticket list promoter/1/1 --from alice --price 400");
+    shell.run("ticket buy promoter/1 --from bob --seller alice --seats 1 --max-total 400");
+    shell.expect_error("ticket refund promoter/1/1 --from bob", "not cancelled");
+    (1..=2).for_each(|event| _ = shell.run(&format!("ticket cancel-event --from promoter --event {event}")));
+    let refund = "ticket refund-event --from promoter --event 1 --max-refund 400";
+    let mut run = Background::start(shell.0, &split_words(&format!("{refund} --timeout 15")));
+    wait_until("the run has recalled seat 2", || shell.run("statement alice").to_string().contains("recall"));
+    // Its entries show the holder, as the late return would.
+    shell.run("ticket transfer promoter/1/1 --from bob --to bob");
+    run.wait();
+    assert_eq!(shell.get_balance("bob"), 600, "the premium has used the face prices of event 2");
+    shell.expect_error(refund, "needed an available balance of 800,");
 }

@@ -1,5 +1,7 @@
 //! Order, restarts and gaps.
 
+use std::time::{Duration, Instant};
+
 use mojave_indexer::*;
 use mojave_types::testing::build_genesis;
 use mojave_types::*;
@@ -96,8 +98,9 @@ fn gap_is_an_error_unless_it_is_skipped_and_listed() {
 }
 
 /// Stops the indexer after it has listed the gap at heights 2 and 3 of shard 0, and before it has indexed block 4.
-fn stop_indexer_after_gap() -> Harness {
-    let harness = Harness::new(2);
+fn stop_indexer_after_gap(restores: Vec<Restore>) -> Harness {
+    let mut harness = Harness::new(2);
+    harness.network = Network::new(Genesis { restores, ..harness.network.genesis.clone() }).unwrap();
     let late_number = 2 * harness.network.genesis.parameters.max_id_lead_ms;
     harness.append_freezes(0, 1..2);
     let indexer = harness.start_indexer(FollowerOptions::default());
@@ -106,6 +109,7 @@ fn stop_indexer_after_gap() -> Harness {
 
     harness.append_freezes(0, 2..4);
     harness.append_block(0, vec![], vec![build_credit(late_number, Status::Settled)]);
+    harness.set_epoch(0, harness.network.get_first_epoch());
     harness.prune_blocks(0, 3);
     // The commit of any empty block lists the gap once it is known. They are served one by one, and the debit is withheld.
     const EMPTY_BLOCK_COUNT: usize = 2000;
@@ -138,7 +142,7 @@ fn assert_indexer_catches_up(harness: &Harness) {
 #[test]
 fn restart_between_a_gap_and_its_next_block_continues() {
     for pruned_count in [3, 0] {
-        let harness = stop_indexer_after_gap();
+        let harness = stop_indexer_after_gap(vec![]);
         harness.prune_blocks(0, pruned_count);
         assert_indexer_catches_up(&harness);
     }
@@ -146,7 +150,7 @@ fn restart_between_a_gap_and_its_next_block_continues() {
 
 #[test]
 fn false_broken_chain_of_an_older_release_is_cleared() {
-    let harness = stop_indexer_after_gap();
+    let harness = stop_indexer_after_gap(vec![]);
     let connection = harness.open_sqlite();
     let sql = "SELECT state FROM progress WHERE id = 0";
     let mut state: Vec<u8> = connection.query_row(sql, [], |row| row.get(0)).unwrap();
@@ -325,7 +329,7 @@ fn assert_older_block_precedes_the_end_of_a_gap(is_fetched_late: bool, skew_ms: 
     harness.withhold_blocks(1, is_fetched_late.into());
     let _indexer = harness.start_indexer(FollowerOptions { skip_gaps: true });
     if is_fetched_late {
-        std::thread::sleep(std::time::Duration::from_secs(1));
+        std::thread::sleep(Duration::from_secs(1));
         harness.withhold_blocks(1, 0);
     }
     harness.wait_for_heights(&[3, 1]);
@@ -371,4 +375,41 @@ fn activation_from_a_gap_waits_for_an_older_block_with_a_skipped_hop() {
     let _indexer = harness.start_indexer(FollowerOptions { skip_gaps: true });
     harness.wait_for_heights(&[5, 3, 4]);
     assert_eq!(harness.list_feed(), [credit, build_freeze(2)]);
+}
+
+#[test]
+fn gap_that_ends_at_the_cut_of_a_restore_is_no_broken_chain() {
+    let restore = Restore { heights: vec![Height(3), Height::MAX], ..Restore::default() };
+    assert_indexer_catches_up(&stop_indexer_after_gap(vec![restore]));
+}
+
+/// Shard 1 answers no read until the validators of shard 0 have deleted the blocks after a gap, of which the first has
+/// `entry_count` entries.
+fn assert_stopped_shard_causes_no_second_gap(entry_count: u64, outage_duration: Duration) {
+    let harness = Harness::new(2);
+    harness.append_block(0, vec![], vec![]);
+    harness.append_block(0, vec![], (100..100 + entry_count).map(build_freeze).collect());
+    harness.append_freezes(0, 3..31);
+    harness.prune_blocks(0, 1);
+    harness.set_page_size(0, 1);
+    let _indexer = harness.start_indexer(FollowerOptions { skip_gaps: true });
+    wait_until(|| harness.get_requested_height(0) > Height(2));
+    let started_at = Instant::now();
+    wait_until(|| harness.get_requested_height(0) > Height(30) || started_at.elapsed() > outage_duration);
+    harness.prune_blocks(0, 29);
+    harness.append_block(1, vec![], vec![]);
+    harness.wait_for_heights(&[30, 1]);
+    assert_eq!(harness.open_reader().get_status().unwrap().gaps.len(), 1, "the index has a second gap");
+}
+
+#[test]
+fn blocks_after_a_gap_are_fetched_while_another_shard_is_stopped() {
+    assert_stopped_shard_causes_no_second_gap(1, Duration::from_secs(60));
+}
+
+/// The bug is open: `journal/stopped-shard-caused-second-gap.md`.
+#[test]
+#[should_panic(expected = "the index has a second gap")]
+fn blocks_beyond_the_lookahead_limit_are_fetched_while_another_shard_is_stopped() {
+    assert_stopped_shard_causes_no_second_gap(140_000, Duration::from_secs(10));
 }

@@ -24,6 +24,8 @@ struct ShardLog {
     withheld_count: usize,
     /// The most blocks that one fetch returns.
     page_size: Option<usize>,
+    /// The first height of the last fetch.
+    requested_height: Height,
 }
 
 pub struct Logs(Mutex<Vec<ShardLog>>);
@@ -31,7 +33,8 @@ pub struct Logs(Mutex<Vec<ShardLog>>);
 impl BlockSource for Logs {
     fn fetch_blocks(&self, shard: ShardId, height: Height) -> Result<Vec<CertifiedBlock>, ClientError> {
         std::thread::sleep(POLL_INTERVAL);
-        let log = &self.0.lock().unwrap()[shard.index()];
+        let log = &mut self.0.lock().unwrap()[shard.index()];
+        log.requested_height = height;
         if height <= Height(log.pruned_count as u64) {
             return Err(ClientError::BlocksUnavailable {
                 shard,
@@ -134,6 +137,15 @@ impl Harness {
     /// Does what restoring the validators from a backup does.
     pub fn truncate_log(&self, shard: usize, block_count: usize) {
         self.logs.0.lock().unwrap()[shard].blocks.truncate(block_count);
+    }
+
+    /// Replaces the epoch of the newest block of `shard`, which later blocks inherit.
+    pub fn set_epoch(&self, shard: usize, epoch: Epoch) {
+        self.logs.0.lock().unwrap()[shard].blocks.last_mut().unwrap().certificate.header.epoch = epoch;
+    }
+
+    pub fn get_requested_height(&self, shard: usize) -> Height {
+        self.logs.0.lock().unwrap()[shard].requested_height
     }
 
     pub fn get_newest_header(&self, shard: u16) -> BlockHeader {

@@ -7,14 +7,14 @@ use mojave_types::*;
 
 use crate::harness::*;
 
-const ISSUER: u64 = 9;
+pub const ISSUER: u64 = 9;
 
-fn build_ticket(number: u32, seat: u32) -> TicketId {
+pub fn build_ticket(number: u32, seat: u32) -> TicketId {
     TicketId { event: EventId { issuer: build_account(ISSUER), number }, seat }
 }
 
 /// Returns the three hops in which `seller` sells `ticket` to `buyer`.
-fn build_sale(
+pub fn build_sale(
     request_number: u64,
     TicketId { event, seat }: TicketId,
     seller: u64,
@@ -250,4 +250,32 @@ fn cancelled_event_has_no_listings_also_in_the_database_of_an_older_indexer() {
     wait_until(|| read_listings().is_ok());
     assert_eq!(read_listings().unwrap(), []);
     check_market(&reader);
+}
+
+/// Under protocol 1, the first hop of a cancellation settles it, and resales continue.
+#[test]
+fn event_that_was_cancelled_under_protocol_1_keeps_its_listings() {
+    let harness = Harness::new(1);
+    append_market(&harness);
+    let cancellation = build_request(50, ISSUER, Operation::CancelEvent { event_number: 1 }, Settled);
+    harness.append_block(0, vec![], vec![cancellation]);
+    let _indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[3]);
+    check_market(&harness.open_reader());
+}
+
+#[test]
+fn ticket_of_a_failed_refund_claim_is_in_flight_until_it_returns() {
+    let (harness, ticket) = (Harness::new(1), build_ticket(1, 0));
+    let seat = Seat { number: 0, terms: DERIVED_TICKET_TERMS };
+    let mut entries = build_sale(0, ticket, ISSUER, 1);
+    entries.extend([
+        build_request(1, 1, Operation::RefundTicket { ticket }, Saved),
+        build_entry(1, ISSUER, Step::Receipt(ReceiptBody::RefundClaim { event: ticket.event, seat }), Saved),
+    ]);
+    harness.append_block(0, vec![], entries);
+    let _indexer = harness.start_indexer(FollowerOptions::default());
+    harness.wait_for_heights(&[1]);
+    let holding = harness.open_reader().list_holdings(ticket.event, None, 1).unwrap().holdings[0];
+    assert_eq!((holding.holder, holding.state), (build_account(1), InFlight));
 }

@@ -5,6 +5,7 @@
 mod books;
 mod following;
 mod forks;
+mod gap_answers;
 mod harness;
 mod holdings;
 mod migration;

@@ -9,6 +9,10 @@ use mojave_types::{EventId, MAX_PAGE_SIZE, Query, ReceiptBody, SeatRange, Step};
 
 use crate::commands::index_wait::{poll_until, wait_for_block};
 
+pub fn count_seats(ranges: &[SeatRange]) -> u64 {
+    ranges.iter().map(|range| u64::from(range.seat_count)).sum()
+}
+
 /// Waits while the indexer migrates the holdings of an older release.
 pub fn wait_for_holdings(client: &Client, index: &IndexReader, event: EventId) -> Result<()> {
     poll_until(Duration::from_micros(client.get_timeout()), || {
@@ -50,7 +54,7 @@ pub fn wait_for_final_prices(
             .context("resales may be missing; nothing was refunded")?;
     }
     ensure!(
-        index.has_complete_history(event, ranges.iter().map(|range| u64::from(range.seat_count)).sum())?,
+        index.has_complete_history(event, count_seats(ranges))?,
         "the index has skipped blocks that may have resales of the event; nothing was refunded. Pass a --database \
          without gaps, or use `mojave ticket recall`"
     );

@@ -2,6 +2,7 @@
 
 mod final_prices;
 mod gate;
+mod ledger_holdings;
 mod open_recalls;
 mod premiums;
 mod refund_event;

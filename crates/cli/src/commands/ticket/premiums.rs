@@ -3,6 +3,7 @@
 //! Two accounts can trade a ticket at any price up to its cap. So a premium needs a limit that the issuer has chosen, and
 //! must not use the money that other holders are owed.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -21,7 +22,9 @@ pub struct Premiums {
     /// In ascending order of seats.
     ranges: Vec<SeatRange>,
     max_refund: Option<Amount>,
-    has_funds: bool,
+    /// The seats whose premiums the check of funds has counted. A free ticket can be missing: the index shows it as returned
+    /// until the last hop of a failed claim.
+    funded_seats: BTreeSet<u32>,
     /// The tickets whose premium cannot be paid now.
     pub withheld_count: u64,
     /// Why they are withheld.
@@ -29,7 +32,7 @@ pub struct Premiums {
 }
 
 /// Returns the tickets of `event` that are sold and not refunded.
-fn list_outstanding_tickets(index: &IndexReader, event: EventId) -> Result<Vec<Holding>> {
+pub fn list_outstanding_tickets(index: &IndexReader, event: EventId) -> Result<Vec<Holding>> {
     let (mut after_seat, mut has_more, mut holdings) = (None, true, Vec::new());
     while has_more {
         let page = index.list_holdings(event, after_seat, MAX_PAGE_SIZE.into())?;
@@ -48,10 +51,11 @@ impl Premiums {
         ranges: Vec<SeatRange>,
         max_refund: Option<Amount>,
     ) -> Result<Self> {
-        let mut premiums =
-            Self { ranges, max_refund, has_funds: true, withheld_count: 0, problems: Vec::new() };
+        let holdings = list_outstanding_tickets(index, event)?;
+        let funded_seats = holdings.iter().map(|holding| holding.seat).collect();
+        let mut premiums = Self { ranges, max_refund, funded_seats, withheld_count: 0, problems: Vec::new() };
         let (mut premium_count, mut first_unconfirmed) = (0, None);
-        for holding in list_outstanding_tickets(index, event)? {
+        for holding in holdings {
             if let Some(premium) = premiums.find_premium(&holding) {
                 premium_count += u64::from(premium > 0);
             } else {
@@ -79,7 +83,7 @@ impl Premiums {
             format!("the issuer moved during each read of its funds for {timeout:?}; nothing was refunded")
         })?;
         if needed_amount > available_balance.into() {
-            premiums.has_funds = false;
+            premiums.funded_seats.clear();
             premiums.withheld_count += premium_count;
             premiums.problems.push(format!(
                 "These premiums, those of cancelled events with lower numbers, and the face prices of all cancelled events \
@@ -147,6 +151,6 @@ impl Premiums {
             || ranges.last().is_some_and(|range| range.terms.resale_cap < Amount::MAX)
             || resale_price <= face_price.saturating_mul(MAX_UNCONFIRMED_MULTIPLE);
         let premium = resale_price.min(self.max_refund.unwrap_or(Amount::MAX)).saturating_sub(face_price);
-        (premium == 0 || is_confirmed && self.has_funds).then_some(premium)
+        (premium == 0 || is_confirmed && self.funded_seats.contains(&seat)).then_some(premium)
     }
 }

@@ -10,15 +10,16 @@ use mojave_client::{ClientError, Outcome, Pending};
 use mojave_crypto::SecretKey;
 use mojave_indexer::{Holding, HoldingState, IndexReader};
 use mojave_types::{
-    Amount, Answer, EventId, MAX_PAGE_SIZE, Operation, Query, RefundPolicy, RejectCode, SeatRange,
-    SignedRequest, Status, TicketId, TicketState,
+    Amount, Answer, EventId, Operation, Query, RefundPolicy, RejectCode, SeatRange, SignedRequest, Status,
+    TicketId, TicketState,
 };
 use serde_json::json;
 
 use super::EventNumberArgument;
-use super::final_prices::{wait_for_final_prices, wait_for_holdings};
+use super::final_prices::{count_seats, wait_for_final_prices, wait_for_holdings};
+use super::ledger_holdings::{find_next_page, read_ledger_holdings, read_ticket_page};
 use super::open_recalls::{OpenRecalls, lock_event};
-use super::premiums::Premiums;
+use super::premiums::{Premiums, list_outstanding_tickets};
 use super::sale::read_sale;
 use crate::commands::index_wait::wait_for_block;
 use crate::commands::indexer::DatabaseArgument;
@@ -74,22 +75,16 @@ impl Refund<'_> {
     fn count_unpaid_tickets(&self) -> Result<u64> {
         let (client, issuer) = (&self.session.client, self.event.issuer);
         let (ranges, unsold_count) = self.read_cancelled_event()?;
-        let mut unpaid_count =
-            ranges.iter().map(|range| u64::from(range.seat_count)).sum::<u64>() - unsold_count;
-        // The last ticket of the previous event number precedes all of this one. No seat has the number `u32::MAX`.
-        let previous_event = self.event.number.checked_sub(1).map(|number| EventId { issuer, number });
-        let mut after = previous_event.map(|event| TicketId { event, seat: u32::MAX });
+        let mut unpaid_count = count_seats(&ranges) - unsold_count;
+        let mut after = None;
         loop {
-            let select = |answer| if let Answer::Tickets(tickets) = answer { Some(tickets) } else { None };
-            let page = client
-                .read_with(Query::Tickets { holder: issuer, after, limit: MAX_PAGE_SIZE }, select)
-                .wait()?;
+            let page = read_ticket_page(client, issuer, self.event, after).wait()?;
             let void_tickets = page
                 .iter()
                 .filter(|ticket| ticket.id.event == self.event && ticket.state == TicketState::Void);
             unpaid_count = unpaid_count.saturating_sub(void_tickets.count() as u64);
-            after = page.last().map(|ticket| ticket.id);
-            if page.len() < MAX_PAGE_SIZE.into() || after.is_some_and(|last| last.event > self.event) {
+            after = find_next_page(&page, self.event);
+            if after.is_none() {
                 return Ok(unpaid_count);
             }
         }
@@ -126,32 +121,45 @@ impl Refund<'_> {
         Ok(())
     }
 
-    /// Recalls every ticket that the index shows with a holder, and without a recall in transit.
+    /// Recalls every ticket that has a holder and no recall in transit.
     fn run_pass(&mut self, index: &IndexReader) -> Result<()> {
         self.failure_counts.clear();
         let open_seats = self.open_recalls.read_seats(index, self.event)?;
         if !open_seats.is_empty() {
             self.failure_counts.insert("still in transit".to_owned(), open_seats.len() as u64);
         }
-        let (mut after_seat, mut has_more, mut recalls) = (None, true, VecDeque::new());
-        while has_more {
-            let page = index.list_holdings(self.event, after_seat, MAX_PAGE_SIZE.into())?;
-            (after_seat, has_more) = (page.holdings.last().map(|last| last.seat), page.has_more);
-            for holding in page.holdings {
-                let has_holder = !matches!(holding.state, HoldingState::InFlight | HoldingState::Returned);
-                if has_holder
-                    && !self.recalled_seats.contains(&holding.seat)
-                    && !open_seats.contains(&holding.seat)
-                    && let Some(premium) =
-                        self.premiums.as_ref().map_or(Some(0), |premiums| premiums.find_premium(&holding))
-                {
-                    recalls.push_back(self.start_recall(&holding, premium));
-                }
+        let mut recalls = VecDeque::new();
+        for holding in self.list_holdings(index)? {
+            if holding.state != HoldingState::InFlight
+                && !self.recalled_seats.contains(&holding.seat)
+                && !open_seats.contains(&holding.seat)
+                && let Some(premium) =
+                    self.premiums.as_ref().map_or(Some(0), |premiums| premiums.find_premium(&holding))
+            {
+                recalls.push_back(self.start_recall(&holding, premium));
             }
-            let excess_count = recalls.len().saturating_sub(if has_more { MAX_RECALLS_IN_FLIGHT } else { 0 });
+            let excess_count = recalls.len().saturating_sub(MAX_RECALLS_IN_FLIGHT);
             recalls.drain(..excess_count).try_for_each(|recall| self.finish_recall(recall))?;
         }
-        Ok(())
+        recalls.into_iter().try_for_each(|recall| self.finish_recall(recall))
+    }
+
+    /// Returns the tickets that are sold and not refunded.
+    fn list_holdings(&mut self, index: &IndexReader) -> Result<Vec<Holding>> {
+        let holdings = list_outstanding_tickets(index, self.event)?;
+        // Premiums require a complete history.
+        if self.premiums.is_some()
+            || index.get_status()?.gaps.is_empty()
+            || index.count_tracked_seats(self.event)? == count_seats(&self.read_cancelled_event()?.0)
+        {
+            return Ok(holdings);
+        }
+        print_notice(format_args!("the index has skipped blocks; searching all accounts for the holders"));
+        let (holdings, errors) = read_ledger_holdings(&self.session.client, self.event);
+        for error in errors {
+            *self.failure_counts.entry(format!("cannot read accounts: {error}")).or_default() += 1;
+        }
+        Ok(holdings)
     }
 }
 
@@ -180,10 +188,9 @@ pub fn refund_event(network: NetworkArguments, arguments: RefundArguments) -> Re
     if unpaid_count > 0 {
         wait_for_holdings(&session.client, &index, event)?;
         let read = session.client.read(Query::Account(issuer)).wait()?;
-        // The ledger checks each holder, so an outdated index can at worst cause a second recall, which returns.
-        if let Err(error) = wait_for_block(&session.client, &index, read.shard, read.height) {
-            print_notice(format_args!("warning: cannot tell which recalls are in transit: {error:#}"));
-        }
+        wait_for_block(&session.client, &index, read.shard, read.height).with_context(|| {
+            format!("{unpaid_count} tickets are not refunded, and recalls in transit are unknown, so nothing was refunded")
+        })?;
     }
     // The event is cancelled now, so its policy is final.
     if unpaid_count > 0 && read_sale(session, event)?.rules.refund_policy == Some(RefundPolicy::ResalePrice) {

@@ -1,0 +1,83 @@
+//! Finds the holders of an event among all accounts of the ledger, for an index whose gaps may hide a holder or a face price.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use mojave_client::{Client, ClientError, Pending};
+use mojave_indexer::{Holding, HoldingState};
+use mojave_types::{
+    AccountId, Answer, BUCKET_COUNT, BucketId, EventId, MAX_PAGE_SIZE, Query, Ticket, TicketId, TicketState,
+};
+
+const MAX_READS_IN_FLIGHT: usize = 1024;
+
+/// Reads the next page of the tickets of `holder`, from the first one of `event`. It may have those of later events.
+pub fn read_ticket_page(
+    client: &Client,
+    holder: AccountId,
+    event: EventId,
+    after: Option<TicketId>,
+) -> Pending<Vec<Ticket>> {
+    let previous_event = match event.number.checked_sub(1) {
+        Some(number) => Some(EventId { number, ..event }),
+        None => (u128::from_be_bytes(event.issuer.0).checked_sub(1))
+            .map(|issuer| EventId { issuer: AccountId(issuer.to_be_bytes()), number: u32::MAX }),
+    };
+    // No seat has the number `u32::MAX`.
+    let after = after.or(previous_event.map(|event| TicketId { event, seat: u32::MAX }));
+    let select = |answer| if let Answer::Tickets(tickets) = answer { Some(tickets) } else { None };
+    client.read_with(Query::Tickets { holder, after, limit: MAX_PAGE_SIZE }, select)
+}
+
+/// Returns the `after` of the next page, if that may have tickets of `event`.
+pub fn find_next_page(page: &[Ticket], event: EventId) -> Option<TicketId> {
+    page.get(usize::from(MAX_PAGE_SIZE) - 1).map(|last| last.id).filter(|last| last.event == event)
+}
+
+/// Reads every page of each of `keys`. `accept_page` returns the `after` of the next one. Returns the errors of failed
+/// reads, so that a stopped shard does not hide the other keys.
+fn read_all_pages<Key: Copy, After, Page: Send + 'static>(
+    keys: impl IntoIterator<Item = Key>,
+    start_read: impl Fn(Key, Option<After>) -> Pending<Page>,
+    mut accept_page: impl FnMut(Key, Page) -> Option<After>,
+) -> Vec<ClientError> {
+    let mut first_reads = keys.into_iter().map(|key| (key, start_read(key, None)));
+    let (mut reads, mut errors) = (VecDeque::new(), Vec::new());
+    loop {
+        reads.extend(first_reads.by_ref().take(MAX_READS_IN_FLIGHT - reads.len()));
+        let Some((key, read)) = reads.pop_front() else { return errors };
+        match read.wait() {
+            Ok(page) => reads.extend(accept_page(key, page).map(|after| (key, start_read(key, Some(after))))),
+            Err(error) => errors.push(error),
+        }
+    }
+}
+
+/// Returns the tickets of `event` that are not void, as `Held` and without resale prices, and the errors of failed reads.
+pub fn read_ledger_holdings(client: &Client, event: EventId) -> (Vec<Holding>, Vec<ClientError>) {
+    let read_accounts = |bucket, after| {
+        client.read_with(Query::Accounts { bucket, after, limit: MAX_PAGE_SIZE }, |answer| match answer {
+            Answer::Accounts { bucket_total, .. } if bucket_total.tickets == 0 => Some(Vec::new()),
+            Answer::Accounts { accounts, .. } => Some(accounts.iter().map(|(id, _)| *id).collect()),
+            _ => None,
+        })
+    };
+    let mut accounts = Vec::new();
+    let mut errors = read_all_pages((0..BUCKET_COUNT as u16).map(BucketId), read_accounts, |_, page| {
+        accounts.extend_from_slice(&page);
+        page.get(usize::from(MAX_PAGE_SIZE) - 1).copied()
+    });
+    // A ticket that moves between two reads may be in both.
+    let mut holdings = BTreeMap::new();
+    let read_tickets = |holder, after| read_ticket_page(client, holder, event, after);
+    errors.extend(read_all_pages(accounts, read_tickets, |holder, page| {
+        for ticket in
+            page.iter().filter(|ticket| ticket.id.event == event && ticket.state != TicketState::Void)
+        {
+            let (seat, state, face_price) = (ticket.id.seat, HoldingState::Held, ticket.terms.face_price);
+            holdings
+                .insert(seat, Holding { seat, holder, state, face_price, listed_price: 0, resale_price: 0 });
+        }
+        find_next_page(&page, event)
+    }));
+    (holdings.into_values().collect(), errors)
+}
