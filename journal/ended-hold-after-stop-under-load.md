@@ -10,4 +10,5 @@
 
 **Cost.** If clocks are over 10 minutes fast at a start, a hold from the first 10 s after the stop also makes the shard wait until they are corrected.
 
-**Tests.** `only_a_refusable_request_from_after_the_stop_ends_the_guard`, `end_of_a_hold_stays_known_after_a_restored_receipt_and_an_old_request`.
+**Tests.** `only_a_refusable_request_from_after_the_stop_ends_the_guard`, `end_of_a_hold_stays_known_after_a_restored_receipt_and_an_old_request`,
+`only_a_refusable_bundle_from_after_the_stop_ends_the_guard`, `requests_that_execute_after_a_long_stop_do_not_end_the_guard`.

@@ -10,4 +10,4 @@
 
 **Cost.** While the guard is active, each bundle reads up to 1,024 segments on the protocol thread, at its sender's expense. It was not measured.
 
-**Test.** `reordered_payments_settle_beside_a_hold_that_ended_during_a_long_stop`.
+**Tests.** `reordered_payments_settle_beside_a_hold_that_ended_during_a_long_stop`, `capture_behind_a_gap_does_not_take_a_hold_that_a_read_has_shown_as_ended`.

@@ -1,12 +1,16 @@
 //! Keeps items from meeting a hold that has ended during a long stop, by a wall clock that nobody has confirmed.
 //!
 //! Reads omit such a hold, but it still exists at the time that blocks get. So only payments that it cannot affect are ordered.
+//! Likewise, no bundle is ordered with a scan whose token has expired by that clock.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use mojave_execution::{ChannelMessage, Executor, parse_segment};
 use mojave_types::storage::allow_blocking_reads;
-use mojave_types::{Answer, Bundle, Item, Operation, Query, Receipt, ReceiptBody, Request, VerifiedItems};
+use mojave_types::{
+    Answer, Bundle, Item, Operation, Query, Receipt, ReceiptBody, Request, ShardId, VerifiedItems,
+};
 
 use crate::cost::{Cost, estimate_message};
 
@@ -17,50 +21,67 @@ fn is_payment(operation: &Operation) -> bool {
     matches!(operation, Operation::Transfer { .. } | Operation::Payout { .. })
 }
 
-/// Returns whether no message of `segment` reads a hold or moves a bucket.
-fn is_independent_of_holds(segment: impl AsRef<[u8]>) -> bool {
-    parse_segment(segment.as_ref()).1.all(|message| match message {
-        ChannelMessage::Receipt(Receipt { body, .. }) | ChannelMessage::FirstReceipt { body, .. } => {
-            matches!(
-                body,
-                ReceiptBody::Open { .. }
-                    | ReceiptBody::Credit { .. }
-                    | ReceiptBody::Ticket { .. }
-                    | ReceiptBody::Delivery { .. }
-                    | ReceiptBody::Refund { .. }
-                    | ReceiptBody::Return { .. }
-                    | ReceiptBody::ReturnTicket { .. }
-                    | ReceiptBody::Royalty { .. }
-                    | ReceiptBody::Fee { .. }
-                    | ReceiptBody::Captured { .. }
-            )
-        }
-        other => matches!(
-            other,
-            ChannelMessage::Load(_)
-                | ChannelMessage::UpcomingSale(_)
-                | ChannelMessage::SupportedVersions(_)
-                | ChannelMessage::Outcome { .. }
-        ),
-    })
+/// What the execution of some segments needs to know of the time.
+#[derive(Default)]
+struct TimeDependencies {
+    /// Whether a message reads a hold or moves a bucket.
+    uses_holds: bool,
+    token_expiries_ms: BTreeSet<u64>,
 }
 
-/// Cuts `bundle` before its first segment that depends on a hold, unless none would remain.
-pub(crate) fn retain_independent_prefix(bundle: &mut Bundle) {
-    let run = &mut bundle.run;
-    let count = run.segments.iter().take_while(|segment| is_independent_of_holds(segment)).count();
-    if count > 0 {
-        run.retain_segments(run.first_sequence..run.first_sequence.saturating_add(count as u64));
+impl TimeDependencies {
+    fn from_segments(segments: impl IntoIterator<Item = impl AsRef<[u8]>>) -> Self {
+        let mut dependencies = Self::default();
+        for segment in segments {
+            parse_segment(segment.as_ref()).1.for_each(|message| dependencies.add_message(message));
+        }
+        dependencies
+    }
+
+    fn add_message(&mut self, message: ChannelMessage) {
+        self.uses_holds |= match message {
+            ChannelMessage::Receipt(Receipt { body, .. }) | ChannelMessage::FirstReceipt { body, .. } => {
+                if let ReceiptBody::Scan { expires_at_ms, .. } = body {
+                    self.token_expiries_ms.insert(expires_at_ms);
+                }
+                !matches!(
+                    body,
+                    ReceiptBody::Open { .. }
+                        | ReceiptBody::Credit { .. }
+                        | ReceiptBody::Ticket { .. }
+                        | ReceiptBody::Delivery { .. }
+                        | ReceiptBody::Refund { .. }
+                        | ReceiptBody::Return { .. }
+                        | ReceiptBody::ReturnTicket { .. }
+                        | ReceiptBody::Royalty { .. }
+                        | ReceiptBody::Fee { .. }
+                        | ReceiptBody::Captured { .. }
+                )
+            }
+            other => !matches!(
+                other,
+                ChannelMessage::Load(_)
+                    | ChannelMessage::UpcomingSale(_)
+                    | ChannelMessage::SupportedVersions(_)
+                    | ChannelMessage::Outcome { .. }
+            ),
+        };
     }
 }
 
-/// Returns whether `bundle` may be ordered while the guard is active. The segments that wait behind a gap would execute
-/// with it, and reading them is added to `read_cost`.
-pub(crate) fn can_order_bundle(bundle: &Bundle, executor: &Executor, read_cost: &mut Cost) -> bool {
-    let mut early_segments = (executor.iter_early_segments(bundle.source()))
-        .inspect(|segment| *read_cost += estimate_message(segment));
-    bundle.run.segments.iter().all(is_independent_of_holds)
-        && allow_blocking_reads(|| early_segments.all(is_independent_of_holds))
+/// What has expired by the unconfirmed wall clock, but not at the time that blocks get.
+pub(crate) struct UnconfirmedExpiries {
+    pub times_ms: Range<u64>,
+    /// Whether the guard is active.
+    pub has_hold: bool,
+}
+
+impl UnconfirmedExpiries {
+    fn is_independent_of(&self, dependencies: &TimeDependencies) -> bool {
+        let next_expiry_ms = dependencies.token_expiries_ms.range(self.times_ms.start..).next();
+        !(self.has_hold && dependencies.uses_holds)
+            && next_expiry_ms.is_none_or(|time_ms| *time_ms >= self.times_ms.end)
+    }
 }
 
 /// Returns whether `request` may be ordered while reads omit the holds that end by `hold_time_ms`. It may read the disk.
@@ -79,9 +100,45 @@ pub(crate) fn can_order_request(request: &Request, hold_time_ms: u64, executor: 
 pub(crate) struct HoldGuard {
     /// The latest time that both such an item and its block have reached.
     item_time_ms: u64,
+    /// The sequence numbers in each channel's early window, and their dependencies. Bundles are not verified yet, so without
+    /// it a peer could have those segments read at will.
+    early_dependencies: BTreeMap<ShardId, (Vec<Range<u64>>, TimeDependencies)>,
 }
 
 impl HoldGuard {
+    /// Cuts `bundle` before its first segment that depends on `expiries`, and returns whether it may then be ordered. The
+    /// segments that wait behind a gap would execute with it, and reading them is added to `read_cost`.
+    pub fn filter_bundle(
+        &mut self,
+        bundle: &mut Bundle,
+        expiries: &UnconfirmedExpiries,
+        executor: &Executor,
+        read_cost: &mut Cost,
+    ) -> bool {
+        let (source, run) = (bundle.source(), &mut bundle.run);
+        let is_dependent = |segment| !expiries.is_independent_of(&TimeDependencies::from_segments([segment]));
+        match run.segments.iter().position(is_dependent) {
+            Some(0) => return false,
+            Some(count) => {
+                run.retain_segments(run.first_sequence..run.first_sequence.saturating_add(count as u64))
+            }
+            None => {}
+        }
+        let early_ranges = executor.list_early_ranges(source);
+        if early_ranges.is_empty() {
+            return true;
+        }
+        let (cached_ranges, dependencies) = self.early_dependencies.entry(source).or_default();
+        if *cached_ranges != early_ranges {
+            let segments = executor
+                .iter_early_segments(source)
+                .inspect(|segment| *read_cost += estimate_message(segment));
+            *dependencies = allow_blocking_reads(|| TimeDependencies::from_segments(segments));
+            *cached_ranges = early_ranges;
+        }
+        expiries.is_independent_of(dependencies)
+    }
+
     fn has_ended(&self, downtime_ms: &Range<u64>) -> bool {
         self.item_time_ms > downtime_ms.start.saturating_add(STOP_TIME_MARGIN_MS)
     }
@@ -101,7 +158,7 @@ impl HoldGuard {
                 Item::Request(signed) if !is_payment(&signed.request.operation) => {
                     signed.request.key.id.timestamp_ms()
                 }
-                Item::Bundle(bundle) if !bundle.run.segments.iter().all(is_independent_of_holds) => {
+                Item::Bundle(bundle) if TimeDependencies::from_segments(&bundle.run.segments).uses_holds => {
                     bundle.certificate.header.ledger_time_ms
                 }
                 _ => 0,
@@ -119,15 +176,83 @@ impl HoldGuard {
 
 #[cfg(test)]
 mod tests {
-    use mojave_types::{UnverifiedItems, VerifierQuorum};
+    use mojave_execution::{BlockInput, CacheConfig, genesis};
+    use mojave_storage::memory::MemoryDisk;
+    use mojave_types::testing::certify_header;
+    use mojave_types::{
+        BlockHeader, ChannelState, Epoch, SegmentRun, UnverifiedItems, VerifierQuorum, encode,
+    };
 
     use super::*;
-    use crate::test_support::{START, create_config, sign_transfer};
+    use crate::test_support::{START, create_config, create_key, sign_transfer};
+
+    const CREDIT: ReceiptBody = ReceiptBody::Credit { amount: 1 };
+
+    fn create_capture() -> ReceiptBody {
+        ReceiptBody::Capture { hold: create_key(0).id, amount: 1 }
+    }
+
+    /// Returns a bundle of shard 1 with one receipt.
+    fn create_bundle(first_sequence: u64, body: ReceiptBody, ledger_time_ms: u64) -> Box<Bundle> {
+        let key = create_key(first_sequence);
+        let receipt =
+            Receipt { key, digest: Default::default(), account: key.account, body, payout_slot: None };
+        let segments = vec![encode(&(Epoch(0), encode(&ChannelMessage::Receipt(receipt))))];
+        let header = BlockHeader { shard: ShardId(1), ledger_time_ms, ..BlockHeader::default() };
+        Box::new(Bundle {
+            certificate: certify_header(&create_config().network, header),
+            state: ChannelState { sent_count: first_sequence + 1, ..ChannelState::default() },
+            path: mojave_crypto::MerkleTree::new(vec![Default::default(); 2]).build_path(0),
+            run: SegmentRun { first_sequence, segments, ..SegmentRun::default() },
+        })
+    }
+
+    fn accept_item(item: Option<Item>) -> VerifiedItems {
+        let size = create_config().network.committee_size;
+        UnverifiedItems::new(item.into_iter().collect())
+            .accept(VerifierQuorum::new(size.members(), size).unwrap())
+    }
+
+    #[test]
+    fn only_a_refusable_bundle_from_after_the_stop_ends_the_guard() {
+        let block_time_ms = START / 1000;
+        let (earlier_ms, later_ms) = (block_time_ms - 30_000, block_time_ms + 30_000);
+        for (body, stop_time_ms, commit_time_ms, has_ended) in [
+            (create_capture(), earlier_ms, block_time_ms, true),
+            (create_capture(), block_time_ms, later_ms, false),
+            (create_capture(), earlier_ms, earlier_ms, false),
+            (CREDIT, earlier_ms, block_time_ms, false),
+        ] {
+            let items = accept_item(Some(Item::Bundle(create_bundle(0, body.clone(), block_time_ms))));
+            let (mut guard, downtime_ms) = (HoldGuard::default(), stop_time_ms..u64::MAX);
+            guard.observe_commit(&[items], commit_time_ms, Some(downtime_ms.clone()));
+            assert_eq!(guard.has_ended(&downtime_ms), has_ended, "{body:?} at {commit_time_ms}");
+        }
+    }
+
+    #[test]
+    fn bundles_cause_a_read_of_the_early_window_only_after_it_has_changed() {
+        let (config, time_ms) = (create_config(), START / 1000);
+        let store = MemoryDisk::new(genesis::plan_rows(&config.network, ShardId(0))).open().store;
+        let mut executor = Executor::open(config.network.clone(), ShardId(0), store, CacheConfig::default());
+        let (mut guard, expiries) =
+            (HoldGuard::default(), UnconfirmedExpiries { times_ms: 0..1, has_hold: true });
+        for (sequence, body, is_allowed) in [(1, CREDIT, true), (2, create_capture(), false)] {
+            let items = accept_item(Some(Item::Bundle(create_bundle(sequence, body, time_ms))));
+            let items = Vec::from_iter(items.iter().map(|item| (config.id.index, item)));
+            let eligible = config.network.committee_size.members();
+            executor.execute(BlockInput { timestamp_ms: time_ms, eligible, position: &[], items: &items });
+            let results = [0, 1].map(|_| {
+                let (mut bundle, mut read_cost) = (create_bundle(0, CREDIT, time_ms), 0);
+                (guard.filter_bundle(&mut bundle, &expiries, &executor, &mut read_cost), read_cost > 0)
+            });
+            assert_eq!(results, [(is_allowed, true), (is_allowed, false)], "after segment {sequence}");
+        }
+    }
 
     #[test]
     fn only_a_refusable_request_from_after_the_stop_ends_the_guard() {
         let (config, id_time_ms) = (create_config(), START / 1000);
-        let size = config.network.committee_size;
         let payment = sign_transfer(&config, 1);
         let mut cancellation = payment.clone();
         cancellation.request.operation = Operation::CancelEvent { event_number: 1 };
@@ -140,8 +265,7 @@ mod tests {
             // Restored receipts execute without an item.
             (None, earlier_ms, id_time_ms, false),
         ] {
-            let items = UnverifiedItems::new(request.cloned().map(Item::Request).into_iter().collect())
-                .accept(VerifierQuorum::new(size.members(), size).unwrap());
+            let items = accept_item(request.cloned().map(Item::Request));
             let (mut guard, downtime_ms) = (HoldGuard::default(), stop_time_ms..u64::MAX);
             guard.observe_commit(&[items], commit_time_ms, Some(downtime_ms.clone()));
             assert_eq!(guard.has_ended(&downtime_ms), has_ended, "{request:?} at {commit_time_ms}");

@@ -1,5 +1,6 @@
 //! Holds, scan tokens and timers after long stops and after corrections of the clocks.
 
+use mojave_consensus::Message;
 use mojave_simulator::{Fault, Scenario, get_account_id, get_key_name};
 use mojave_types::testing::derive_key;
 use mojave_types::{
@@ -83,9 +84,8 @@ fn capture_with_a_new_id_settles_as_the_first_request_after_a_long_stop() -> Tes
     Ok(())
 }
 
-#[test]
-fn token_that_expired_during_a_long_stop_redeems_no_ticket() -> TestResult {
-    let mut script = Script::start_quiet(1)?;
+/// Sells a ticket to account 0, and returns its scan by `scanner`, with a token that lasts a minute.
+fn sign_scan(script: &mut Script, scanner: usize) -> Result<SignedRequest, String> {
     let (seller, terms) = (get_account_id(1), TicketTerms { face_price: 1, royalty_bps: 0, resale_cap: 1 });
     let range = SeatRange { first_seat: 0, seat_count: 1, terms, opens_at_ms: 0 };
     script.settle(&script.sign(1, Operation::IssueTickets { event_number: 0, range }))?;
@@ -96,11 +96,104 @@ fn token_that_expired_during_a_long_stop_redeems_no_ticket() -> TestResult {
     let permit = ScanPermit {
         holder: get_account_id(0),
         ticket: TicketId { event, seat: 0 },
-        scanner: get_account_id(5),
+        scanner: get_account_id(scanner),
         expires_at_ms: (script.get_time() + MINUTE) / 1000,
     };
     let token = Box::new(permit.sign(script.get_network(), &derive_key(&get_key_name(0, 0))));
-    let scan = script.sign(5, Operation::ScanTicket { token, gate: 1 });
+    Ok(script.sign(scanner, Operation::ScanTicket { token, gate: 1 }))
+}
+
+/// Submits `requests` to shard 1, whose first segment to shard 0 is lost. Then stops both shards for 15 minutes.
+fn stop_network_with_gap(script: &mut Script, requests: &[SignedRequest]) -> TestResult {
+    script.run_for(5 * SECOND)?;
+    let mut lost_sequence = None;
+    script.set_filter(move |from, _, message| match message {
+        PeerMessage::Bundle { bundle, .. } if from.shard.0 == 1 && !bundle.run.segments.is_empty() => {
+            bundle.run.first_sequence > *lost_sequence.get_or_insert(bundle.run.first_sequence)
+        }
+        _ => true,
+    });
+    for request in requests {
+        script.send_raw(0, get_validator_id(1, 0), &ClientMessage::Submit(request.clone()));
+        script.run_for(SECOND)?;
+    }
+    (4..8).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
+    stop_shard_for(script, 15 * MINUTE)?;
+    script.set_filter(|_, _, _| true);
+    script.restart(4..8)?;
+    script.run_for(10 * SECOND)
+}
+
+#[test]
+fn scan_in_transit_redeems_no_ticket_with_a_token_that_expired_during_a_long_stop() -> TestResult {
+    // With a transfer before it, the scan waits behind the gap.
+    for first_index in [1, 0] {
+        let mut script = Script::start_quiet(2)?;
+        let scan = sign_scan(&mut script, 1)?;
+        let requests = [script.sign_transfer(1, 2, 3), scan.clone()];
+        stop_network_with_gap(&mut script, &requests[first_index..])?;
+        assert_eq!(
+            submit_before_confirmation(&mut script, scan)?,
+            Status::Rejected(RejectCode::TokenExpired)
+        );
+    }
+    Ok(())
+}
+
+#[test]
+fn capture_behind_a_gap_does_not_take_a_hold_that_a_read_has_shown_as_ended() -> TestResult {
+    let mut script = Script::start_quiet(2)?;
+    let until_ms = (script.get_time() + 5 * MINUTE) / 1000;
+    let hold = script.sign(0, Operation::HoldFunds { to: get_account_id(1), amount: 7, until_ms });
+    script.settle(&hold)?;
+    let capture = script
+        .sign(1, Operation::CaptureFunds { payer: get_account_id(0), hold: hold.request.key.id, amount: 7 });
+    let transfer = script.sign_transfer(1, 2, 3);
+    stop_network_with_gap(&mut script, &[transfer.clone(), capture.clone()])?;
+    assert_eq!(read_held_amount(&mut script)?, 0);
+    assert_eq!(submit_before_confirmation(&mut script, capture)?, Status::Rejected(RejectCode::HoldNotFound));
+    script.settle(&transfer)?;
+    Ok(())
+}
+
+/// The shard executes a request that the guard would refuse, and a payment whose id is from after the stop.
+#[test]
+fn requests_that_execute_after_a_long_stop_do_not_end_the_guard() -> TestResult {
+    let mut script = Script::start_quiet(1)?;
+    let until = script.get_time() + 5 * MINUTE;
+    hold_funds(&mut script, until)?;
+    let balance = script.read_balance(0)?;
+    let blocked = script.sign_transfer(0, 5, balance);
+    let undecided = script.sign(2, Operation::CancelEvent { event_number: 1 });
+    let mut has_payload = false;
+    script.set_filter(move |_, _, message| match message {
+        PeerMessage::Consensus(Message::Proposal(proposal)) => {
+            has_payload |= !proposal.vertex.batches.is_empty();
+            true
+        }
+        PeerMessage::Consensus(Message::Votes(_)) => !has_payload,
+        _ => true,
+    });
+    script.send_raw(0, get_validator_id(0, 0), &ClientMessage::Submit(undecided));
+    script.run_for(SECOND)?;
+    let height = script.get_height(ShardId(0));
+    (0..4).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
+    script.set_filter(|_, _, _| true);
+    script.run_for(30 * SECOND)?;
+    let payment = script.sign_transfer(2, 3, 4);
+    stop_shard_for(&mut script, 15 * MINUTE)?;
+    script.run_for(5 * SECOND)?;
+    assert!(script.get_height(ShardId(0)) > height, "the undecided request has not executed");
+    script.settle(&payment)?;
+    assert_eq!(read_held_amount(&mut script)?, 0);
+    assert_eq!(submit_before_confirmation(&mut script, blocked)?, Status::Settled);
+    Ok(())
+}
+
+#[test]
+fn token_that_expired_during_a_long_stop_redeems_no_ticket() -> TestResult {
+    let mut script = Script::start_quiet(1)?;
+    let scan = sign_scan(&mut script, 5)?;
     stop_shard_for(&mut script, 15 * MINUTE)?;
     assert_eq!(submit_before_confirmation(&mut script, scan)?, Status::Rejected(RejectCode::TokenExpired));
     Ok(())

@@ -32,7 +32,7 @@ use crate::cost::{self, Cost};
 use crate::disk_space::{DiskGuard, DiskPressure};
 use crate::effect::{Completion, Effect, JobResult};
 use crate::gap_search::GapSearch;
-use crate::hold_guard::{HoldGuard, can_order_bundle, retain_independent_prefix};
+use crate::hold_guard::{HoldGuard, UnconfirmedExpiries};
 use crate::mempool::Mempool;
 use crate::message::PeerMessage;
 use crate::outbox::Outbox;
@@ -225,10 +225,13 @@ impl Validator {
             PeerMessage::Bundle { mut bundle, purpose } if self.readiness.is_ready => {
                 self.consensus.observe_ledger_time(bundle.certificate.header.ledger_time_ms, now);
                 let mut read_cost = 0;
-                if self.find_unconfirmed_hold_time_ms(now).is_some() {
+                let times_ms = self.consensus.get_unconfirmed_times(now);
+                if !times_ms.is_empty() {
                     read_cost = cost::estimate_message(&bundle);
-                    retain_independent_prefix(&mut bundle);
-                    if !can_order_bundle(&bundle, self.pipeline.executor(), &mut read_cost) {
+                    let has_hold = self.find_unconfirmed_hold_time_ms(now).is_some();
+                    let (expiries, executor) =
+                        (UnconfirmedExpiries { times_ms, has_hold }, self.pipeline.executor());
+                    if !self.hold_guard.filter_bundle(&mut bundle, &expiries, executor, &mut read_cost) {
                         return read_cost;
                     }
                 }
