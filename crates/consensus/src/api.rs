@@ -80,7 +80,7 @@ pub trait PayloadSource {
     /// Reports that an own batch will not be proposed again. Clients and relayers send its contents again.
     fn discard_batch(&mut self, _digest: &Digest) {}
     /// Returns the times that the items of a peer's `batch` depend on. It is called only while rounds are outdated.
-    fn list_item_times(&self, _batch: &Batch) -> Vec<ItemTime> {
+    fn list_item_times(&mut self, _batch: &Batch) -> Vec<ItemTime> {
         Vec::new()
     }
 }

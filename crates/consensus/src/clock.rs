@@ -24,8 +24,10 @@ pub(crate) struct Clock {
     jump: Micros,
     hold_end: Micros,
     has_warned: bool,
-    /// The time of the committee's last block before the start, if the wall clock was far past the log's and has not been stepped since.
-    stop_time_ms: Option<u64>,
+    /// The time of the committee's last block before the start.
+    stop_time_ms: u64,
+    /// Whether the wall clock was far past the log's time at the start, and has not been stepped since.
+    has_long_stop: bool,
     /// The newest time with which a client has contradicted the wall clock.
     client_time_ms: u64,
 }
@@ -41,7 +43,8 @@ impl Clock {
             jump: 0,
             hold_end: 0,
             has_warned: false,
-            stop_time_ms: None,
+            stop_time_ms: 0,
+            has_long_stop: false,
             client_time_ms: 0,
         }
     }
@@ -66,8 +69,14 @@ impl Clock {
     pub fn observe_start(&mut self, durable_time_ms: u64, now: Micros) {
         self.record_reached_time(durable_time_ms, now);
         self.set_jump(self.compute_lead(durable_time_ms, now));
-        self.stop_time_ms = (self.jump > 0).then_some(durable_time_ms);
+        self.stop_time_ms = durable_time_ms;
+        self.attribute_jump_to_stop();
         self.restart_timeout(now);
+    }
+
+    /// Takes the current jump, if there is one, for the length of the stop before the start.
+    pub fn attribute_jump_to_stop(&mut self) {
+        self.has_long_stop = self.jump > 0;
     }
 
     fn record_reached_time(&mut self, time_ms: u64, now: Micros) {
@@ -83,7 +92,7 @@ impl Clock {
         let jump = self.get_unconfirmed_jump(now).saturating_add_signed(step_us);
         self.set_jump(jump.min(self.compute_lead(reached_time_ms, now)));
         if step_us.unsigned_abs() > self.max_jump {
-            (self.stop_time_ms, self.client_time_ms) = (None, 0);
+            (self.has_long_stop, self.client_time_ms) = (false, 0);
             self.restart_timeout(now);
             self.warn_once();
         }
@@ -127,19 +136,19 @@ impl Clock {
 
     /// Takes the time of the state that the validator starts on. After a restore, the log has none.
     pub fn observe_snapshot(&mut self, time_ms: u64, now: Micros) {
-        if self.stop_time_ms.is_some_and(|stop_time_ms| stop_time_ms < time_ms) {
+        if self.has_long_stop && self.stop_time_ms < time_ms {
             self.observe_start(time_ms, now);
         }
     }
 
     /// Takes the time of a block that the committee has decided while this validator was stopped.
     pub fn observe_missed_block(&mut self, time_ms: u64) {
-        self.stop_time_ms = self.stop_time_ms.map(|stop_time_ms| stop_time_ms.max(time_ms));
+        self.stop_time_ms = self.stop_time_ms.max(time_ms);
     }
 
     /// Returns the time of a long stop, while the wall clock after it is not confirmed.
     pub fn find_stop_time_ms(&self, now: Micros) -> Option<u64> {
-        self.stop_time_ms.filter(|_| self.get_unconfirmed_jump(now) > 0)
+        (self.has_long_stop && self.get_unconfirmed_jump(now) > 0).then_some(self.stop_time_ms)
     }
 
     /// Returns how long the timestamps need to reach `time_ms`, unless the wall clock is stepped or confirmed.

@@ -38,7 +38,7 @@ pub(crate) struct TimeCheck<'a> {
     pub requirements: TimeRequirements,
     pub freshness: &'a Freshness,
     pub undecided_round: Round,
-    pub source: &'a dyn PayloadSource,
+    pub source: &'a mut dyn PayloadSource,
 }
 
 /// The batches of each author that the time check has decoded in one turn. An author can have a candidate in every
@@ -68,7 +68,7 @@ impl DecodingBudget {
 impl TimeCheck<'_> {
     /// Returns `None` if the batches of `candidate` must be decoded in a later turn.
     fn is_outdated(
-        &self,
+        &mut self,
         candidate: &mut Candidate,
         store: &Store,
         budget: &mut DecodingBudget,
@@ -143,7 +143,7 @@ impl Voter {
 
     pub fn select_candidates(
         &mut self,
-        time_check: &TimeCheck<'_>,
+        time_check: &mut TimeCheck<'_>,
         eligible: ValidatorSet,
         (store, intake): (&Store, &BatchIntake),
         coins: &mut Coins,

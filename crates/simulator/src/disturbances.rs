@@ -76,11 +76,6 @@ impl Disturbances {
         self.outages.as_ref().map_or(self.recovered_at, |outages| outages.ends_at)
     }
 
-    /// Returns whether the rounds of an outage may still be uncommitted.
-    pub fn has_recent_outage(&self, now: Micros) -> bool {
-        self.has_outage() || now < self.recovered_at + SECOND
-    }
-
     fn schedule_outage(node: NodeIndex, delay: Micros, duration: Micros, world: &mut World) {
         let cluster = &mut world.cluster;
         let is_partial = cluster.scenario.coalition_delay == 0 || delay > 0;

@@ -94,6 +94,29 @@ pub(crate) fn can_order_request(request: &Request, hold_time_ms: u64, executor: 
         )
 }
 
+/// Returns whether a peer's `item` may be ordered while `unconfirmed_times` have passed only by the wall clock, and reads omit
+/// the holds that end by `hold_time_ms`. It may read the disk.
+pub(crate) fn can_order_item(
+    item: &Item,
+    unconfirmed_times: &Range<u64>,
+    hold_time_ms: Option<u64>,
+    executor: &mut Executor,
+) -> bool {
+    match item {
+        Item::Request(signed) => hold_time_ms.is_none_or(|time_ms| {
+            let can_order = can_order_request(&signed.request, time_ms, executor);
+            // The next client's query would be charged for this read.
+            executor.take_read_row_count();
+            can_order
+        }),
+        Item::Bundle(bundle) if !unconfirmed_times.is_empty() => {
+            UnconfirmedExpiries { times_ms: unconfirmed_times.clone(), has_hold: hold_time_ms.is_some() }
+                .is_independent_of(&TimeDependencies::from_segments(&bundle.run.segments))
+        }
+        _ => true,
+    }
+}
+
 /// It ends when an item from after the stop executes that it would have refused. The shard then serves holds at ledger time, as
 /// it does if its clocks are fast and it had no hold at the start.
 #[derive(Default)]

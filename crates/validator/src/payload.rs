@@ -1,12 +1,14 @@
 //! Assembles this validator's batches at the moment of proposing: protocol items first, then client requests.
 
 use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
 
 use mojave_consensus::{Batch, ItemTime, MAX_BATCH_BYTES, PayloadSource};
 use mojave_crypto::Digest;
-use mojave_execution::{Executor, SealedLookup};
+use mojave_execution::Executor;
 use mojave_types::{BucketId, Item, Micros, RequestKey, VerifiedItem, accept_unsigned, encode_into};
 
+use crate::hold_guard::can_order_item;
 use crate::mempool::Mempool;
 use crate::outbox::Outbox;
 use crate::prepared_batch::{MAX_ITEMS_PER_BATCH, MIN_ITEM_WEIGHT, compute_batch_weight, list_item_times};
@@ -23,8 +25,7 @@ const LAST_REQUEST_WEIGHT: usize = 2048;
 const MIN_STREAMED_WEIGHT: usize = 20 << 10;
 
 /// Builds the encoding of a `Vec<Item>` one item at a time.
-struct BatchBuilder<'a> {
-    sealed: SealedLookup<'a>,
+struct BatchBuilder {
     bytes: Vec<u8>,
     items: Vec<VerifiedItem>,
     origins: Vec<Origin>,
@@ -32,10 +33,9 @@ struct BatchBuilder<'a> {
     witnessed: BTreeSet<(BucketId, RequestKey)>,
 }
 
-impl<'a> BatchBuilder<'a> {
-    fn new(executor: &'a Executor) -> Self {
+impl BatchBuilder {
+    fn new() -> Self {
         Self {
-            sealed: executor.borrow_sealed(),
             bytes: vec![0; size_of::<u32>()],
             items: Vec::new(),
             origins: Vec::new(),
@@ -53,13 +53,14 @@ impl<'a> BatchBuilder<'a> {
     }
 
     /// Appends `item`, after the witness of its record if that is sealed.
-    fn push(&mut self, item: VerifiedItem) {
-        if let Some(witness) = self.sealed.find_witness(item.item())
+    fn push(&mut self, item: VerifiedItem, executor: &Executor) {
+        if let Some(witness) = executor.borrow_sealed().find_witness(item.item())
             && self.witnessed.insert((witness.bucket, witness.key))
         {
             self.push(
                 accept_unsigned(Item::Witness(Box::new(witness.clone())))
                     .expect("a witness has no signature"),
+                executor,
             );
         }
         encode_into(item.item(), &mut self.bytes);
@@ -67,12 +68,12 @@ impl<'a> BatchBuilder<'a> {
     }
 
     /// Moves items from the front of `queue` while they fit.
-    fn fill_from(&mut self, queue: &mut VecDeque<VerifiedItem>) {
+    fn fill_from(&mut self, queue: &mut VecDeque<VerifiedItem>, executor: &Executor) {
         while self.has_item_capacity()
             && let Some(item) = queue.pop_front()
         {
             let (previous_length, previous_count) = (self.bytes.len(), self.items.len());
-            self.push(item);
+            self.push(item, executor);
             if self.bytes.len() > MAX_BATCH_BYTES {
                 self.bytes.truncate(previous_length);
                 self.witnessed.clear();
@@ -93,22 +94,26 @@ pub(crate) struct Payload<'a> {
     pub mempool: &'a mut Mempool,
     pub relay: &'a mut Relay,
     pub verification: &'a mut Verification,
-    pub executor: &'a Executor,
+    pub executor: &'a mut Executor,
     pub outbox: &'a mut Outbox,
     /// False under back-pressure: the vertex then carries protocol items only.
     pub allows_requests: bool,
+    /// See `Consensus::get_unconfirmed_times`.
+    pub unconfirmed_times: Range<u64>,
+    /// See `Validator::find_unconfirmed_hold_time_ms`.
+    pub unconfirmed_hold_time_ms: Option<u64>,
     pub now: Micros,
 }
 
 impl Payload<'_> {
     /// Adds requests while the weight of the batch is below `target_weight`.
-    fn finish_batch(&mut self, mut builder: BatchBuilder<'_>, target_weight: usize) -> Option<Batch> {
+    fn finish_batch(&mut self, mut builder: BatchBuilder, target_weight: usize) -> Option<Batch> {
         while self.allows_requests
             && builder.get_weight() < target_weight.min(TARGET_BATCH_BYTES)
             && builder.has_item_capacity()
             && let Some((origin, item)) = self.mempool.admission.pop_verified()
         {
-            builder.push(item);
+            builder.push(item, self.executor);
             builder.origins.push(origin);
         }
         if builder.items.is_empty() {
@@ -136,9 +141,8 @@ impl Payload<'_> {
         if self.relay.get_verified_bytes() + request_count * MIN_ITEM_WEIGHT < MIN_STREAMED_WEIGHT {
             return None;
         }
-        let (mut builder, mut bundles) =
-            (BatchBuilder::new(self.executor), self.relay.take_verified_bundles());
-        builder.fill_from(&mut bundles);
+        let (mut builder, mut bundles) = (BatchBuilder::new(), self.relay.take_verified_bundles());
+        builder.fill_from(&mut bundles, self.executor);
         self.mempool.protocol_queue.restore_items(bundles);
         self.finish_batch(builder, TARGET_BATCH_BYTES)
     }
@@ -157,8 +161,10 @@ impl PayloadSource for Payload<'_> {
         }
     }
 
-    fn list_item_times(&self, batch: &Batch) -> Vec<ItemTime> {
-        list_item_times(batch)
+    fn list_item_times(&mut self, batch: &Batch) -> Vec<ItemTime> {
+        list_item_times(batch, |item| {
+            !can_order_item(item, &self.unconfirmed_times, self.unconfirmed_hold_time_ms, self.executor)
+        })
     }
 
     fn take_batches(&mut self, max_count: usize, max_weight: usize) -> Vec<Batch> {
@@ -182,8 +188,8 @@ impl PayloadSource for Payload<'_> {
         let mut target_weight = max_weight.saturating_sub(LAST_REQUEST_WEIGHT);
         let mut batches = Vec::new();
         while batches.len() < max_count {
-            let mut builder = BatchBuilder::new(self.executor);
-            builder.fill_from(&mut items);
+            let mut builder = BatchBuilder::new();
+            builder.fill_from(&mut items, self.executor);
             let Some(batch) = self.finish_batch(builder, target_weight) else { break };
             target_weight =
                 target_weight.saturating_sub(compute_batch_weight(batch.bytes()).max(batch.bytes().len()));
@@ -211,9 +217,11 @@ mod tests {
             mempool: &mut Mempool::new(config.clone(), create_rng()),
             relay: &mut Relay::new(config.clone(), create_rng()),
             verification: &mut Verification::new(config.clone(), create_rng()),
-            executor: &Executor::open(config.network.clone(), ShardId(0), store, CacheConfig::default()),
+            executor: &mut Executor::open(config.network.clone(), ShardId(0), store, CacheConfig::default()),
             outbox: &mut Outbox::new(&config),
             allows_requests: true,
+            unconfirmed_times: 0..0,
+            unconfirmed_hold_time_ms: None,
             now: START,
         };
         let attestation = Attestation::Staged { id: MoveId(1) };

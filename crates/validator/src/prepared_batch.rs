@@ -63,9 +63,10 @@ fn decode_items(batch: &Batch) -> Option<Vec<Item>> {
 }
 
 /// Returns the times that execution compares with the ledger time when it executes `batch`.
-pub(crate) fn list_item_times(batch: &Batch) -> Vec<ItemTime> {
-    let mut times = Vec::new();
-    for item in decode_items(batch).unwrap_or_default() {
+pub(crate) fn list_item_times(batch: &Batch, needs_current_time: impl FnMut(&Item) -> bool) -> Vec<ItemTime> {
+    let items = decode_items(batch).unwrap_or_default();
+    let mut times = Vec::from_iter(items.iter().any(needs_current_time).then_some(ItemTime::Current));
+    for item in items {
         match item {
             Item::Request(signed) => {
                 times.push(ItemTime::Creation(signed.request.key.id.timestamp_ms()));

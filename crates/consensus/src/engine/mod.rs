@@ -204,6 +204,10 @@ impl Consensus {
     /// Sets the wall clock, from which timestamps come, to `now + offset_us`.
     pub fn set_clock_offset(&mut self, offset_us: i64, now: Micros) {
         self.clock.set_offset(offset_us, now);
+        // A host may correct its clock only after the start.
+        if self.store.fence.has_open_query() {
+            self.clock.attribute_jump_to_stop();
+        }
     }
 
     /// Reports the ledger time of the snapshot that the validator was opened on.
@@ -351,10 +355,10 @@ impl Consensus {
     }
 
     /// Votes for the candidates that are ready. Returns whether there was one.
-    fn cast_ballot(&mut self, source: &dyn PayloadSource, log: &mut dyn Log) -> bool {
+    fn cast_ballot(&mut self, source: &mut dyn PayloadSource, log: &mut dyn Log) -> bool {
         self.admit_batches(log);
         let wall_time_ms = self.clock.get_wall_time_ms(self.context.now);
-        let time_check = TimeCheck {
+        let mut time_check = TimeCheck {
             requirements: TimeRequirements::new(
                 wall_time_ms,
                 self.clock.get_timestamp_ms(self.context.now),
@@ -365,7 +369,7 @@ impl Consensus {
             source,
         };
         let Selection { nodes, outdated_round } = self.voter.select_candidates(
-            &time_check,
+            &mut time_check,
             self.decider.eligible(),
             (&self.store, &self.intake),
             &mut self.coins,
@@ -425,6 +429,7 @@ impl Consensus {
             id,
             eligible: decider.eligible(),
             timestamp_ms: self.clock.get_timestamp_ms(context.now),
+            is_clock_confirmed: self.clock.get_unconfirmed_jump(context.now) == 0,
             protocol_version: self.signaled_version.max(decider.position().version()),
             coin_share: self.coins.create_share(id),
         };

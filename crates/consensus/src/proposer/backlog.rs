@@ -71,6 +71,13 @@ impl Backlog {
         self.staged.push(batch);
     }
 
+    /// Discards all requeued batches but the first `max_count`.
+    pub fn truncate_requeued_batches(&mut self, max_count: usize, source: &mut dyn PayloadSource) {
+        for (digest, _) in self.requeued.drain(self.requeued.len().min(max_count)..) {
+            source.discard_batch(&digest);
+        }
+    }
+
     /// Logs and returns the batches of the vertex `id`, each with whether it must be sent with the vertex. Those above
     /// the budget wait for a later vertex.
     pub fn collect_batches(
@@ -80,9 +87,7 @@ impl Backlog {
         store: &mut Store,
         log: &mut dyn Log,
     ) -> Vec<(Batch, bool)> {
-        for (digest, _) in self.requeued.drain(self.requeued.len().min(MAX_REQUEUED_BATCHES)..) {
-            source.discard_batch(&digest);
-        }
+        self.truncate_requeued_batches(MAX_REQUEUED_BATCHES, source);
         let accepts_new_batches = self.accepts_new_batches();
         let has_long_queue = self.requeued.len() > MAX_BATCHES_PER_VERTEX;
         let mut batches: Vec<_> = self.staged.drain(..).map(|batch| (batch, false)).collect();

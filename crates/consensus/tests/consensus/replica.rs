@@ -22,7 +22,7 @@ impl PayloadSource for Mempool {
         !self.ids.is_empty()
     }
 
-    fn list_item_times(&self, _batch: &Batch) -> Vec<ItemTime> {
+    fn list_item_times(&mut self, _batch: &Batch) -> Vec<ItemTime> {
         self.decoded_batch_count.update(|count| count + 1);
         Vec::new()
     }

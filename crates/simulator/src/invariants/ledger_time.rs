@@ -1,35 +1,54 @@
 //! Ledger time: a request is not executed at a time from before its first proposal.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use mojave_consensus::Batch;
 use mojave_types::{CertifiedBlock, Item, Micros, RequestKey, Step, decode};
 
 /// A block's time comes from vertices of the rounds around its payload, on skewed clocks.
 const MAX_TIME_LAG: Micros = 1_000_000;
+/// For this long after the recovery, the rounds of an outage may be uncommitted, and the limit is `STALL_DURATION`.
+const RECOVERY_DURATION: Micros = 1_000_000;
+const STALL_DURATION: Micros = 3_000_000;
 /// Larger batches of a faulty author are floods, whose keys would take more memory than the rest of the run.
 const MAX_OBSERVED_BATCH_BYTES: usize = 16 << 10;
 
 #[derive(Default)]
 pub struct LedgerTimeMonitor {
     proposal_times: BTreeMap<RequestKey, Micros>,
-    outage_start: Option<Micros>,
+    /// From the start of the newest outage to the recovery from it.
+    outage: Range<Micros>,
 }
 
 impl LedgerTimeMonitor {
-    /// A request that joins a stalled round gets the time of that round. So one that is first proposed while
-    /// `has_outage` holds counts as proposed at the start of the outage.
     pub fn observe_outage(&mut self, has_outage: bool, now: Micros) {
-        self.outage_start = has_outage.then_some(self.outage_start.unwrap_or(now));
+        match (has_outage, self.outage.contains(&now)) {
+            (true, false) => self.outage = now..Micros::MAX,
+            (false, true) => self.outage.end = now,
+            _ => {}
+        }
+    }
+
+    /// Returns the time at which a proposal counts. A request that joins a stalled round gets the time of that round.
+    fn compute_proposal_time(&self, now: Micros) -> Micros {
+        match now.checked_sub(self.outage.end) {
+            None => self.outage.start,
+            Some(..RECOVERY_DURATION) => {
+                self.outage.start.max((now + MAX_TIME_LAG).saturating_sub(STALL_DURATION))
+            }
+            Some(_) => now,
+        }
     }
 
     pub fn observe_batch(&mut self, batch: &Batch, is_honest: bool, now: Micros) {
         if !is_honest && batch.bytes().len() > MAX_OBSERVED_BATCH_BYTES {
             return;
         }
+        let time = self.compute_proposal_time(now);
         for item in decode::<Vec<Item>>(batch.bytes()).unwrap_or_default() {
             if let Item::Request(signed) = item {
-                self.proposal_times.entry(signed.request.key).or_insert(self.outage_start.unwrap_or(now));
+                self.proposal_times.entry(signed.request.key).or_insert(time);
             }
         }
     }

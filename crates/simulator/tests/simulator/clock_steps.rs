@@ -11,14 +11,14 @@ use mojave_validator::PeerMessage;
 
 use crate::support::{SECOND, Script, TestResult, get_validator_id};
 
-const MINUTE: Micros = 60 * SECOND;
+pub const MINUTE: Micros = 60 * SECOND;
 
 fn set_clock_lags(script: &mut Script, lag: Micros) -> TestResult {
     let node_count = 4 * script.get_network().shard_count();
     (0..node_count).try_for_each(|node| script.inject_fault(Fault::SetClockLag(node, lag)))
 }
 
-fn stop_shard_for(script: &mut Script, duration: Micros) -> TestResult {
+pub fn stop_shard_for(script: &mut Script, duration: Micros) -> TestResult {
     (0..4).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
     script.run_for(duration)?;
     (0..4).try_for_each(|node| script.inject_fault(Fault::Start(node)))?;
@@ -26,7 +26,7 @@ fn stop_shard_for(script: &mut Script, duration: Micros) -> TestResult {
 }
 
 /// Holds 7 of account 0 for account 5 until `until`, and returns the capture.
-fn hold_funds(script: &mut Script, until: Micros) -> Result<SignedRequest, String> {
+pub fn hold_funds(script: &mut Script, until: Micros) -> Result<SignedRequest, String> {
     let hold =
         script.sign(0, Operation::HoldFunds { to: get_account_id(5), amount: 7, until_ms: until / 1000 });
     script.settle(&hold)?;
@@ -34,7 +34,7 @@ fn hold_funds(script: &mut Script, until: Micros) -> Result<SignedRequest, Strin
         .sign(5, Operation::CaptureFunds { payer: get_account_id(0), hold: hold.request.key.id, amount: 7 }))
 }
 
-fn read_held_amount(script: &mut Script) -> Result<Amount, String> {
+pub fn read_held_amount(script: &mut Script) -> Result<Amount, String> {
     match script.read(Query::Reserves(get_account_id(0)))?.answer {
         Answer::Reserves(reserves) => Ok(reserves.holds.iter().map(|hold| hold.amount).sum()),
         answer => Err(format!("expected reserves, got {answer:?}")),
@@ -42,7 +42,7 @@ fn read_held_amount(script: &mut Script) -> Result<Amount, String> {
 }
 
 /// Submits a request with an old id, and confirms the wall clock 5 s later.
-fn submit_before_confirmation(script: &mut Script, signed: SignedRequest) -> Result<Status, String> {
+pub fn submit_before_confirmation(script: &mut Script, signed: SignedRequest) -> Result<Status, String> {
     script.submit(signed.clone());
     script.run_for(5 * SECOND)?;
     script.transfer(2, 1, 1)?;

@@ -177,10 +177,14 @@ impl Validator {
             self.mempool.push_due_tick(&self.consensus, self.commit_time, now);
         }
         let mut payload = Payload {
+            unconfirmed_times: self.consensus.get_unconfirmed_times(now),
+            unconfirmed_hold_time_ms: self
+                .find_unconfirmed_hold_time_ms(now)
+                .filter(|_| self.can_read_state()),
             mempool: &mut self.mempool,
             relay: &mut self.relay,
             verification: &mut self.pipeline.verification,
-            executor: &self.pipeline.state.executor,
+            executor: &mut self.pipeline.state.executor,
             outbox: &mut self.outbox,
             allows_requests: !self.readiness.is_behind,
             now,

@@ -1,0 +1,120 @@
+//! Items that reach consensus after a long stop without passing an admission that knows the ended holds.
+
+use mojave_consensus::Message;
+use mojave_simulator::{Fault, get_account_id};
+use mojave_types::{Amount, ClientMessage, Operation, RejectCode, SignedRequest, Status};
+use mojave_validator::PeerMessage;
+
+use crate::clock_steps::{MINUTE, hold_funds, read_held_amount, stop_shard_for, submit_before_confirmation};
+use crate::support::{SECOND, Script, TestResult, get_validator_id};
+
+/// Stops all validators for 15 minutes, with a capture that only the log of validator 0 has. Returns the payer's balance.
+fn stop_with_logged_capture(script: &mut Script) -> Result<Amount, String> {
+    let until = script.get_time() + 5 * MINUTE;
+    let capture = hold_funds(script, until)?;
+    let balance = script.read_balance(0)?;
+    let mut has_batch = false;
+    script.set_filter(move |_, _, message| {
+        has_batch |= matches!(message, PeerMessage::Consensus(Message::Batch(_)));
+        !has_batch
+    });
+    script.send_raw(0, get_validator_id(0, 0), &ClientMessage::Submit(capture));
+    script.run_for(SECOND)?;
+    (0..4).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
+    script.run_for(15 * MINUTE)?;
+    script.set_filter(|_, _, _| true);
+    Ok(balance)
+}
+
+#[test]
+fn capture_from_the_log_is_not_proposed_again_after_a_long_stop() -> TestResult {
+    let mut script = Script::start_quiet(1)?;
+    let transfer = script.sign_transfer(2, 1, 1);
+    let balance = stop_with_logged_capture(&mut script)?;
+    script.restart(1..4)?;
+    script.settle(&transfer)?;
+    assert_eq!((read_held_amount(&mut script)?, script.read_balance(0)?), (0, balance));
+    script.restart(0..1)?;
+    script.run_for(10 * SECOND)?;
+    script.inject_fault(Fault::Crash(3))?;
+    script.run_for(10 * SECOND)?;
+    assert_eq!(script.read_balance(0)?, balance);
+    Ok(())
+}
+
+/// Holds funds of account 0 for 5 minutes, and returns a transfer of its whole balance.
+fn sign_blocked_transfer(script: &mut Script) -> Result<SignedRequest, String> {
+    let until = script.get_time() + 5 * MINUTE;
+    hold_funds(script, until)?;
+    let balance = script.read_balance(0)?;
+    Ok(script.sign_transfer(0, 5, balance))
+}
+
+/// Stops shard 0 for 15 minutes. Validator 3 starts with its clock at the time of the stop, so it admits every item.
+fn stop_with_one_slow_clock(script: &mut Script) -> TestResult {
+    script.inject_fault(Fault::SetClockLag(3, 15 * MINUTE))?;
+    stop_shard_for(script, 15 * MINUTE)?;
+    assert_eq!(read_held_amount(script)?, 0);
+    Ok(())
+}
+
+#[test]
+fn voters_postpone_a_transfer_that_an_ended_hold_would_block() -> TestResult {
+    let mut script = Script::start_quiet(1)?;
+    let transfer = sign_blocked_transfer(&mut script)?;
+    stop_with_one_slow_clock(&mut script)?;
+    script.send_raw(0, get_validator_id(0, 3), &ClientMessage::Submit(transfer.clone()));
+    assert_eq!(submit_before_confirmation(&mut script, transfer)?, Status::Settled);
+    Ok(())
+}
+
+#[test]
+fn voters_postpone_a_bundle_that_captures_an_ended_hold() -> TestResult {
+    let mut script = Script::start_quiet(2)?;
+    let until_ms = (script.get_time() + 5 * MINUTE) / 1000;
+    let hold = script.sign(0, Operation::HoldFunds { to: get_account_id(1), amount: 7, until_ms });
+    script.settle(&hold)?;
+    let capture = script
+        .sign(1, Operation::CaptureFunds { payer: get_account_id(0), hold: hold.request.key.id, amount: 7 });
+    (0..4).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
+    script.send_raw(0, get_validator_id(1, 0), &ClientMessage::Submit(capture.clone()));
+    script.run_for(2 * SECOND)?;
+    (4..8).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
+    stop_with_one_slow_clock(&mut script)?;
+    script.restart(4..8)?;
+    script.run_for(20 * SECOND)?;
+    assert_eq!(submit_before_confirmation(&mut script, capture)?, Status::Rejected(RejectCode::HoldNotFound));
+    Ok(())
+}
+
+#[test]
+fn clock_that_is_corrected_before_any_peer_replies_counts_as_a_long_stop() -> TestResult {
+    let mut script = Script::start_quiet(1)?;
+    let transfer = sign_blocked_transfer(&mut script)?;
+    stop_shard_for(&mut script, 15 * MINUTE)?;
+    for fault in [Fault::Crash(2), Fault::SetIsolated(3, true), Fault::SetClockLag(3, 15 * MINUTE)] {
+        script.inject_fault(fault)?;
+    }
+    script.restart([3])?;
+    script.run_for(SECOND)?;
+    script.inject_fault(Fault::SetClockLag(3, 0))?;
+    script.run_for(SECOND)?;
+    script.inject_fault(Fault::SetIsolated(3, false))?;
+    script.run_until("readiness", |world| world.is_ready(3))?;
+    script.send_raw(0, get_validator_id(0, 3), &ClientMessage::Submit(transfer.clone()));
+    assert_eq!(submit_before_confirmation(&mut script, transfer)?, Status::Settled);
+    Ok(())
+}
+
+/// See journal/voters-ignored-ended-holds.md.
+#[test]
+#[should_panic(expected = "the ended hold has blocked the transfer")]
+fn vertex_that_its_round_needs_does_not_meet_an_ended_hold() {
+    let mut script = Script::start_quiet(1).unwrap();
+    let transfer = sign_blocked_transfer(&mut script).unwrap();
+    stop_with_one_slow_clock(&mut script).unwrap();
+    script.inject_fault(Fault::Crash(2)).unwrap();
+    script.send_raw(0, get_validator_id(0, 3), &ClientMessage::Submit(transfer.clone()));
+    let status = submit_before_confirmation(&mut script, transfer).unwrap();
+    assert_eq!(status, Status::Settled, "the ended hold has blocked the transfer");
+}
