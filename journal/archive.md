@@ -25,7 +25,7 @@ conditional writes, the copies in `damaged/`, the replacement of segments and th
 
 **A second read-back after a delay, and f+1 keepers.** Format 1 never wrote a confirmed block, so the store had the only copy after a second. A delay alone relies on an operator,
 so the validator reads again before it deletes, through a listing as readers do, and reports a loss like any unconfirmed block. If all validators kept every block, they would write about 2.4 kB more per
-request. Four keepers of ten write about 1 kB more. `--deletion-delay-s 0` restores the old writes. A day's delay would suit operators better, but a restart reads
+request. Four keepers of ten write about 1 kB more. Every validator [now writes every block](restarted-survivor-loses-blocks.md), with any delay. A day's delay would suit operators better, but a restart reads
 the whole delay again, which would be 80 GB at 3,750 requests/s.
 
 **The archiver alone reads volumes back.** Validators keep them, so nothing is deleted on that word, and it saves nine of ten reads. If each validator checked, a restart would have to read 45 GB or

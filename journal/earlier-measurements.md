@@ -412,3 +412,5 @@ BBR; check with `ss -ti` that they get it.
 | The history check | 850 bytes of memory and 550 of disk per request, and 136 s on 8 cores for 33 million |
 
 Where packets are expensive, raise `--min-turn-interval-us` first.
+
+An earlier build of protocol 3 had a p99 of 970 ms with a cut-off site, for an unknown reason.

@@ -18,6 +18,6 @@
 The first version changed only the reads. The tester of this fix showed that an old request then met the hold that a read had omitted, that a capture in transit from another
 shard still took it, and that the resends of a refused capture postponed the acceptance of the clock without end. Only a newer id does that now.
 
-**Cost.** While f+1 clocks are over 10 minutes fast, captures, purchases of held seats and scans are refused, as requests with an expiry already were. If they are so fast at a start, a shard with a pending hold serves no request until they are corrected. After a long stop, a resend of a capture [waits](capture-waits-after-stop.md) for the shard's first new request, or for an hour.
+**Cost.** While f+1 clocks are over 10 minutes fast, captures, purchases of held seats and scans are refused, as requests with an expiry already were. If they are so fast at a start, a shard with a pending hold serves only [payments](ended-hold-stopped-payments.md) until they are corrected. After a long stop, a resend of a capture [waits](capture-waits-after-stop.md) for the shard's first new request, or for an hour.
 
 **Test.** `hold_that_ended_during_a_long_stop_is_not_captured`, `token_that_expired_during_a_long_stop_redeems_no_ticket`, `idle_shard_shows_no_hold_that_ended_during_a_long_stop_and_stays_quiet`, `hold_that_a_read_has_shown_as_ended_blocks_no_old_request`, `capture_in_transit_does_not_take_a_hold_that_a_read_has_shown_as_ended`, `resends_do_not_postpone_the_acceptance_of_the_wall_clock` and `one_fast_clock_orders_few_blocks_for_a_hold`

@@ -8,6 +8,6 @@
 left other holders without their face price. So without a `resale_cap`, the command pays over 10 times the face price only with `--max-refund`. It pays premiums only if
 the issuer can pay all refunds.
 
-**Cost.** The command reads the holdings once more. An existing index keeps the prices that it has stored until it is rebuilt.
+**Cost.** The command reads the holdings once more. An existing index kept its stored prices until [a later fix](old-index-kept-self-purchase.md).
 
-**Test.** `purchase_from_oneself_keeps_the_resale_price` and `refund_that_two_accounts_have_inflated_needs_a_limit_and_funds_for_all`.
+**Test.** `purchase_from_oneself_keeps_the_resale_price_also_in_the_database_of_an_older_indexer` and `refund_that_two_accounts_have_inflated_needs_a_limit_and_funds_for_all`.

@@ -11,6 +11,7 @@ The tester of gateways and SDKs tried the first four on a machine that other clu
 | Moves off a saturated shard wait behind its receipts | Inconclusive. The tester of moves and the planner measured 1.1 s per move at 1,000 Mbit/s. At 12 and 7 Mbit/s the run had not drained after 170 s. |
 | Under protocol 2, a seal without a quorum stops expiry | Shown by the tester of admitted bugs. A released protocol cannot change, so the fix is the activation of a later one, which `execution/pending_seals` tests. |
 | A payment to an unknown account on a shard that is ahead gets `outcome_unknown` | Not shown with a lead of 48 hours: 40 of 40 payments and their resends got `unknown_recipient`. If the sender's own shard jumps, its records expire, and a returned payment has its outcome only there. |
+| A rejected request uses none of the quota | By reading, except a payout of 0 that its recipient rejects. It has already stored its page on the sender, so the unit stays charged, as in the release with protocol 3. |
 
 ## Stalls and slow recoveries
 

@@ -13,4 +13,4 @@ which reaches clients that connected before the restore. The cache of certificat
 **What cannot be fixed.** A gateway that hides the restore and every later certificate can replay a discarded outcome to an SDK without the new genesis. The SDK then
 receives the same bytes as it did before the restore, when accepting them was right. Only a trusted input can differ, and that is the new `genesis.json`. A new network id would be one too, but it voids every signed request.
 
-**Tests.** `sdk/python/tests/test_restores.py` and `sdk/typescript/test/restores.test.js`.
+**Tests.** `sdk/python/tests/test_restores.py` and `sdk/typescript/test/restores.test.js`. Python's `test_restore_that_the_gateway_hides_is_honored` is expected to fail; TypeScript has no such test.
