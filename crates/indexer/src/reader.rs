@@ -49,6 +49,8 @@ pub struct EntryPage {
 pub struct HoldingPage {
     pub holdings: Vec<Holding>,
     pub has_more: bool,
+    /// Whether the index has skipped blocks. The page is then valid only as [`IndexReader::count_tracked_seats`] says.
+    pub has_gaps: bool,
     /// How far the index had come when the page was read, by shard.
     pub shards: Vec<ShardProgress>,
 }
@@ -306,7 +308,12 @@ impl IndexReader {
             let mut holdings = read(connection, &progress, limit.saturating_add(1))?;
             let has_more = holdings.len() > limit;
             holdings.truncate(limit);
-            Ok(HoldingPage { holdings, has_more, shards: progress.cut.shards })
+            Ok(HoldingPage {
+                holdings,
+                has_more,
+                has_gaps: !progress.cut.gaps.is_empty(),
+                shards: progress.cut.shards,
+            })
         })
     }
 

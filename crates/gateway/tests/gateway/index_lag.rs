@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use mojave_client::{ClientConfig, ClientError};
 use mojave_gateway::GatewayConfig;
-use mojave_indexer::{BlockSource, DatabaseLocation, IndexReader, IndexWriter, Indexer};
+use mojave_indexer::{BlockSource, DatabaseLocation, FollowerOptions, IndexReader, IndexWriter, Indexer};
 use mojave_types::*;
 use tempfile::TempDir;
 
@@ -14,12 +14,15 @@ use crate::mock_committee::start_committee;
 
 const MINUTE_MS: u64 = 60_000;
 
-/// The first block of shard 0.
+/// The only block of shard 0 that is not pruned.
 struct SingleBlock(BlockHeader);
 
 impl BlockSource for SingleBlock {
     fn fetch_blocks(&self, shard: ShardId, height: Height) -> Result<Vec<CertifiedBlock>, ClientError> {
-        if (shard, height) != (ShardId(0), Height(1)) {
+        if shard == ShardId(0) && height < self.0.height {
+            return Err(ClientError::BlocksUnavailable { shard, height, next_height: Some(self.0.height) });
+        }
+        if (shard, height) != (ShardId(0), self.0.height) {
             std::thread::sleep(Duration::from_millis(50));
             return Err(ClientError::Timeout { last_refusal: None });
         }
@@ -127,5 +130,30 @@ fn lag_covers_a_block_that_no_sample_has_shown() {
         let age_ms = certified_at.elapsed().as_millis() as u64;
         let lag_ms = get_lag_ms(&fixture);
         assert!(lag_ms >= age_ms, "lag_ms is {lag_ms} for a block that is {age_ms} ms old");
+    }
+}
+
+#[test]
+fn answers_that_a_gap_may_have_changed_are_refused() {
+    let ((network, state), directory) = (start_committee(), tempfile::tempdir().unwrap());
+    let location = DatabaseLocation::Sqlite(directory.path().join("index.sqlite"));
+    let source = SingleBlock(BlockHeader { height: Height(2), ledger_time_ms: 10, ..Default::default() });
+    let writer = IndexWriter::open(&location, &network).unwrap();
+    let _indexer = Indexer::start(Arc::new(source), writer, FollowerOptions { skip_gaps: true });
+    let index = IndexReader::open(location, &network).unwrap();
+    state.lock().unwrap().header.height = Height(2);
+    wait_until(|| index.get_status().unwrap().shards[0].height == Height(2));
+    let config = GatewayConfig { index: Some(index), ..Default::default() };
+    let fixture = Fixture::connect(network, ClientConfig::default(), config).unwrap();
+    let paths = ["holdings", "listings"].map(|route| format!("/v1/events/{}/1/{route}", AccountId([1; 16])));
+    wait_until(|| paths.iter().all(|path| fixture.get_path(path).status == 200));
+
+    let ranges =
+        vec![SeatRange { first_seat: 0, seat_count: 1, terms: DERIVED_TICKET_TERMS, opens_at_ms: 0 }];
+    state.lock().unwrap().event = Some(Event { ranges, unsold_count: 0, is_cancelled: false });
+    for path in paths {
+        let response = fixture.get_path(&path);
+        assert_eq!(response.status, 503, "{path}");
+        assert!(response.body.to_string().contains("skipped blocks"), "{}", response.body);
     }
 }

@@ -15,6 +15,7 @@ pub struct ShardState {
     pub control: ControlView,
     pub status: ValidatorStatus,
     pub inherited_times: Answer,
+    pub event: Option<mojave_types::Event>,
     /// It answers with another header.
     pub liar: Option<ValidatorIndex>,
     /// If set, each submission is answered as `saved`. Otherwise it is refused for its signature.
@@ -55,6 +56,7 @@ impl ShardState {
             Query::Header => Answer::Header(self.header.clone().into()),
             Query::Ownership => Answer::Ownership(self.control.ownership.clone()),
             Query::INHERITED_TIMES => self.inherited_times.clone(),
+            Query::Event(_) => Answer::Event(self.event.clone()),
             _ => Answer::Account(None),
         };
         Some(match message {
@@ -114,6 +116,7 @@ pub fn start_committees(shard_count: u16, shards: &[ShardId]) -> (Arc<Network>, 
         control,
         status,
         inherited_times: Answer::InheritedTimes { times_ms: Vec::new(), certificate: None },
+        event: None,
         liar: None,
         is_saving: false,
         submitted_keys: BTreeSet::new(),
