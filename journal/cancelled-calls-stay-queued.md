@@ -6,5 +6,5 @@
   probes, whose interval grew as in an outage. A call that an earlier attempt saved while it was queued stayed there too.
 - **Fix:** both leave the queue.
 - **Cost:** none known.
-- **Not shown:** that this was the cause of the [slowest requests of 8 to 11 s](gateway-fairness.md#open) beside thousands of bots.
+- **Not shown:** that this was the cause of the [slowest requests of 8 to 11 s](gateway-fairness.md#the-slowest-requests) beside thousands of bots.
 - **Test:** `cancelled_calls_do_not_delay_the_rest_of_the_backlog` in `crates/client/tests/client/overload.rs`.

@@ -65,7 +65,7 @@ Each of 2,000 bots had four requests that skipped the window. Now only an accoun
 
 The slow transfers were all in the flood's first second. We blamed the gateway's threads first, and the gain of the second row may be only the lower load.
 
-## Open
+## The slowest requests
 
 `mojave bench --gateways 1 --no-planner` with `bots.toml` scaled to 2 shards of 4, 2,000 bots and a flood of 25 s. The data was on tmpfs, and the 32 cores were shared. One run per row:
 
@@ -82,4 +82,16 @@ Nothing was unresolved in these. Two more runs of the last row, with the planner
 A run with all 40 validators, during which the load average rose to 183, also left those services only 1.0 core. It resolved every request, with a p99 of 21 s.
 
 The slowest request took 8 to 11 s before cancelled calls left the send queue, at load averages of 87 to 115. Now only purchases are slow, unless the gateway lacks CPU time.
-A returning fan is not light, so it may wait in the window of orders behind the bots' early requests of the same rank. That was not traced, so no fix was tried and no test shows it.
+
+Six runs with 1,000 fans/s and 30,000 bots/s on 32 otherwise idle cores logged each request's rank and its wait for a window. The gateway and the archiver used 2.5 to 2.6 cores, and nothing was unresolved.
+The rows cover the accounts with under 60 requests:
+
+| Rank | Requests per run | p99 | Slowest |
+|---|---|---|---|
+| 0 | About 32,000 | 0.44 to 0.46 s | 0.50 to 0.62 s |
+| 1 to 4 | 442 to 496 | 0.47 to 0.54 s | 1.1 to 2.1 s |
+
+One or two requests per run took over 1 s. All were of returning fans, in the flood's first 1.5 s, when bots have the same ranks. Five waited 0.8 to 0.9 s for the window, and two were slow after it.
+So light requests keep their latency, as promised.
+
+On shared cores at a load average of 80 to 90, the same build got 0.9 cores, and light requests had a p99 of 8.8 s. The gateway must parse a request before it knows its rank.
