@@ -61,6 +61,12 @@ impl HandoffBlock {
     }
 }
 
+/// Returns whether one of `blocks` activates a move of `switched_ids` after `cut`.
+pub fn has_later_activation(blocks: &[HandoffBlock], cut: &[Height], switched_ids: &[MoveId]) -> bool {
+    let later_blocks = blocks.iter().filter(|block| !block.is_inside(cut));
+    later_blocks.flat_map(|block| &block.activated_ids).any(|id| switched_ids.contains(id))
+}
+
 /// Adds up the handoffs that cross `cut`, as far as the blocks inside `end` show them. `blocks` must have the handoff of
 /// each activation inside `end`, unless that handoff is inside `cut`.
 pub fn sum_handoffs(blocks: &[HandoffBlock], cut: &[Height], end: &[Height]) -> HandoffSum {

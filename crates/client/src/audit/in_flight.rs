@@ -9,7 +9,7 @@ use mojave_types::{Height, MoveId, RequestKey, Value};
 
 use super::AuditError;
 use super::flows::UnmatchedValue;
-use super::handoffs::{sum_departures, sum_handoffs};
+use super::handoffs::{has_later_activation, sum_departures, sum_handoffs};
 use super::report::AuditReport;
 use super::source::AuditSource;
 use super::window::BlockWindow;
@@ -131,6 +131,10 @@ pub fn itemize_in_flight<S: AuditSource>(
             values.extend(stalled.requests);
             report.moving = report.moving.wrapping_add(stalled.moving.unwrap_or_default());
             has_unknown_handoff = stalled.moving.is_none();
+            // A bucket that has arrived is on no stalled channel, and a later cut has it inside.
+            if has_unknown_handoff && has_later_activation(&window.handoffs, cut, switched_ids) {
+                return Err(AuditError::NoConsistentCut);
+            }
             break;
         } else {
             std::thread::sleep(POLL_INTERVAL);

@@ -40,7 +40,7 @@ pub enum AuditError {
     #[error(transparent)]
     Client(#[from] ClientError),
     #[error(
-        "found no consistent cut before the timeout: a switched move neither arrives nor waits on a channel"
+        "found no consistent cut before the timeout: a switched move neither arrives with a known value nor waits on a channel"
     )]
     NoConsistentCut,
     #[error("shard {shard} certified or answered conflicting data at height {height}")]

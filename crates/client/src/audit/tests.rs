@@ -392,6 +392,40 @@ fn stalled_handoff_balances_beside_one_that_arrives_after_the_cut() {
 }
 
 #[test]
+fn arrived_handoff_of_unknown_value_needs_a_new_cut() {
+    let mut ledger = create_stalled_ledger();
+    // Each end of move 1 shares its block with a refund claim for a face price of 0.
+    let claim = Entry {
+        key: make_key(1),
+        digest: Digest::default(),
+        account: ACCOUNT,
+        step: Step::Receipt(ReceiptBody::RefundClaim { event: EVENT, seat: FREE_SEAT }),
+        status: Status::Saved,
+        balance_change: 0,
+        balance: 0,
+        seats: Vec::new(),
+    };
+    let operation = Operation::RefundTicket { ticket: TicketId { event: EVENT, seat: 1 } };
+    let returned =
+        ReceiptBody::ReturnTicket { event: EVENT, seat: FREE_SEAT, code: RejectCode::EventNotCancelled };
+    let steps =
+        [Step::Request { expires_at_ms: None, operation }, claim.step.clone(), Step::Receipt(returned)];
+    ledger.push_handoffs(0, 1, &[(1, 5000)], &[]);
+    (1..3).for_each(|shard| ledger.push_handoffs(shard, 1, &[], &[]));
+    ledger.push_handoffs(1, 1, &[], &[(1, 5000)]);
+    for shard in 0..2 {
+        let entries = steps.clone().map(|step| Entry { key: make_key(shard as u128), step, ..claim.clone() });
+        ledger.chains[shard].last_mut().unwrap().entries = entries.into();
+    }
+    *ledger.first_reads.lock().unwrap() = vec![[3; 3]; 2];
+    let result = ledger.audit_moves(1, &[1]).map(|report| report.sent_before_window);
+    assert!(matches!(result, Err(AuditError::NoConsistentCut)), "sent_before_window is {result:?}");
+    let report = ledger.audit_moves(1, &[1]).unwrap();
+    assert_balanced(&report, &[]);
+    assert_eq!(report.sent_before_window, Value::default());
+}
+
+#[test]
 fn stalled_handoff_from_a_deleted_block_is_not_listed() {
     let mut ledger = create_stalled_ledger();
     ledger.push_handoffs(0, 1, &[(1, 5000)], &[]);
