@@ -126,11 +126,17 @@ impl AccessPolicy {
             let message = format!("the Host header is {host:?}; pass --allowed-host to accept that name");
             return Err(ApiError::new(Code::ForbiddenOrigin, message));
         }
-        let has_other_origin = get_header(headers, "origin").is_some_and(|origin| {
-            origin.split_once("://").is_none_or(|(_, rest)| !rest.eq_ignore_ascii_case(host))
-        });
+        // A proxy may drop the port from `Host`. The browser's `Sec-Fetch-Site` then shows that the ports match.
+        let fetch_site = get_header(headers, "sec-fetch-site");
+        let is_own_authority = |authority: &str| {
+            authority.eq_ignore_ascii_case(host)
+                || fetch_site == Some("same-origin")
+                    && authority.rsplit_once(':').is_some_and(|(name, _)| name.eq_ignore_ascii_case(host))
+        };
+        let has_other_origin = get_header(headers, "origin")
+            .is_some_and(|origin| origin.split_once("://").is_none_or(|(_, rest)| !is_own_authority(rest)));
         // Images and scripts are fetched without an Origin header. A link to the dashboard stays allowed.
-        let is_embedded = matches!(get_header(headers, "sec-fetch-site"), Some("cross-site" | "same-site"))
+        let is_embedded = matches!(fetch_site, Some("cross-site" | "same-site"))
             && get_header(headers, "sec-fetch-dest") != Some("document");
         if has_other_origin || is_embedded {
             return Err(ApiError::new(

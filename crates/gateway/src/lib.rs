@@ -10,6 +10,7 @@ mod eviction;
 mod extract;
 mod guard;
 mod overview;
+mod page_reads;
 mod readiness;
 mod routes;
 mod server;

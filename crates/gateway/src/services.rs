@@ -8,12 +8,14 @@ use axum::Json;
 use mojave_client::Client;
 use mojave_indexer::{IndexError, IndexReader, ShardProgress};
 use mojave_monitor::ServiceStatus;
-use mojave_types::{AccountId, Query};
+use mojave_types::{AccountId, Answer, Query};
 use tokio::sync::Semaphore;
 
+use crate::access::CallerId;
 use crate::admission::Admission;
 use crate::error::{ApiError, Code};
 use crate::overview::Monitor;
+use crate::page_reads::LightPageReads;
 
 /// Requests that need no slot in a window have clients of their own, since a client's backlog and a validator's limits
 /// apply to a whole connection (`journal/gateway-fairness.md`).
@@ -31,7 +33,7 @@ pub type State = axum::extract::State<Arc<Services>>;
 pub type ApiResult<T> = Result<Json<T>, ApiError>;
 
 pub struct Services {
-    /// Serves the reads.
+    /// Serves the reads of single rows.
     pub client: Client,
     pub monitor: Arc<Monitor>,
     pub admission: Arc<Admission>,
@@ -39,6 +41,7 @@ pub struct Services {
     pub status: ServiceStatus,
     clients: Vec<Client>,
     call_count: AtomicUsize,
+    light_page_reads: LightPageReads,
     index: Option<IndexReader>,
     index_slots: Arc<Semaphore>,
     max_index_lag: Duration,
@@ -60,6 +63,7 @@ impl Services {
             status: ServiceStatus::default(),
             clients,
             call_count: AtomicUsize::new(0),
+            light_page_reads: LightPageReads::default(),
             index,
             index_slots: Arc::new(Semaphore::new(MAX_INDEX_QUERIES)),
             max_index_lag,
@@ -75,6 +79,18 @@ impl Services {
         let turn = self.call_count.fetch_add(1, Ordering::Relaxed);
         let (light, busy) = self.clients.split_at(LIGHT_CLIENT_COUNT);
         [light, busy].map(|clients| clients[turn % clients.len()].clone())
+    }
+
+    /// Reads a `query` that may scan many rows: on the last light client, or on a busy one if `caller` has many in progress.
+    pub async fn read_page<T: Send + 'static>(
+        &self,
+        caller: CallerId,
+        query: Query,
+        select: fn(Answer) -> Option<T>,
+    ) -> Result<T, ApiError> {
+        let slot = self.light_page_reads.try_acquire_slot(caller);
+        let client_index = if slot.is_some() { LIGHT_CLIENT_COUNT - 1 } else { LIGHT_CLIENT_COUNT };
+        Ok(self.clients[client_index].read_with(query, select).await?)
     }
 
     /// The index's timeout includes the wait for a slot. A call that ends leaves no work but its current statement.

@@ -204,7 +204,10 @@ impl Admission {
             return Err(create_connection_share_error());
         }
         let kind = state.classify_operation(operation);
-        let route_slot = rank.is_light().then(|| self.route_slots.try_acquire_slot(route)).flatten();
+        let route_slot = rank
+            .is_light()
+            .then(|| self.route_slots.try_acquire_slot(route, operation.get_counterparty()))
+            .flatten();
         let (window, mut limit_factor) = (route_slot.is_none().then_some((route, kind)), 1);
         let grant = window.and_then(|id| {
             let window = state.windows.entry(id).or_insert_with(|| Window::new(kind));

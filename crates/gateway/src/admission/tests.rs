@@ -218,3 +218,16 @@ fn only_the_longest_account_of_a_full_queue_is_refused_before_verification() {
     complete_requests(&mut bot, 1, Completion::Inconclusive);
     assert!(has_capacity(0));
 }
+
+#[test]
+fn first_orders_for_a_hot_seller_leave_slots_for_other_counterparties() {
+    let admission = create_admission();
+    let crowd: Vec<_> = (0..20_000).map(|fan| request_permit(&admission, 0, fan, build_order(1))).collect();
+    assert!(crowd.last().unwrap().has_window());
+    let transfer = Operation::Transfer { to: AccountId([8; 16]), amount: 1 };
+    let others: Vec<_> =
+        (20_000..22_000).map(|fan| request_permit(&admission, 0, fan, transfer.clone())).collect();
+    // A collision of two senders' hashes makes one of them busy.
+    let windowed_count = others.iter().filter(|permit| permit.has_window()).count();
+    assert!(windowed_count < 10, "windowed_count is {windowed_count}");
+}

@@ -1,11 +1,12 @@
 //! Linearizable reads of sale rules, seat maps, holds and escrow. They need protocol 3.
 
-use axum::Json;
+use axum::{Extension, Json};
 use mojave_types::{self as types, Answer};
 use serde::Serialize;
 use utoipa::ToSchema;
 
 use super::tickets::{EventId, HolderPath, SeatPageQuery, TicketTerms, add_lookahead, truncate_page};
+use crate::access::CallerId;
 use crate::error::ErrorResponses;
 use crate::extract::{Path, Query};
 use crate::services::{ApiResult, State};
@@ -82,12 +83,13 @@ pub struct Buyer {
     responses((status = OK, description = "The buyer", body = Buyer), ErrorResponses))]
 pub async fn get_buyer(
     services: State,
+    Extension(caller): Extension<CallerId>,
     Path(id): Path<EventId>,
     Path(path): Path<HolderPath>,
 ) -> ApiResult<Buyer> {
     let query = types::Query::Buyer { event: id.into(), account: path.account.0 };
     let select = |answer| if let Answer::Buyer(buyer) = answer { Some(buyer) } else { None };
-    let types::Buyer { is_admitted, bought_count, holds } = services.client.read_with(query, select).await?;
+    let types::Buyer { is_admitted, bought_count, holds } = services.read_page(caller, query, select).await?;
     let convert_hold = |types::HeldSeat { seat, until_ms }| HeldSeat {
         seat: seat.number,
         terms: seat.terms.into(),
@@ -130,13 +132,14 @@ pub struct SeatMapPage {
     responses((status = OK, description = "One page", body = SeatMapPage), ErrorResponses))]
 pub async fn list_seats(
     services: State,
+    Extension(caller): Extension<CallerId>,
     Path(id): Path<EventId>,
     Query(page): Query<SeatPageQuery>,
 ) -> ApiResult<SeatMapPage> {
     let first_seat = page.cursor.map_or(0, |cursor| cursor.0);
     let query = types::Query::SeatMap { event: id.into(), first_seat, limit: add_lookahead(page.limit) };
     let select = |answer| if let Answer::SeatMap(seats) = answer { Some(seats) } else { None };
-    let mut seats = services.client.read_with(query, select).await?;
+    let mut seats = services.read_page(caller, query, select).await?;
     let next_cursor =
         truncate_page(&mut seats, page.limit).and_then(|last| last.seat.checked_add(1)).map(OpaqueCursor);
     let convert_status = |types::SeatStatus { seat, state, is_row_start }| {
@@ -175,9 +178,13 @@ pub struct Reserves {
 /// An unknown account has none.
 #[utoipa::path(get, path = "/v1/accounts/{account}/reserves", tag = "sales", params(HolderPath),
     responses((status = OK, description = "The reserves", body = Reserves), ErrorResponses))]
-pub async fn get_reserves(services: State, Path(path): Path<HolderPath>) -> ApiResult<Reserves> {
+pub async fn get_reserves(
+    services: State,
+    Extension(caller): Extension<CallerId>,
+    Path(path): Path<HolderPath>,
+) -> ApiResult<Reserves> {
     let select = |answer| if let Answer::Reserves(reserves) = answer { Some(reserves) } else { None };
-    let reserves = services.client.read_with(types::Query::Reserves(path.account.0), select).await?;
+    let reserves = services.read_page(caller, types::Query::Reserves(path.account.0), select).await?;
     let convert_hold = |&types::FundsHold { id, to, amount, until_ms }| FundsHold {
         id: RequestId(id),
         to: AccountId(to),

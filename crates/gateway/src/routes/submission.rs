@@ -8,7 +8,7 @@ use futures_util::future::{MaybeDone, OptionFuture, Shared, maybe_done};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use mojave_client::{Client, ClientError, Outcome, Pending};
-use mojave_types::{Refusal, SignedRequest, Status, Step};
+use mojave_types::{AccountId, Refusal, SignedRequest, Status, Step};
 use serde::Deserialize;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, timeout_at};
@@ -74,6 +74,7 @@ struct SentRequest {
     /// Set while it has no slot of a window.
     route_slot: Option<RouteSlot>,
     progress_key: ProgressKey,
+    counterparty: Option<AccountId>,
     /// Whether the progress of its route counts it as saved, late and unfinished.
     is_late: bool,
     limit: LatencyLimit,
@@ -142,8 +143,12 @@ impl SentRequest {
     /// Returns `None` if the request's route has no free slot.
     async fn wait_without_permit(&mut self) -> Option<SubmitResult> {
         if self.route_slot.is_none() {
-            self.route_slot =
-                Some(self.batch.admission.route_slots.try_acquire_slot(self.progress_key.route)?);
+            self.route_slot = Some(
+                self.batch
+                    .admission
+                    .route_slots
+                    .try_acquire_slot(self.progress_key.route, self.counterparty)?,
+            );
         }
         (&mut self.first).await;
         let is_saved = self.is_saved_for_other_shard();
@@ -288,6 +293,7 @@ impl Batch {
         }
         let client = if permit.has_window() { &self.busy_client } else { &self.light_client };
         let progress_key = ProgressKey { route, is_round_trip: request.request.operation.is_round_trip() };
+        let counterparty = request.request.operation.get_counterparty();
         let [first, allocated, last] = client.submit_in_stages(request, self.wait_for == WaitFor::Allocated);
         let first = first.shared();
         let awaited_stage = match self.wait_for {
@@ -303,6 +309,7 @@ impl Batch {
             route_slot: permit.route_slot.take(),
             permit: Some(permit),
             progress_key,
+            counterparty,
             is_late: false,
             limit: LatencyLimit { sent_at: Instant::now(), duration },
             batch: self.clone(),

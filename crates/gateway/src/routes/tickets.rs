@@ -1,10 +1,11 @@
 //! Linearizable reads of tickets and events.
 
-use axum::Json;
+use axum::{Extension, Json};
 use mojave_types::{self as types, Answer, MAX_PAGE_SIZE};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
+use crate::access::CallerId;
 use crate::error::{ApiError, Code, ErrorResponses};
 use crate::extract::{Path, Query};
 use crate::services::{ApiResult, State};
@@ -161,13 +162,14 @@ pub struct TicketPage {
     responses((status = OK, description = "One page", body = TicketPage), ErrorResponses))]
 pub async fn list_tickets(
     services: State,
+    Extension(caller): Extension<CallerId>,
     Path(path): Path<HolderPath>,
     Query(page): Query<TicketPageQuery>,
 ) -> ApiResult<TicketPage> {
     let after = page.cursor.map(|cursor| cursor.0);
     let query = types::Query::Tickets { holder: path.account.0, after, limit: add_lookahead(page.limit) };
     let select = |answer| if let Answer::Tickets(tickets) = answer { Some(tickets) } else { None };
-    let mut tickets = services.client.read_with(query, select).await?;
+    let mut tickets = services.read_page(caller, query, select).await?;
     let next_cursor = truncate_page(&mut tickets, page.limit).map(|ticket| OpaqueCursor(ticket.id));
     Ok(Json(TicketPage { items: tickets.into_iter().map(Ticket::from).collect(), next_cursor }))
 }
@@ -210,11 +212,14 @@ pub struct Event {
 /// Read an event
 #[utoipa::path(get, path = "/v1/events/{issuer}/{number}", tag = "tickets", params(EventId),
     responses((status = OK, description = "The event", body = Event), ErrorResponses))]
-pub async fn get_event(services: State, Path(id): Path<EventId>) -> ApiResult<Event> {
+pub async fn get_event(
+    services: State,
+    Extension(caller): Extension<CallerId>,
+    Path(id): Path<EventId>,
+) -> ApiResult<Event> {
     let select = |answer| if let Answer::Event(event) = answer { Some(event) } else { None };
     let event = services
-        .client
-        .read_with(types::Query::Event(id.into()), select)
+        .read_page(caller, types::Query::Event(id.into()), select)
         .await?
         .ok_or_else(|| id.build_not_found_error())?;
     let convert_range = |types::SeatRange { first_seat, seat_count, terms, opens_at_ms }| SeatRange {
@@ -252,13 +257,14 @@ pub struct SeatPage {
     params(EventId, SeatPageQuery), responses((status = OK, description = "One page", body = SeatPage), ErrorResponses))]
 pub async fn list_unsold_seats(
     services: State,
+    Extension(caller): Extension<CallerId>,
     Path(id): Path<EventId>,
     Query(page): Query<SeatPageQuery>,
 ) -> ApiResult<SeatPage> {
     let first_seat = page.cursor.map_or(0, |cursor| cursor.0);
     let query = types::Query::UnsoldSeats { event: id.into(), first_seat, limit: add_lookahead(page.limit) };
     let select = |answer| if let Answer::UnsoldSeats(seats) = answer { Some(seats) } else { None };
-    let mut items = services.client.read_with(query, select).await?;
+    let mut items = services.read_page(caller, query, select).await?;
     let next_cursor =
         truncate_page(&mut items, page.limit).and_then(|seat| seat.checked_add(1)).map(OpaqueCursor);
     Ok(Json(SeatPage { items, next_cursor }))

@@ -11,7 +11,8 @@ use crate::fixture::Fixture;
 #[test]
 fn other_origins_and_unknown_host_names_are_refused() {
     let fixture = Fixture::start(ClientConfig::default());
-    let allowed: [&[&str]; 5] = [
+    let allowed: [&[&str]; 6] = [
+        &["host: ledger.example", "origin: https://ledger.example:8443", "sec-fetch-site: same-origin"],
         &["host: 127.0.0.1:8640"],
         &["host: [::1]:8640"],
         &["host: localhost:8640", "origin: http://localhost:8640", "sec-fetch-site: same-origin"],
@@ -23,7 +24,9 @@ fn other_origins_and_unknown_host_names_are_refused() {
         assert_eq!(response.status, 200, "{headers:?}");
         assert!(!response.head.contains("access-control"));
     }
-    let refused: [&[&str]; 6] = [
+    let refused: [&[&str]; 8] = [
+        &["host: ledger.example", "origin: https://ledger.example:8443"],
+        &["host: ledger.example", "origin: https://other.example:8443", "sec-fetch-site: same-origin"],
         &["host: other.example:8640", "origin: http://other.example:8640"],
         &["host: localhost.other.example"],
         &["host: localhost:8640", "origin: http://other.example"],

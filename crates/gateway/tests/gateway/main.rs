@@ -9,6 +9,7 @@ mod index_lag;
 mod limits;
 mod mock_committee;
 mod overview;
+mod page_reads;
 mod sdk_versions;
 mod vectors;
 mod waiting_calls;

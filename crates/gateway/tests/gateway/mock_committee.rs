@@ -1,14 +1,17 @@
 //! Four validators on real sockets that answer reads with a header and a control view of the test's choice.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::net::TcpListener;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use mojave_crypto::{MerkleTree, hash_leaf};
-use mojave_network::{Endpoint, EndpointConfig, Event, Identity, Limits};
+use mojave_network::{Endpoint, EndpointConfig, Event, Identity, Limits, Peer};
 use mojave_types::testing::{build_genesis, certify_header, derive_validator_key};
 use mojave_types::*;
+
+/// A connection with more unanswered pages of tickets gets no answer to any read.
+pub const MAX_QUEUED_PAGE_COUNT: usize = 16;
 
 pub struct ShardState {
     pub header: BlockHeader,
@@ -21,6 +24,8 @@ pub struct ShardState {
     /// If set, each submission is answered as `saved`. Otherwise it is refused for its signature.
     pub is_saving: bool,
     pub submitted_keys: BTreeSet<RequestKey>,
+    /// The holders whose tickets each connection has asked for. A message with only such reads is never answered.
+    pub queued_pages: HashMap<(ValidatorId, Peer), BTreeSet<AccountId>>,
     _silent_validator: TcpListener,
 }
 
@@ -47,8 +52,20 @@ impl ShardState {
         &mut self,
         network: &Network,
         ValidatorId { shard, index }: ValidatorId,
+        client: Peer,
         message: ClientMessage,
     ) -> Option<ServerMessage> {
+        if let ClientMessage::Read { queries, .. } = &message {
+            let get_holder =
+                |query: &Query| if let Query::Tickets { holder, .. } = query { Some(*holder) } else { None };
+            let holders: Vec<_> = queries.iter().filter_map(get_holder).collect();
+            let pages = self.queued_pages.entry((ValidatorId { shard, index }, client)).or_default();
+            pages.extend(&holders);
+            if holders.len() == queries.len() || pages.len() > MAX_QUEUED_PAGE_COUNT {
+                return None;
+            }
+            pages.retain(|holder| !holders.contains(holder));
+        }
         self.header.shard = shard;
         let answer_query = |query| match query {
             Query::Control => Answer::Control(self.control.clone().into()),
@@ -56,6 +73,7 @@ impl ShardState {
             Query::Header => Answer::Header(self.header.clone().into()),
             Query::Ownership => Answer::Ownership(self.control.ownership.clone()),
             Query::INHERITED_TIMES => self.inherited_times.clone(),
+            Query::Tickets { .. } => Answer::Tickets(Vec::new()),
             Query::Event(_) => Answer::Event(self.event.clone()),
             _ => Answer::Account(None),
         };
@@ -120,6 +138,7 @@ pub fn start_committees(shard_count: u16, shards: &[ShardId]) -> (Arc<Network>, 
         liar: None,
         is_saving: false,
         submitted_keys: BTreeSet::new(),
+        queued_pages: HashMap::new(),
         _silent_validator: silent_validator,
     }));
     for (id, listener) in network.validators().filter(|id| shards.contains(&id.shard)).zip(listeners) {
@@ -137,7 +156,8 @@ pub fn start_committees(shard_count: u16, shards: &[ShardId]) -> (Arc<Network>, 
                 let mut replies = Vec::new();
                 let result = endpoint.poll(Some(Duration::from_millis(100)), &mut |event| {
                     if let (Event::Frame { from, bytes }, Some(state)) = (event, weak_state.upgrade()) {
-                        let reply = state.lock().unwrap().build_reply(&network, id, decode(bytes).unwrap());
+                        let reply =
+                            state.lock().unwrap().build_reply(&network, id, from, decode(bytes).unwrap());
                         replies.extend(reply.map(|reply| (from, reply)));
                     }
                 });

@@ -1,0 +1,13 @@
+# The dashboard did not load behind a proxy that drops the port from `Host`
+
+**Found by** a model-run test of sales.
+
+**Symptom.** Behind nginx with `Host $host` on port 24443, the dashboard's scripts got 403.
+
+**Cause.** `Origin` had the port and `Host` did not.
+
+**Fix.** They may differ by that port if the browser sends `Sec-Fetch-Site: same-origin`.
+
+**Cost.** None.
+
+**Test.** `other_origins_and_unknown_host_names_are_refused`
