@@ -14,4 +14,4 @@ The same run then had a p99 of 2.4 s instead of 31.6 s, and 4.2 s instead of 35.
 
 **Cost.** None.
 
-**Test.** `changes_are_merged_across_tables_and_partitions` checks the result. No test checks the CPU time.
+**Tests.** `changes_of_an_offer_allocate_only_their_result`, `changes_are_merged_across_tables_and_partitions`.

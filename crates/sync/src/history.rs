@@ -65,7 +65,46 @@ impl ChangeHistory {
 
 #[cfg(test)]
 mod tests {
+    use std::alloc::{GlobalAlloc, Layout, System};
+    use std::cell::Cell;
+
     use super::*;
+
+    thread_local! {
+        static ALLOCATION_COUNT: Cell<usize> = const { Cell::new(0) };
+    }
+
+    struct AllocationCounter;
+
+    // SAFETY: both methods forward their arguments to `System`, and the counter does not allocate.
+    #[allow(unsafe_code, reason = "`GlobalAlloc` is an unsafe trait")]
+    unsafe impl GlobalAlloc for AllocationCounter {
+        unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+            ALLOCATION_COUNT.set(ALLOCATION_COUNT.get().wrapping_add(1));
+            unsafe { System.alloc(layout) }
+        }
+
+        unsafe fn dealloc(&self, pointer: *mut u8, layout: Layout) {
+            unsafe { System.dealloc(pointer, layout) }
+        }
+    }
+
+    #[global_allocator]
+    static ALLOCATOR: AllocationCounter = AllocationCounter;
+
+    /// An ordered map of the ranges costs several times the charge for an offer, and allocates a node for every few of them.
+    #[test]
+    fn changes_of_an_offer_allocate_only_their_result() {
+        let partitions = Vec::from_iter((0..4096).map(Partition));
+        let sections = (0..4096 * 256).step_by(32).map(|section| section..section + 1);
+        let changed = SectionSet::find_covered(sections, 1);
+        let mut history = ChangeHistory::new(partitions.clone(), Height(1));
+        history.record_changes(Height(2), &partitions, &changed);
+        ALLOCATION_COUNT.set(0);
+        let (listed, allocation_count) = (history.list_changes_since(Height(1)), ALLOCATION_COUNT.get());
+        assert_eq!(listed, changed);
+        assert!((1..=32).contains(&allocation_count), "{allocation_count} allocations");
+    }
 
     #[test]
     fn changes_are_merged_across_tables_and_partitions() {

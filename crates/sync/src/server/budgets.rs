@@ -9,30 +9,58 @@ use crate::output::SnapshotRead;
 const BURST_MS: u64 = 50;
 /// A correct peer repeats a read only after a timeout or a restart.
 const REPEATED_READ_FACTOR: u64 = 64;
+/// A pass can end only while the further charge for it is at most the budget of this time.
+const MAX_PASS_CHARGE_S: u64 = 4;
+
+/// The reads of one peer that have advanced through the snapshots.
+#[derive(Default)]
+struct Pass {
+    /// The highest snapshot and key that were read.
+    end: (Height, Vec<u8>),
+    /// The cost of the first reads of that snapshot, and of the repeated reads since those began.
+    first_bytes: u64,
+    repeated_bytes: u64,
+}
 
 pub struct Budgets {
     pub limiters: RateLimiters<ValidatorId>,
-    /// For each peer's scans and for its chunks, the highest snapshot and key that were read.
-    read_ends: BTreeMap<(ValidatorId, bool), (Height, Vec<u8>)>,
+    /// One for each peer's scans, and one for its chunks.
+    passes: BTreeMap<(ValidatorId, bool), Pass>,
+    max_ended_pass_bytes: u64,
 }
 
 impl Budgets {
     pub fn new(bytes_per_s: u64) -> Self {
         Self {
             limiters: RateLimiters::new(bytes_per_s, bytes_per_s / 1000 * BURST_MS),
-            read_ends: BTreeMap::new(),
+            passes: BTreeMap::new(),
+            max_ended_pass_bytes: bytes_per_s / REPEATED_READ_FACTOR * MAX_PASS_CHARGE_S,
         }
     }
 
     /// Charges what `read` cost beyond `prepaid_bytes`.
     pub fn charge_read(&mut self, read: SnapshotRead, prepaid_bytes: usize, now: Micros) {
         let SnapshotRead { requester, is_scan, height, start_key, last_key, cost_bytes } = read;
-        let read_end = self.read_ends.entry((requester, is_scan)).or_default();
-        let factor = if (height, start_key) < *read_end { REPEATED_READ_FACTOR } else { 1 };
-        *read_end = std::mem::take(read_end).max((height, last_key));
+        let (pass, cost_bytes) = (self.passes.entry((requester, is_scan)).or_default(), cost_bytes as u64);
+        if height > pass.end.0 {
+            *pass = Pass::default();
+        }
+        let repeated_bytes = if (height, start_key) >= pass.end {
+            pass.first_bytes += cost_bytes;
+            0
+        } else if height == pass.end.0
+            && pass.first_bytes <= self.max_ended_pass_bytes.min(pass.repeated_bytes + cost_bytes)
+        {
+            // A short pass may have skipped most rows. It is charged as repeated instead, and this read starts another.
+            std::mem::replace(pass, Pass { first_bytes: cost_bytes, ..Pass::default() }).first_bytes
+        } else {
+            pass.repeated_bytes += cost_bytes;
+            cost_bytes
+        };
+        pass.end = std::mem::take(&mut pass.end).max((height, last_key));
         self.limiters.spend(
             requester,
-            (factor * cost_bytes as u64).saturating_sub(prepaid_bytes as u64),
+            (cost_bytes + (REPEATED_READ_FACTOR - 1) * repeated_bytes).saturating_sub(prepaid_bytes as u64),
             now,
         );
     }

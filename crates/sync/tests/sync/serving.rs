@@ -2,11 +2,12 @@
 
 use mojave_sync::{Message, Output, SectionSet, SnapshotId, Subject, Tuning};
 use mojave_types::storage::Partition;
-use mojave_types::{Height, MoveId, ValidatorId};
+use mojave_types::{Height, Micros, MoveId, ValidatorId};
 
 use crate::cluster::{Cluster, DESTINATION, SECOND, SOURCE, create_tuning, get_id};
 use crate::moves::Exports;
 use crate::rows::Flush;
+use crate::state_sync::sync_to_newest;
 
 fn deliver(cluster: &mut Cluster, from: ValidatorId, to: ValidatorId, message: Message) {
     cluster.call(to, |service, now| service.handle_message(from, message, now));
@@ -115,6 +116,41 @@ fn a_peer_that_requests_the_same_rows_again_gets_a_small_part_of_its_budget() {
     }
     let sent_bytes: usize = cluster.sent_chunks.iter().map(|(.., size_bytes)| size_bytes).sum();
     assert!((30_000_000..45_000_000).contains(&sent_bytes), "{sent_bytes} bytes in 10 s");
+}
+
+/// Returns the simulated duration of a state sync, after the laggard has had its peers scan `partitions` of that snapshot.
+fn measure_sync_after_scan(partitions: &[Partition]) -> Micros {
+    let mut cluster = Cluster::new(4, Tuning { max_served_bytes_per_s: 10_000_000, ..create_tuning() }, 1);
+    let members = cluster.list_members(DESTINATION);
+    let (laggard, all_partitions) = (members[0], Vec::from_iter((0..100).map(Partition)));
+    cluster.flush_all(&members[1..], &Flush::new(Height(1), &all_partitions, 40));
+    for &server in members[1..].iter().filter(|_| !partitions.is_empty()) {
+        deliver(&mut cluster, laggard, server, create_scan_request(Height(1), partitions));
+    }
+    cluster.run_until(Cluster::is_idle);
+    let started_at = cluster.now;
+    sync_to_newest(&mut cluster, laggard);
+    cluster.now - started_at
+}
+
+fn assert_sync_is_not_throttled_after_scan(partitions: &[Partition]) {
+    let [duration, usual_duration] = [partitions, &[]].map(measure_sync_after_scan);
+    assert!(
+        duration < 2 * usual_duration,
+        "the download is throttled: {duration} us instead of {usual_duration}"
+    );
+}
+
+#[test]
+fn a_peer_that_has_read_only_the_last_rows_of_a_snapshot_downloads_it_with_its_whole_budget() {
+    assert_sync_is_not_throttled_after_scan(&[Partition(99)]);
+}
+
+/// See journal/flooder-downloads-slowly.md.
+#[test]
+#[should_panic(expected = "the download is throttled")]
+fn a_peer_that_has_read_most_of_a_snapshot_downloads_it_with_its_whole_budget() {
+    assert_sync_is_not_throttled_after_scan(&Vec::from_iter((1..100).map(Partition)));
 }
 
 #[test]
