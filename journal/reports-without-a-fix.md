@@ -21,7 +21,7 @@ These ran on 32 cores at load averages of about 100 to 270. Each `bench` run had
 |---|---|---|
 | `collude` stalls a shard | 2 of 7 validators, for 540 s | Shown, and [a cause is fixed](offer-exceeded-its-charge.md). Two later runs of 300 s with different seeds ran at once. Both had a p99 of 16 to 20 s in the same first 40 s, which their reports attribute to CPU and I/O pressure, and at most 2.1 s afterwards. One of them was repeated alone, and had 1.1 s in its worst window. |
 | Memory does not level off under `collude` | The same runs | The largest validator had at most 1.20 GiB resident in 540 s. Correct ones had about 0.6 GiB after 230 s and 0.5 GiB after the fault's end. |
-| The recovery after `collude` takes about 100 s | The same runs | Shown: 0.9, 29, 89, 105 and 141 s. In the two runs that were traced, a faulty validator had fallen behind during its attack and needed a snapshot, which took 17 and 97 s to download. The other six were ready, and latency was normal. The likely cause is that peers charge repeated reads 64 times, and it had flooded them with those; that was not tested. |
+| The recovery after `collude` takes about 100 s | The same runs | Shown: 0.9, 29, 89, 105 and 141 s. In the two runs that were traced, a faulty validator had fallen behind during its attack and needed a snapshot, which took 17 and 97 s to download. The other six were ready, and latency was normal. The likely cause is that peers [charge repeated reads](flooder-downloads-slowly.md) 64 times. |
 | A stall of 10 s after a one-way partition | `scripts/test-partition`, with 8 inbound and 8 outbound partitions of 10 to 24 s | Not shown. Traffic resumed within 1.4 s, and execution caught up within 1.7 s. `scripts/test` now runs one partition in each direction. |
 | A restart takes 30 s, or a machine is not ready after 60 s | Two runs, each with 20 kills of one validator in each of two shards, 15 s apart | Not shown. The median was 2.9 s, and 38 of 40 recoveries took under 10 s. One had not ended at the next kill, 10 s later, and counts as 22 s. It was not traced, and the second run took at most 5.7 s. |
 
@@ -34,4 +34,3 @@ The fixer of validators and restores examined these.
 | After a [switch to TCP](lossy-udp-avoids-tcp.md), an outage of TCP alone never returns the frames to UDP | Four validators and a gateway, with 30% of UDP lost for 14 s and then all TCP for 30 s. One run with the loss of UDP continued, one with it ended, and one without any. | No transfer settled during the outage. Without the switch they settled for 8 s more, until the connections timed out, since a path ends with its connection. All runs were back on UDP within 2 s of the outage's end. |
 | A restore wrongly counts decided blocks that its host has not signed as discarded | By reading | The count is right. The other 2f+1 validators may have certified such a block, and nothing on the host shows whether they have. |
 | `handoff_sources` is stale while shard 0 is down, and stalls a move or an audit | By reading | Neither uses it. Only a gateway has it, to order its queue and to tell whether a route is stalled. |
-| Before protocol 4, a restore loses a settled transfer if one of f+1 survivors has missed a move | Shown by the tester of the operator's tools | That survivor accepts the bucket only from f+1 validators, and the release with protocol 3 sends no prepare signatures. The fix is the activation of protocol 4, under which the same script passes. |

@@ -123,8 +123,13 @@ impl Survivor {
         let mut consensus =
             Consensus::open(config, executor.get_position(), disk.condition, &mut disk.log, 0);
         let commits = std::iter::from_fn(|| consensus.next_commit(&mut disk.log));
-        let commit_times_ms: Vec<_> = commits.map(|commit| commit.timestamp_ms).collect();
+        let mut commit_times_ms: Vec<_> = commits.map(|commit| commit.timestamp_ms).collect();
         let status = consensus.get_status();
+        if !status.has_replayed {
+            // It may have signed this one tentatively, and the lost validators may have certified it.
+            commit_times_ms
+                .extend(consensus.peek_undecided_commit(&mut disk.log).map(|commit| commit.timestamp_ms));
+        }
         // The pending commits are decided too, but the log lacks a batch of the first.
         let height = executor.get_height() + (commit_times_ms.len() + status.pending_commit_count) as u64;
         let is_complete = !consensus.has_lost_log() && status.has_replayed;
@@ -211,8 +216,8 @@ impl Survivors {
         self.survivors.iter().filter(is_intact).map(|survivor| survivor.id).collect()
     }
 
-    /// Returns the last height of the shard of `kept` that a data directory from `min_generation` on has decided, or that
-    /// of `kept`.
+    /// Returns the last height of the shard of `kept` that a data directory from `min_generation` on has decided or may
+    /// have signed, or that of `kept`.
     pub fn find_last_height(&self, kept: &BlockHeader, min_generation: usize) -> Height {
         let find_height = |survivor: &Survivor| {
             let Evidence::State { commit_times_ms, .. } = &survivor.evidence else { return survivor.height };

@@ -166,9 +166,6 @@ pub struct ProtocolConfig {
     pub rejects_repeated_cancellations: bool,
     /// Whether a revocation is kept until a new one needs its room. Otherwise ledger time, which may be ahead, prunes it.
     pub keeps_expired_revocations: bool,
-    /// Whether a validator with a lagging peer signs a block only after it has logged a `PreparedCertificate`. It decides no
-    /// block, but an older release cannot read that record.
-    pub has_prepare_phase: bool,
     /// Whether only an author's newest committed vertex signals a version. Otherwise its highest signal counts for ever.
     pub replaces_version_signals: bool,
 }
@@ -222,7 +219,6 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     ignores_revoked_planner: false,
     rejects_repeated_cancellations: false,
     keeps_expired_revocations: false,
-    has_prepare_phase: false,
     replaces_version_signals: false,
 };
 
@@ -272,7 +268,6 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     ignores_revoked_planner: false,
     rejects_repeated_cancellations: false,
     keeps_expired_revocations: false,
-    has_prepare_phase: false,
     replaces_version_signals: false,
 };
 
@@ -316,7 +311,6 @@ const PROTOCOL_4: ProtocolConfig = ProtocolConfig {
     ignores_revoked_planner: true,
     rejects_repeated_cancellations: true,
     keeps_expired_revocations: true,
-    has_prepare_phase: true,
     replaces_version_signals: true,
     ..PROTOCOL_3
 };

@@ -22,8 +22,6 @@ use crate::outbox::Outbox;
 
 pub(crate) struct PreparePhase {
     config: Arc<Config>,
-    /// The value of `ProtocolConfig::has_prepare_phase`.
-    is_enabled: bool,
     /// The highest block that each peer has signed since the start, in either domain.
     peer_heights: BTreeMap<ValidatorIndex, Height>,
     /// A peer below this height needs a snapshot or a bucket, which it accepts only from f+1 validators.
@@ -50,7 +48,6 @@ impl PreparePhase {
         peers.remove(config.id.index);
         Self {
             config,
-            is_enabled: false,
             peer_heights: peers.iter().map(|peer| (peer, Height(0))).collect(),
             min_peer_height: snapshot_height,
             snapshot_height,
@@ -70,12 +67,11 @@ impl PreparePhase {
 
     /// Returns whether a block needs a durable `PreparedCertificate` before this validator signs it.
     pub fn is_required(&self) -> bool {
-        self.is_enabled && self.peer_heights.values().any(|height| *height < self.min_peer_height)
+        self.peer_heights.values().any(|height| *height < self.min_peer_height)
     }
 
     /// Must be called after each decided commit, before a later one is executed.
     pub fn follow_execution(&mut self, executor: &Executor, tasks: &[MoveTask]) {
-        self.is_enabled = executor.get_protocol().has_prepare_phase;
         let get_required_id = |task: &MoveTask| match *task {
             MoveTask::Stage { id, is_required, .. } => is_required.then_some(id),
             MoveTask::Export { .. } => None,

@@ -117,7 +117,15 @@ fn start_with_absent_member(absence_ms: u64) -> Committee {
 }
 
 fn start_with_snapshot_interval(snapshot_interval_ms: u64, absence_ms: u64) -> Committee {
-    let mut genesis = Genesis { protocol_version: ProtocolVersion::LATEST, ..build_genesis(1, 4) };
+    start_with_protocol(ProtocolVersion::LATEST, snapshot_interval_ms, absence_ms)
+}
+
+fn start_with_protocol(
+    protocol_version: ProtocolVersion,
+    snapshot_interval_ms: u64,
+    absence_ms: u64,
+) -> Committee {
+    let mut genesis = Genesis { protocol_version, ..build_genesis(1, 4) };
     genesis.parameters.snapshot_interval_ms = snapshot_interval_ms;
     let mut tuning = Tuning::default();
     tuning.sync.min_retention = 0;
@@ -184,6 +192,37 @@ fn certified_block_is_stored_although_one_of_two_survivors_is_behind_the_log() {
         }
         assert!(case_count > 0, "no case has lost a certificate after an absence of {absence_ms} ms");
     }
+}
+
+#[test]
+fn certified_block_of_a_released_protocol_is_stored_although_one_of_two_survivors_lags() {
+    for version in [ProtocolVersion::V1, ProtocolVersion::V2, ProtocolVersion::V3] {
+        let lose_block = |isolation_ms| {
+            let mut committee = start_with_protocol(version, 1000, 5000);
+            lose_quorum(&mut committee, isolation_ms).map(|expected| (committee, expected))
+        };
+        let (mut committee, expected) =
+            (0..200).find_map(lose_block).expect("no case has lost a certificate");
+        (0..2).for_each(|index| committee.restart_member(index, ProtocolVersion::LATEST));
+        assert!(
+            poll_stored_hashes(&mut committee).contains(&expected),
+            "a block of protocol {version} is lost"
+        );
+    }
+}
+
+#[test]
+fn log_with_a_prepared_certificate_has_only_record_tags_of_the_release_with_protocol_3() {
+    use mojave_types::storage::Log;
+    const RELEASED_TAG_COUNT: u8 = 9;
+    let mut committee = start_with_protocol(ProtocolVersion::V3, 1000, 5000);
+    committee.submit_operation(Operation::Transfer { to: AccountId([2; 16]), amount: 1 });
+    let messages = collect_messages(&mut committee, 200, |_, _| false);
+    assert!(messages.iter().any(|(_, message)| is_prepare_signature(message)));
+    committee.members[0].validator = None;
+    let mut tags = BTreeSet::new();
+    committee.members[0].disk.open().log.replay(&mut |_, record| _ = tags.insert(record[0]));
+    assert!(tags.last().is_some_and(|tag| *tag < RELEASED_TAG_COUNT), "{tags:?}");
 }
 
 #[test]

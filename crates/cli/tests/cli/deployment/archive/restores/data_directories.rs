@@ -198,6 +198,24 @@ fn directory_that_may_have_signed_an_undecided_block_is_not_intact() {
 }
 
 #[test]
+fn block_that_a_directory_may_have_signed_before_its_decision_counts_as_discarded() {
+    const DECISION_TAG: u8 = 7;
+    let _lock = lock_machine();
+    let fixture = create_stopped_with_unarchived_blocks();
+    // The first author of a proposal after the first unarchived payload has signed its block, and has logged no decision on it.
+    let has_counted_block = (1..=4).any(|host| {
+        let (records, restore_with_log) = prepare_log_replacement(&fixture, host);
+        let read_height =
+            |record_count: usize| restore_with_log(&records[..record_count])["known_height"].clone();
+        let archived_height = read_height(0);
+        let record_count =
+            Vec::from_iter(0..records.len()).partition_point(|count| read_height(*count) == archived_height);
+        records[record_count - 1][0] != DECISION_TAG
+    });
+    assert!(has_counted_block, "no directory counts a block before its decision");
+}
+
+#[test]
 fn decided_commits_whose_batches_are_not_fetched_are_not_discarded_without_consent() {
     const BATCH_TAG: u8 = 0;
     let _lock = lock_machine();
