@@ -138,7 +138,11 @@ impl Scrubber {
         }
         let snapshot = self.archive.find_newest_snapshot()?;
         let height = snapshot.and_then(|snapshot| Some(snapshot.headers.get(self.shard.index())?.height));
-        let next_blocks = height.map(|height| self.read_blocks(height + 1)).transpose()?.flatten();
+        let next_height = match height {
+            Some(height) => Some(height + 1),
+            None => self.archive.get_segments(self.shard).find_next_start(Height(0))?,
+        };
+        let next_blocks = next_height.map(|height| self.read_blocks(height)).transpose()?.flatten();
         let next_header =
             next_blocks.map(|segment| BlockHeader::deserialize(&mut segment.blocks[0].as_slice()));
         let now_ms = mojave_network::read_wall_clock() / 1000;
@@ -151,7 +155,7 @@ impl Scrubber {
         );
         self.set_gauge(
             "snapshot_lag_seconds",
-            "The age of the first block after the newest snapshot, or 0.",
+            "The age of the first archived block that is in no snapshot, or 0.",
             age_ms / 1000,
         );
         self.snapshot_check_at = Instant::now() + SNAPSHOT_CHECK_INTERVAL;

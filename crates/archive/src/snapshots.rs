@@ -138,10 +138,14 @@ impl Archive {
         Ok(times_ms.into_iter().rev().collect())
     }
 
-    /// Returns the finished snapshots of `ledger_time_ms` that `signer` has signed, newest first. Several share that time
+    /// Returns the finished snapshots of `ledger_time_ms` whose signer `is_trusted`, newest first. Several share that time
     /// while one shard's ledger time stands still ahead of the others.
-    pub fn list_snapshots(&self, ledger_time_ms: u64, signer: PublicKey) -> Result<Vec<Snapshot>> {
-        self.search_manifests(ledger_time_ms, |confirmed| confirmed.archiver.key == Some(signer))
+    pub fn list_snapshots(
+        &self,
+        ledger_time_ms: u64,
+        mut is_trusted: impl FnMut(PublicKey) -> bool,
+    ) -> Result<Vec<Snapshot>> {
+        self.search_manifests(ledger_time_ms, |confirmed| confirmed.archiver.key.is_some_and(&mut is_trusted))
     }
 
     /// Returns the newest finished snapshot of any signer that no restore has discarded.
@@ -157,7 +161,7 @@ impl Archive {
     fn search_manifests(
         &self,
         ledger_time_ms: u64,
-        is_accepted: impl Fn(&Confirmed<Snapshot>) -> bool,
+        mut is_accepted: impl FnMut(&Confirmed<Snapshot>) -> bool,
     ) -> Result<Vec<Snapshot>> {
         let directory = format!("{}/manifest", get_directory(ledger_time_ms));
         let mut snapshots = Vec::new();
@@ -166,7 +170,7 @@ impl Archive {
                 ignore_damage(self.objects.read(&format!("{directory}/{digest}"), MAX_MANIFEST_BYTES))?;
             let confirmed: Option<Confirmed<Snapshot>> =
                 bytes.and_then(|bytes| decode_confirmed(&self.objects.network, DIRECTORY, &bytes));
-            snapshots.extend(confirmed.filter(&is_accepted).map(|confirmed| confirmed.value));
+            snapshots.extend(confirmed.filter(&mut is_accepted).map(|confirmed| confirmed.value));
         }
         snapshots.sort_by_key(|snapshot| {
             Reverse(snapshot.headers.iter().map(|header| u128::from(header.height.0)).sum::<u128>())

@@ -33,6 +33,14 @@ impl Interrupt {
         Ok(Self(flag))
     }
 
+    pub fn set_at_end_of_input(&self) {
+        let flag = self.0.clone();
+        std::thread::spawn(move || {
+            _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+            flag.store(true, Ordering::Relaxed);
+        });
+    }
+
     pub fn is_set(&self) -> bool {
         self.0.load(Ordering::Relaxed)
     }

@@ -24,7 +24,7 @@ use mojave_types::{BlockId, Genesis, Network, Restore};
 
 use self::installation::Workspace;
 pub use self::report::{Report, ShardReport};
-pub use self::snapshots::{ReplayStart, SnapshotReport, store_snapshot};
+pub use self::snapshots::{ReplayStart, SnapshotReport, SnapshotSource, store_snapshot};
 pub use self::stop_cause::REPLAY_DEFECT;
 use self::survivors::Survivors;
 
@@ -117,7 +117,7 @@ pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -
 
     let limits = begun.as_ref().map(|restore| &restore.heights[..]);
     let (mut replayed, start) =
-        snapshots::start_replay(&archive, &lost, &workspace, *snapshot_signer, limits)?;
+        snapshots::start_replay(&archive, &lost, &workspace, snapshot_signer.as_slice(), limits)?;
     blocks::replay_blocks(&archive, &lost, limits, &mut replayed, show_progress)?;
     let replay = replayed.finish()?;
     if limits.is_none() {

@@ -31,8 +31,30 @@ pub struct ReplayStart {
     pub snapshot_time_ms: Option<u64>,
     /// Why newer snapshots of the same signer were unusable.
     pub snapshot_errors: Vec<String>,
+    /// The keys of newer snapshots, which it has skipped because it was not given those keys. The newest is first.
+    pub untrusted_signers: Vec<PublicKey>,
     /// Whether it has started from the validators' snapshots instead.
     pub is_from_validators: bool,
+}
+
+impl ReplayStart {
+    pub fn describe_untrusted_snapshot(&self) -> Option<String> {
+        let signer = self.untrusted_signers.first()?;
+        Some(format!(
+            "a newer snapshot has another signer; if that key is yours, pass --snapshot-signer {signer}"
+        ))
+    }
+}
+
+/// The state from which `store_snapshot` continues.
+#[derive(Clone, Copy)]
+pub enum SnapshotSource {
+    /// The last snapshot of the own credential or of `previous_signer`. If the archive has neither one nor the first blocks,
+    /// it is the validators' state.
+    Archive {
+        previous_signer: Option<PublicKey>,
+    },
+    Validators,
 }
 
 #[derive(Debug, Serialize)]
@@ -50,12 +72,12 @@ fn is_snapshot_unusable(error: &anyhow::Error) -> bool {
     matches!(cause, Some(ArchiveError::Damaged(_))) || error.is::<ReplayError>()
 }
 
-/// Loads the newest usable snapshot of `signer` that ends at or below `limits`, or else genesis.
+/// Loads the newest usable snapshot of any of `signers` that ends at or below `limits`, or else genesis.
 pub fn start_replay(
     archive: &Archive,
     network: &Arc<Network>,
     workspace: &Workspace,
-    signer: Option<PublicKey>,
+    signers: &[PublicKey],
     limits: Option<&[Height]>,
 ) -> Result<(ReplayedStore, ReplayStart)> {
     let is_kept = |header: &BlockHeader| {
@@ -63,9 +85,15 @@ pub fn start_replay(
             && limits.is_none_or(|limits| limits.get(header.shard.index()) >= Some(&header.height))
     };
     let mut start = ReplayStart::default();
-    if let Some(signer) = signer {
+    if !signers.is_empty() {
         for time_ms in archive.list_snapshot_times()? {
-            let snapshots = archive.list_snapshots(time_ms, signer)?;
+            let snapshots = archive.list_snapshots(time_ms, |signer| {
+                let is_trusted = signers.contains(&signer);
+                if !is_trusted && !start.untrusted_signers.contains(&signer) {
+                    start.untrusted_signers.push(signer);
+                }
+                is_trusted
+            })?;
             for snapshot in snapshots.iter().filter(|snapshot| snapshot.headers.iter().all(is_kept)) {
                 match ReplayedStore::load(network, workspace, &mut archive.open_snapshot(snapshot)) {
                     Ok(replayed) => {
@@ -134,14 +162,13 @@ fn lacks_first_block(archive: &Archive, network: &Network) -> Result<bool> {
     Ok(false)
 }
 
-/// Replays the archive from the last snapshot of `credential`, in `directory`, and stores a new one. It starts from the
-/// validators' state if `is_from_validators`, or if the archive has neither such a snapshot nor the first blocks.
+/// Replays the archive from `source`, in `directory`, and stores a new snapshot.
 pub fn store_snapshot(
     network: &Arc<Network>,
     location: &ArchiveLocation,
     credential: &ClientCredential,
     directory: &Path,
-    is_from_validators: bool,
+    source: SnapshotSource,
     show_progress: ProgressSink<'_>,
 ) -> Result<SnapshotReport> {
     let archive = Archive::open(location, network.clone())?.with_retries();
@@ -149,9 +176,17 @@ pub fn store_snapshot(
     archive.probe_snapshot_writing(credential)?;
     let mut workspace = Workspace::create(directory)?;
     workspace.reserve = DiskReserve::find(directory)?.map(Arc::new);
-    let resumed =
-        (!is_from_validators).then(|| start_replay(&archive, network, &workspace, Some(signer), None));
-    let (mut replayed, start) = match resumed.transpose()? {
+    let resumed = match source {
+        SnapshotSource::Archive { previous_signer } => {
+            let signers = [signer, previous_signer.unwrap_or(signer)];
+            Some(start_replay(&archive, network, &workspace, &signers, None)?)
+        }
+        SnapshotSource::Validators => None,
+    };
+    if let Some(text) = resumed.as_ref().and_then(|(_, start)| start.describe_untrusted_snapshot()) {
+        tracing::warn!("{text}");
+    }
+    let (mut replayed, start) = match resumed {
         Some((replayed, start))
             if start.snapshot_time_ms.is_some() || !lacks_first_block(&archive, network)? =>
         {

@@ -9,8 +9,9 @@ use anyhow::{Result, anyhow, ensure};
 use mojave_client::{CallId, ClientConfig, ClientError, ClientEvent, Driver, LinkEmulation};
 use mojave_crypto::Digest;
 use mojave_monitor::Task;
-use mojave_types::{CertifiedBlock, Height, encode};
+use mojave_types::{BlockHeader, CertifiedBlock, Height, encode};
 
+use super::retry_until_success;
 use super::shard::ShardContext;
 use crate::restores::OutdatedGenesis;
 
@@ -28,6 +29,9 @@ const FULL_PAGE_BLOCK_COUNT: usize = 128;
 const IDLE_WAIT: Duration = Duration::from_secs(1);
 /// Each validator searches the archive for a block that it lacks, so the wait at a gap doubles up to this.
 const MAX_GAP_WAIT: Duration = Duration::from_secs(300);
+/// The client reports a gap only after 2f+1 replies. It is also one if no block arrives for this long, while f+1 validators
+/// report that their unarchived blocks start later.
+const GAP_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct BlockFollower {
     context: Arc<ShardContext>,
@@ -35,6 +39,8 @@ pub struct BlockFollower {
     call: Option<CallId>,
     /// Where the next segment starts, unless the archive must be listed to find out.
     resume_height: Option<Height>,
+    /// The last block of the snapshot with which it has passed a gap.
+    snapshot_header: Option<BlockHeader>,
     gap_wait: Duration,
     /// It succeeds with each stored segment, and while there is nothing to store.
     task: Task,
@@ -47,7 +53,15 @@ impl BlockFollower {
     pub fn connect(context: Arc<ShardContext>, emulation: Option<LinkEmulation>, task: Task) -> Result<Self> {
         let config = ClientConfig { credential: Some(context.credential.clone()), ..ClientConfig::default() };
         let driver = Driver::new(context.get_network().clone(), config, emulation)?;
-        Ok(Self { context, driver, call: None, resume_height: None, gap_wait: IDLE_WAIT, task })
+        Ok(Self {
+            context,
+            driver,
+            call: None,
+            resume_height: None,
+            snapshot_header: None,
+            gap_wait: IDLE_WAIT,
+            task,
+        })
     }
 
     /// Stores segments until an error occurs or no validator has the next block.
@@ -67,11 +81,19 @@ impl BlockFollower {
         self.context.repair_end_height.store(height.0, Ordering::Relaxed);
     }
 
-    /// Lets repairs store the oldest blocks that validators do have, and continues after those.
+    /// Continues after the newest snapshot if that covers the gap, since a restore needs every later block. Otherwise it lets
+    /// repairs store the oldest unarchived blocks that validators do have, and continues after those.
     fn skip_gap(&mut self, gap_height: Height) -> Result<()> {
         tracing::error!(height = %gap_height, "no validator has the next block");
         self.task.record_result(false);
         self.context.count_gaps(1);
+        let snapshot = self.context.archive.find_newest_snapshot()?;
+        let header = snapshot.and_then(|snapshot| snapshot.headers.get(self.context.shard.index()).cloned());
+        if let Some(header) = header.filter(|header| header.height >= gap_height) {
+            self.set_resume_height(header.height.saturating_add(1));
+            self.snapshot_header = Some(header);
+            return Ok(());
+        }
         self.context.has_repaired.store(false, Ordering::Relaxed);
         self.context.repair_end_height.store(u64::MAX, Ordering::Relaxed);
         let deadline = Instant::now() + self.gap_wait;
@@ -114,14 +136,20 @@ impl BlockFollower {
         }
     }
 
-    /// Returns the height of a block that no validator has, once all before it are stored.
+    /// Returns the height of a block that no validator has, once all before it are stored. It also stores them before it
+    /// returns the error of a download, since they may be the last copies.
     fn store_segments<'scope>(&mut self, scope: &'scope Scope<'scope, '_>) -> Result<Height> {
         // The height of the first of `blocks`, which are in no upload yet.
         let mut first_height = self.resume_height.map_or_else(|| self.find_archive_end(), Ok)?;
         self.set_resume_height(first_height);
-        let mut parent = self.context.get_segments().read_header_hash(first_height - 1)?;
+        let snapshot_header =
+            self.snapshot_header.as_ref().filter(|header| header.height == first_height - 1);
+        let mut parent = (self.context.get_segments().read_header_hash(first_height - 1)?)
+            .or(snapshot_header.map(BlockHeader::compute_hash));
         let (mut blocks, mut upload) = (Vec::new(), None::<Upload>);
-        let (started_at, mut uploaded_at, mut is_at_gap) = (Instant::now(), None::<Instant>, false);
+        let (started_at, mut uploaded_at) = (Instant::now(), None::<Instant>);
+        // Why the download has ended: a gap, or an error.
+        let (mut download_result, mut gap_deadline) = (None::<Result<()>>, started_at + GAP_TIMEOUT);
         loop {
             let fitting_count = self.context.get_segments().count_fitting_blocks(first_height, &blocks);
             let is_small = blocks.iter().map(Vec::len).sum::<usize>() < SMALL_SEGMENT_BYTES;
@@ -129,20 +157,25 @@ impl BlockFollower {
             let is_stopping = self.context.is_stopping.load(Ordering::Relaxed);
             let due_at =
                 uploaded_at.filter(|_| !is_stopping).map_or_else(Instant::now, |time| time + interval);
-            let is_due =
-                is_at_gap || fitting_count < blocks.len() || !blocks.is_empty() && due_at <= Instant::now();
+            let is_due = download_result.is_some()
+                || fitting_count < blocks.len()
+                || !blocks.is_empty() && due_at <= Instant::now();
             if let Some((thread, end_height)) = upload.take_if(|(thread, _)| is_due || thread.is_finished()) {
                 thread.join().map_err(|_| anyhow!("an upload has panicked"))??;
                 self.set_resume_height(end_height);
                 self.task.record_result(true);
             }
-            if is_due && blocks.is_empty() {
-                return Ok(first_height);
+            if let Some(result) = download_result.take_if(|_| blocks.is_empty()) {
+                return result.map(|()| first_height);
             }
             if is_due {
                 let (context, segment): (_, Vec<_>) =
                     (self.context.clone(), blocks.drain(..fitting_count).collect());
-                let thread = scope.spawn(move || context.publish_segment(first_height, &segment));
+                let (task, span) = (self.task.clone(), tracing::Span::current());
+                let thread = scope.spawn(move || {
+                    let _span = span.entered();
+                    retry_until_success(&task, || context.publish_segment(first_height, &segment))
+                });
                 first_height += fitting_count as u64;
                 (upload, uploaded_at) = (Some((thread, first_height)), Some(Instant::now()));
                 continue;
@@ -150,17 +183,24 @@ impl BlockFollower {
             let (next_height, is_idle) =
                 (first_height + blocks.len() as u64, blocks.is_empty() && upload.is_none());
             self.context.next_height.store(next_height.0, Ordering::Relaxed);
-            let page = self.receive_page(next_height, if is_idle { IDLE_WAIT } else { POLL_INTERVAL })?;
-            is_at_gap = page.is_none();
-            let page = page.unwrap_or_default();
-            if is_idle
-                && !is_at_gap
-                && page.is_empty()
-                && uploaded_at.map_or(started_at, |_| due_at).elapsed() > IDLE_WAIT
-            {
+            let page = self.receive_page(next_height, if is_idle { IDLE_WAIT } else { POLL_INTERVAL });
+            let append = |page: Vec<_>| Ok((append_page(&mut blocks, &mut parent, &page)?, page));
+            let (page_bytes, page) = match page.and_then(|page| page.map(append).transpose()) {
+                Ok(Some(appended)) => appended,
+                result => {
+                    download_result = Some(result.map(drop));
+                    continue;
+                }
+            };
+            let is_waiting = is_idle && page.is_empty();
+            if is_waiting && self.context.unarchived_height.load(Ordering::Relaxed) > next_height.0 {
+                download_result = (gap_deadline <= Instant::now()).then_some(Ok(()));
+                continue;
+            }
+            gap_deadline = Instant::now() + GAP_TIMEOUT;
+            if is_waiting && uploaded_at.map_or(started_at, |_| due_at).elapsed() > IDLE_WAIT {
                 self.task.record_result(true);
             }
-            let page_bytes = append_page(&mut blocks, &mut parent, &page)?;
             self.context.next_height.store(next_height.0 + page.len() as u64, Ordering::Relaxed);
             if (1..FULL_PAGE_BYTES).contains(&page_bytes) && page.len() < FULL_PAGE_BLOCK_COUNT {
                 std::thread::sleep(POLL_INTERVAL.min(due_at.saturating_duration_since(Instant::now())));

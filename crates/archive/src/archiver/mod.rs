@@ -40,6 +40,20 @@ const STOP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The longest wait for the last segments at a stop.
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// Repeats `run_step` after any error but a refused credential or an outdated genesis.
+fn retry_until_success(task: &Task, mut run_step: impl FnMut() -> Result<()>) -> Result<()> {
+    loop {
+        match run_step() {
+            Err(error) if !error.is::<CredentialError>() && !error.is::<OutdatedGenesis>() => {
+                task.record_result(false);
+                tracing::warn!("{error:#}; retrying");
+                std::thread::sleep(RETRY_DELAY);
+            }
+            result => return result,
+        }
+    }
+}
+
 /// Repeats `run_step` on a new thread, until the validators refuse the credential or genesis is outdated.
 fn spawn_worker(
     name: &str,
@@ -51,16 +65,8 @@ fn spawn_worker(
     std::thread::Builder::new().name(format!("{name}-{shard}")).spawn(move || {
         let _span = tracing::error_span!("archiver", %shard).entered();
         loop {
-            match run_step() {
-                Ok(()) => {}
-                Err(error) if error.is::<CredentialError>() || error.is::<OutdatedGenesis>() => {
-                    return fatal_errors.send(error);
-                }
-                Err(error) => {
-                    task.record_result(false);
-                    tracing::warn!("{error:#}; retrying");
-                    std::thread::sleep(RETRY_DELAY);
-                }
+            if let Err(error) = retry_until_success(&task, &mut run_step) {
+                return fatal_errors.send(error);
             }
         }
     })?;
@@ -80,6 +86,10 @@ fn prepare_backlog_round(
     let mut uncertified = UncertifiedBlocks::new(context.clone());
     Ok(move || {
         let backlogs = committee.collect_backlogs(BACKLOG_INTERVAL)?;
+        let mut heights = Vec::from_iter(backlogs.values().filter_map(|backlog| backlog.first_height));
+        heights.sort_unstable();
+        let unarchived_height = heights.iter().nth_back(weak_quorum - 1).map_or(0, |height| height.0);
+        context.unarchived_height.store(unarchived_height, Ordering::Relaxed);
         committee.confirm_start(|| context.archive.record_start())?;
         // One failure must not block the other work.
         (uncertified.run_round(&mut committee))

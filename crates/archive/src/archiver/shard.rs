@@ -23,6 +23,8 @@ pub struct ShardContext {
     pub repair_end_height: AtomicU64,
     /// The first block that the follower has not received.
     pub next_height: AtomicU64,
+    /// The unarchived blocks of f+1 validators start at this height or above, by their last backlogs.
+    pub unarchived_height: AtomicU64,
     /// Set by a repair. It ends the follower's wait at a gap.
     pub has_repaired: AtomicBool,
     /// Set before the process exits. The follower then stores its blocks at once.
@@ -48,6 +50,7 @@ impl ShardContext {
             shard,
             repair_end_height: 0.into(),
             next_height: 0.into(),
+            unarchived_height: 0.into(),
             has_repaired: false.into(),
             is_stopping: false.into(),
             has_recorded_restores,

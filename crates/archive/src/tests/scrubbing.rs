@@ -51,8 +51,11 @@ fn newest_snapshot_is_reported_with_the_age_of_the_next_block() {
         (read_metric(&status, "snapshot_height"), read_metric(&status, "snapshot_lag_seconds") > 0)
     };
     let blocks = fixture.build_blocks(1..4);
-    fixture.store_blocks(1, &blocks[..2]);
     assert_eq!(read_gauges(), (0, false));
+    fixture.store_blocks(2, &blocks[1..2]);
+    assert_eq!(read_gauges(), (0, true));
+    fixture.store_blocks(1, &blocks[..1]);
+    assert_eq!(read_gauges(), (0, true));
     let mut writer =
         fixture.archive.create_snapshot(vec![BlockHeader { height: Height(2), ..Default::default() }]);
     writer.write_all(b"state").unwrap();
@@ -72,6 +75,7 @@ fn snapshots_of_one_ledger_time_are_ordered_by_height() {
         writer.finish(&credential).unwrap();
         assert_eq!(fixture.archive.find_newest_snapshot().unwrap().unwrap().headers[0].height, height);
     }
-    let snapshots = fixture.archive.list_snapshots(0, credential.secret_key.public_key()).unwrap();
+    let snapshots =
+        fixture.archive.list_snapshots(0, |signer| signer == credential.secret_key.public_key()).unwrap();
     assert!(snapshots.iter().map(|snapshot| snapshot.headers[0].height.0).eq((1..=8).rev()));
 }

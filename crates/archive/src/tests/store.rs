@@ -177,7 +177,7 @@ fn unmounted_archive_shows_no_absence() {
             archive.find_last_height(SHARD).is_ok(),
             archive.find_next_segment(SHARD, Height(1)).is_ok(),
             archive.list_snapshot_times().is_ok(),
-            archive.list_snapshots(0, derive_key("archiver").public_key()).is_ok(),
+            archive.list_snapshots(0, |signer| signer == derive_key("archiver").public_key()).is_ok(),
         ]
     };
     assert_eq!(list_successes(), [true; 6]);

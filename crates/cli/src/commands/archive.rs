@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use mojave_archive::{Archive, ArchiveLocation, ShardReport, verify_shard};
-use mojave_restore::store_snapshot;
+use mojave_crypto::PublicKey;
+use mojave_restore::{SnapshotSource, store_snapshot};
 use mojave_types::Height;
 
 use super::archiver::choose_location;
@@ -38,6 +39,9 @@ struct SnapshotArguments {
     /// Take the state from the validators, so that a restore needs no block that the archive has lost
     #[arg(long)]
     from_validators: bool,
+    /// Also continue from a snapshot of this key. Pass the previous key once after a renewal of the credential
+    #[arg(long, value_name = "PUBLIC_KEY", conflicts_with = "from_validators")]
+    snapshot_signer: Option<PublicKey>,
     #[command(flatten)]
     network: NetworkArguments,
 }
@@ -76,7 +80,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
 }
 
 fn take_snapshot(
-    SnapshotArguments { archive, from_validators, network: options }: SnapshotArguments,
+    SnapshotArguments { archive, from_validators, snapshot_signer, network: options }: SnapshotArguments,
 ) -> Result<()> {
     let (network, directory) = (options.load_network()?, options.get_directory());
     let credential = (options.credential.load_credential(&network, directory)?)
@@ -84,8 +88,12 @@ fn take_snapshot(
     let location = choose_location(archive, directory)?;
     // The log tells the operator when to pause the clients, and when they may continue.
     crate::logging::configure_logging().with_ansi(false).init();
+    let source = match from_validators {
+        true => SnapshotSource::Validators,
+        false => SnapshotSource::Archive { previous_signer: snapshot_signer },
+    };
     let report = run_replay(|show_progress| {
-        store_snapshot(&network, &location, &credential, directory, from_validators, show_progress)
+        store_snapshot(&network, &location, &credential, directory, source, show_progress)
     })?;
     let mut lines = describe_start(&report.start);
     lines.push(format!(

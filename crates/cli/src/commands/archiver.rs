@@ -7,7 +7,7 @@ use mojave_archive::{Archive, ArchiveLocation, run_archiver};
 use mojave_client::{LinkEmulation, load_credential};
 use mojave_node::Interrupt;
 
-use super::planner::{MonitorArguments, exit_at_end_of_input};
+use super::planner::MonitorArguments;
 use crate::credential::CredentialArguments;
 use crate::session::{load_network, locate_network};
 
@@ -27,7 +27,7 @@ pub struct Arguments {
     credential: CredentialArguments,
     #[command(flatten)]
     monitor: MonitorArguments,
-    /// Exit when standard input is closed
+    /// Stop as at SIGTERM when standard input is closed
     #[arg(long)]
     supervised: bool,
     /// Delay what the archiver sends: round trip in ms, jitter in ms, loss in percent. Test networks only
@@ -47,11 +47,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
         .context("pass --credential with a file from `mojave credential issue --archiver`")?;
     let location = choose_location(arguments.archive, directory)?;
     crate::logging::configure_logging().with_ansi(false).init();
-    if arguments.supervised {
-        exit_at_end_of_input();
-    }
     let status = arguments.monitor.start_monitor("archiver")?;
     let interrupt = Interrupt::install_without_hangup()?;
+    if arguments.supervised {
+        interrupt.set_at_end_of_input();
+    }
     run_archiver(
         Archive::open(&location, network)?,
         load_credential(path)?,

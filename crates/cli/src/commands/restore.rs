@@ -102,6 +102,7 @@ fn describe_shard(
 
 fn describe_report(report: &Report) -> String {
     let mut lines = describe_start(&report.start);
+    lines.extend(report.start.describe_untrusted_snapshot());
     lines.extend(report.shards.iter().flat_map(|shard| describe_shard(shard, report)));
     if report.shards.iter().any(|shard| shard.may_have_later_blocks) {
         lines.push(

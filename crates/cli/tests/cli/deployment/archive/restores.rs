@@ -354,9 +354,46 @@ fn snapshot_of_a_trusted_key_replaces_the_blocks_before_it() {
 }
 
 #[test]
-fn archiver_stores_the_blocks_that_it_has_fetched_when_it_is_terminated() {
+fn snapshot_of_a_renewed_credential_continues_from_that_of_the_previous_one() {
     let _lock = lock_machine();
     let mut fixture = Fixture::create_with_wallets();
+    let root = fixture.get_path("");
+    let snapshot = "archive snapshot --network h1 --archive storage/bucket/ledger --credential";
+    fixture.settle_transfer(0, 1);
+    fixture.wait_until_archived();
+    let first_report = Shell(&root).run(&format!("{snapshot} archiver.credential.key"));
+    let signer = first_report["signer"].as_str().unwrap();
+    for name in ["first", "second"] {
+        fixture.deployment.run_command(&format!("credential issue {name} --archiver --network h1"));
+    }
+    let start = &Shell(&root).run(&format!("{snapshot} first.credential.key"))["start"];
+    assert!(start["snapshot_time_ms"].is_null() && start["untrusted_signers"][0] == signer, "{start}");
+    let report = Shell(&root).run(&format!("{snapshot} second.credential.key --snapshot-signer {signer}"));
+    assert!(report["start"]["snapshot_time_ms"].is_u64() && report["signer"] != signer, "{report}");
+}
+
+#[test]
+fn archiver_stores_the_blocks_that_it_has_fetched_when_it_is_terminated() {
+    let _lock = lock_machine();
+    assert_archiver_stores_fetched_blocks(Fixture::create_with_wallets(), |id| send_signal(id, Signal::TERM));
+}
+
+#[test]
+fn supervised_archiver_stores_the_blocks_that_it_has_fetched_when_its_input_ends() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_with_wallets();
+    let input_path = fixture.get_path("input");
+    assert!(Command::new("mkfifo").arg(&input_path).status().unwrap().success());
+    fixture.archiver = None;
+    let script =
+        r#"exec "$0" archiver --supervised --network h1 --credential archiver.credential.key < input"#;
+    fixture.archiver = Some(fixture.start_script("archiver", script));
+    let input = fs::File::create(input_path).unwrap();
+    assert_archiver_stores_fetched_blocks(fixture, |_| drop(input));
+}
+
+/// `stop_archiver` takes the archiver's process id.
+fn assert_archiver_stores_fetched_blocks(mut fixture: Fixture, stop_archiver: impl FnOnce(u32)) {
     fixture.settle_transfer(0, 2);
     wait_until("the archive has a segment", || !fixture.list_segments(0).is_empty());
     // The next segment is due 8 s after that one.
@@ -364,7 +401,7 @@ fn archiver_stores_the_blocks_that_it_has_fetched_when_it_is_terminated() {
     let height = fixture.client.read_shard(ShardId(0), Query::Header).wait().unwrap().height;
     std::thread::sleep(Duration::from_secs(5));
     let mut archiver = fixture.archiver.take().unwrap();
-    send_signal(archiver.child.id(), Signal::TERM);
+    stop_archiver(archiver.child.id());
     let exit_status = archiver.child.wait().unwrap();
     let archive = fixture.open_archive(fixture.client.network().clone());
     assert!(archive.find_last_height(ShardId(0)).unwrap() >= height);

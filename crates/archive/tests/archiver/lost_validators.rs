@@ -1,0 +1,115 @@
+//! The archiver after the loss of more than f validators.
+
+use std::fs;
+
+use mojave_monitor::ServiceStatus;
+
+use super::*;
+
+fn start_archiver(directory: &TempDir, network: Arc<Network>) -> (Archive, ServiceStatus) {
+    let location = ArchiveLocation::Directory(directory.path().to_owned());
+    let [writer, reader] = [(); 2].map(|()| Archive::open(&location, network.clone()).unwrap());
+    let credential = ClientCredential { secret_key: derive_key("operator"), signed: None };
+    let status = ServiceStatus::default();
+    let archiver_status = status.clone();
+    std::thread::spawn(move || run_archiver(writer, credential, None, &archiver_status, || false));
+    (reader, status)
+}
+
+impl MockCommittee {
+    /// Drops all messages until the first request for blocks.
+    fn wait_for_follower(&mut self) {
+        let is_block_query =
+            |(_, message): &(Peer, ClientMessage)| matches!(message, ClientMessage::GetBlocks { .. });
+        while !(0..4).any(|index| self.receive_messages(index).iter().any(is_block_query)) {
+            self.endpoints.iter_mut().for_each(|endpoint| endpoint.flush());
+        }
+    }
+
+    /// Answers like correct validators that have the blocks from `oldest_height` on, and have confirmed those below
+    /// `unarchived_height`, until `is_done` holds.
+    fn serve_until(
+        &mut self,
+        [oldest_height, unarchived_height]: [u64; 2],
+        description: &str,
+        is_done: impl Fn() -> bool,
+    ) {
+        let (deadline, next_height) =
+            (Instant::now() + Duration::from_secs(120), Some(Height(oldest_height)));
+        while !is_done() {
+            assert!(Instant::now() < deadline, "timeout while waiting until {description}");
+            for index in 0..self.endpoints.len() {
+                for (client, message) in self.receive_messages(index) {
+                    let reply = match message {
+                        ClientMessage::Archive(ArchiveRequest::GetBacklog) => {
+                            let backlog = Backlog {
+                                has_archive: true,
+                                first_height: Some(Height(unarchived_height)),
+                                roots: Vec::new(),
+                            };
+                            ServerMessage::Archive(ArchiveReply::Backlog(backlog))
+                        }
+                        ClientMessage::GetBlocks { id, first_height } if first_height.0 < oldest_height => {
+                            ServerMessage::BlocksUnavailable { id, next_height }
+                        }
+                        ClientMessage::GetBlocks { id, first_height } if first_height.0 <= LAST_HEIGHT => {
+                            ServerMessage::Blocks {
+                                id,
+                                blocks: self.blocks[first_height.0 as usize - 1..].to_vec(),
+                            }
+                        }
+                        _ => continue,
+                    };
+                    self.endpoints[index].send(client, Lane::Data, &encode(&reply));
+                }
+                self.endpoints[index].flush();
+            }
+        }
+    }
+}
+
+fn has_last_block(archive: &Archive) -> bool {
+    archive.find_last_height(SHARD).is_ok_and(|height| height.0 == LAST_HEIGHT)
+}
+
+#[test]
+fn failed_upload_is_repeated_without_the_validators() {
+    let (directory, (mut committee, network)) = (TempDir::new().unwrap(), MockCommittee::start());
+    let root = directory.path().join(network.id.to_string());
+    let (archive, status) = start_archiver(&directory, network);
+    committee.wait_for_follower();
+    // A file in place of the directory fails each upload.
+    fs::write(root.join("segments"), "").unwrap();
+    committee.serve_until([1; 2], "an upload has failed", || {
+        let text = status.build_report().encode_metrics("archiver");
+        text.lines().any(|line| {
+            line.contains(r#"task_failures_total{task="store_blocks_0"}"#)
+                && line.rsplit(' ').next().unwrap().parse::<f64>().unwrap() > 0.0
+        })
+    });
+    committee.endpoints.truncate(1);
+    fs::remove_file(root.join("segments")).unwrap();
+    committee.serve_until([LAST_HEIGHT + 1; 2], "the fetched blocks are stored", || has_last_block(&archive));
+}
+
+#[test]
+fn blocks_of_f_plus_1_survivors_are_stored_after_a_gap() {
+    let (directory, (mut committee, network)) = (TempDir::new().unwrap(), MockCommittee::start());
+    committee.endpoints.truncate(2);
+    let (archive, _) = start_archiver(&directory, network);
+    committee.serve_until([5; 2], "the blocks after the gap are stored", || has_last_block(&archive));
+    assert_eq!(archive.read_verified_blocks(SHARD, Height(5)).unwrap().len(), 8);
+}
+
+#[test]
+fn confirmed_blocks_after_the_snapshot_are_stored_again_after_a_gap() {
+    let (directory, (mut committee, network)) = (TempDir::new().unwrap(), MockCommittee::start());
+    let (archive, _) = start_archiver(&directory, network);
+    committee.wait_for_follower();
+    let header = decode::<CertifiedBlock>(&committee.blocks[5]).unwrap().certificate.header;
+    let credential = ClientCredential { secret_key: derive_key("operator"), signed: None };
+    archive.create_snapshot(vec![header]).finish(&credential).unwrap();
+    committee.endpoints.truncate(2);
+    committee.serve_until([5, 10], "the blocks after the gap are stored", || has_last_block(&archive));
+    assert_eq!(archive.read_verified_blocks(SHARD, Height(7)).unwrap().len(), 6);
+}
