@@ -9,6 +9,7 @@ mod error;
 mod eviction;
 mod extract;
 mod guard;
+mod long_polls;
 mod overview;
 mod page_reads;
 mod readiness;

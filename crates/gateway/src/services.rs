@@ -14,6 +14,7 @@ use tokio::sync::Semaphore;
 use crate::access::CallerId;
 use crate::admission::Admission;
 use crate::error::{ApiError, Code};
+use crate::long_polls::LongPolls;
 use crate::overview::Monitor;
 use crate::page_reads::LightPageReads;
 
@@ -44,6 +45,7 @@ pub struct Services {
     light_page_reads: LightPageReads,
     index: Option<IndexReader>,
     index_slots: Arc<Semaphore>,
+    pub long_polls: LongPolls,
     max_index_lag: Duration,
 }
 
@@ -66,6 +68,7 @@ impl Services {
             light_page_reads: LightPageReads::default(),
             index,
             index_slots: Arc::new(Semaphore::new(MAX_INDEX_QUERIES)),
+            long_polls: LongPolls::new(MAX_INDEX_QUERIES * 3 / 8, INDEX_POLL_INTERVAL),
             max_index_lag,
         }
     }

@@ -13,9 +13,9 @@ use super::books::TimeRangeQuery;
 use super::parameters::WaitQuery;
 use super::requests::RequestState;
 use super::tickets::{TicketId, TicketPath};
-use crate::error::ErrorResponses;
+use crate::error::{ApiError, ErrorResponses};
 use crate::extract::{Path, Query};
-use crate::services::{ApiResult, INDEX_POLL_INTERVAL, State};
+use crate::services::{ApiResult, State};
 use crate::text::{AccountId, Decimal, OpaqueCursor, PageLimit, RequestId};
 
 type TextCursor = OpaqueCursor<Cursor>;
@@ -266,7 +266,7 @@ pub async fn wait_for_changes(
 ) -> ApiResult<EntryPage> {
     let deadline = Instant::now() + wait.get_duration()?;
     let (cursor, limit) = page.into_parts();
-    loop {
+    let read_page = || async {
         let page = services
             .query_index(move |index| match filter {
                 Some(filter) => index.list_filtered_changes(filter, cursor, limit),
@@ -276,11 +276,10 @@ pub async fn wait_for_changes(
         if page.entries.is_empty() {
             services.require_current_index(&page.shards).await?;
         }
-        if !page.entries.is_empty() || Instant::now() >= deadline {
-            return Ok(Json(page.into()));
-        }
-        tokio::time::sleep_until(deadline.min(Instant::now() + INDEX_POLL_INTERVAL)).await;
-    }
+        Ok::<_, ApiError>(page)
+    };
+    let page = services.long_polls.repeat_query(deadline, read_page, |page| page.entries.is_empty()).await?;
+    Ok(Json(page.into()))
 }
 
 #[derive(Serialize, ToSchema)]

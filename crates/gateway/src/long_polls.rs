@@ -1,0 +1,84 @@
+//! Repeats the queries of calls that wait for a change, within a share of the database's connections.
+
+use std::time::Duration;
+
+use tokio::sync::Semaphore;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+pub struct LongPolls {
+    /// They are separate, so that idle calls do not delay a reader that has entries to fetch.
+    first_query_slots: Semaphore,
+    repetition_slots: Semaphore,
+    interval: Duration,
+}
+
+impl LongPolls {
+    pub fn new(slot_count: usize, interval: Duration) -> Self {
+        Self {
+            first_query_slots: Semaphore::new(slot_count),
+            repetition_slots: Semaphore::new(slot_count),
+            interval,
+        }
+    }
+
+    /// Runs `query` until its result is not empty or `deadline` has passed, and returns the last result. The first query
+    /// runs at `deadline` even without a slot.
+    pub async fn repeat_query<T, E, F: Future<Output = Result<T, E>>>(
+        &self,
+        deadline: Instant,
+        query: impl Fn() -> F,
+        is_empty: impl Fn(&T) -> bool,
+    ) -> Result<T, E> {
+        let slot = timeout_at(deadline, self.first_query_slots.acquire()).await;
+        let mut result = query().await?;
+        drop(slot);
+        while is_empty(&result) && Instant::now() < deadline {
+            sleep_until(deadline.min(Instant::now() + self.interval)).await;
+            let Ok(_slot) = timeout_at(deadline, self.repetition_slots.acquire()).await else { break };
+            result = query().await?;
+        }
+        Ok(result)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use futures_util::future::join_all;
+
+    use super::*;
+
+    const INTERVAL: Duration = Duration::from_millis(100);
+
+    /// Runs 100 polls whose third query has a result. Returns their query counts, and the most concurrent queries.
+    async fn run_polls(timeout: Duration) -> (Vec<u32>, u32) {
+        let (polls, deadline) = (LongPolls::new(8, INTERVAL), Instant::now() + timeout);
+        let (active_count, max_active_count) = (Cell::new(0), Cell::new(0));
+        let results = join_all((0..100).map(|_| async {
+            let query_count = Cell::new(0);
+            let query = || async {
+                query_count.set(query_count.get() + 1);
+                active_count.set(active_count.get() + 1);
+                max_active_count.set(max_active_count.get().max(active_count.get()));
+                tokio::time::sleep(INTERVAL).await;
+                active_count.set(active_count.get() - 1);
+                Ok::<_, ()>(query_count.get())
+            };
+            polls.repeat_query(deadline, query, |count| *count < 3).await.unwrap()
+        }));
+        (results.await, max_active_count.get())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn queries_take_turns_within_their_slots() {
+        assert_eq!(run_polls(1000 * INTERVAL).await, (vec![3; 100], 16));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn poll_without_a_slot_returns_its_first_result_at_the_deadline() {
+        let (query_counts, _) = run_polls(INTERVAL * 5 / 2).await;
+        assert_eq!(query_counts.iter().filter(|count| **count == 1).count(), 92);
+        assert_eq!(run_polls(Duration::ZERO).await, (vec![1; 100], 100));
+    }
+}
