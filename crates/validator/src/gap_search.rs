@@ -3,18 +3,22 @@
 //! A state sync leaves a gap on this disk, and so does a time without entries. Without an archive, peers keep those blocks
 //! for the retention period. With one, they keep them until a deletion delay after their confirmation, and the archive may
 //! lose them meanwhile. So the search reads the archive's copy of the gap, back to that delay before its end, and
-//! reports a loss to the archiver, which stores those blocks again.
+//! reports a loss to the archiver, which stores those blocks again. An outage of the archiver or a restart makes peers keep
+//! older blocks too, so the search continues for as long as a peer sends the certificate of the next one.
 //!
 //! Jobs do all reading, one at a time.
 
+use std::time::Duration;
+
 use borsh::BorshDeserialize;
 use mojave_types::archive::{ArchiveError, SharedArchive};
-use mojave_types::{BlockHeader, Height, Micros, RetryTimer, ShardId};
+use mojave_types::{Backoff, BlockHeader, Height, Micros, RetryTimer, ShardId, ValidatorIndex, ValidatorSet};
 
 use crate::chain::Chain;
 use crate::config::Config;
 use crate::confirmations::{LISTING_BACKOFF, READ_BYTES_PER_US};
 use crate::effect::{JobQueue, JobResult};
+use crate::message::PeerMessage;
 use crate::outbox::Outbox;
 use crate::stored_blocks::StoredBlocks;
 
@@ -23,6 +27,18 @@ const MAX_BLOCKS_PER_JOB: u64 = 256;
 const MAX_REPAIR_DURATION: Micros = 600_000_000;
 /// A backlog names only one block, so a loss that nobody can repair must not displace the own blocks for longer.
 const REPORT_DURATION: Micros = 120_000_000;
+/// A peer that lacks the requested certificate does not reply, so the search ends after this many requests.
+const MAX_PROBE_ATTEMPTS: u32 = 5;
+const PROBE_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(1));
+
+/// The requests for the certificate of the block at the cursor.
+#[derive(Default)]
+struct PeerProbe {
+    timer: RetryTimer,
+    responders: ValidatorSet,
+    /// Whether `responders` has reached the required size.
+    is_confirmed: bool,
+}
 
 #[derive(Clone, Copy, Default)]
 struct Cursor {
@@ -122,6 +138,10 @@ pub(crate) struct GapSearch {
     /// The first confirmation of a later block after every peer's second read of that one.
     repair_started_at: Option<Micros>,
     confirmed_height: Height,
+    probe: PeerProbe,
+    /// When this search sent its first probe.
+    first_probe_at: Option<Micros>,
+    weak_quorum: usize,
 }
 
 impl GapSearch {
@@ -141,6 +161,9 @@ impl GapSearch {
             reported_at: None,
             repair_started_at: None,
             confirmed_height: Height(0),
+            probe: PeerProbe::default(),
+            first_probe_at: None,
+            weak_quorum: config.network.committee_size.weak_quorum(),
         }
     }
 
@@ -149,14 +172,40 @@ impl GapSearch {
         self.retry_timer.deadline = None;
     }
 
+    /// One peer may have the last copy. A deletion delay after the first probe it takes f+1, which bounds the reads that
+    /// faulty peers can cause. So the certificate of `height` needs no verification.
+    pub fn handle_certificate(&mut self, from: ValidatorIndex, height: Height, now: Micros) {
+        if let Some(time) = self.first_probe_at.filter(|_| height == self.cursor.height) {
+            self.probe.responders.insert(from);
+            self.probe.is_confirmed |= now.saturating_sub(time) / 1000 < self.deletion_delay_ms
+                || self.probe.responders.len() >= self.weak_quorum;
+        }
+    }
+
+    /// Sends the probe if it is due, and returns whether its last attempt has timed out.
+    fn poll_probe(&mut self, outbox: &mut Outbox, now: Micros) -> bool {
+        let (timer, height) = (&mut self.probe.timer, self.cursor.height);
+        if outbox.poll_timer(timer.deadline.unwrap_or(0), now) {
+            if timer.attempt_count >= MAX_PROBE_ATTEMPTS {
+                return true;
+            }
+            outbox.broadcast(PeerMessage::GetCertificate { certified: height - 1, executed: height });
+            timer.start_attempt(PROBE_BACKOFF, now);
+            outbox.schedule_poll(timer.deadline);
+            self.first_probe_at.get_or_insert(now);
+        }
+        false
+    }
+
     fn set_cursor(&mut self, cursor: Cursor, chain: &mut Chain) {
         self.cursor = if cursor.height > self.restored_height { cursor } else { Cursor::default() };
         chain.blocks.missing_height = self.cursor.height;
         chain.blocks.lost_height = None;
         (self.retry_timer, self.missed_at, self.reported_at, self.repair_started_at) = Default::default();
+        self.probe = PeerProbe::default();
     }
 
-    /// Returns whether no peer has the block at the cursor or an earlier one, as far as the archive lacks them.
+    /// Returns whether the block at the cursor is old enough for peers to have deleted it.
     fn is_complete(&self, now: Micros) -> bool {
         let Cursor { next_time_ms, gap_end_time_ms, .. } = self.cursor;
         let (end_time_ms, duration_ms) = match self.archive {
@@ -181,15 +230,23 @@ impl GapSearch {
             && now.saturating_sub(*self.repair_started_at.get_or_insert(now)) >= MAX_REPAIR_DURATION
     }
 
-    pub fn poll(&mut self, chain: &mut Chain, outbox: &mut Outbox, now: Micros) {
+    pub fn poll(&mut self, chain: &mut Chain, is_ready: bool, outbox: &mut Outbox, now: Micros) {
         let height = chain.blocks.missing_height;
         if height != self.cursor.height {
             // It bounds the time of the gap until a stored block follows it.
             let next_time_ms = chain.tip.as_ref().map(|tip| tip.certificate.header.ledger_time_ms);
             self.set_cursor(Cursor { height, next_time_ms, gap_end_time_ms: None }, chain);
+            self.first_probe_at = None;
         }
-        if self.observe_confirmation(chain.blocks.confirmed_height, now) || self.is_complete(now) {
+        if self.observe_confirmation(chain.blocks.confirmed_height, now) {
             self.set_cursor(Cursor::default(), chain);
+        }
+        if self.is_complete(now) && !self.probe.is_confirmed {
+            // A validator that is not ready may be disconnected from its peers.
+            if self.archive.is_none() || (is_ready && self.poll_probe(outbox, now)) {
+                self.set_cursor(Cursor::default(), chain);
+            }
+            return;
         }
         if self.reported_at.is_some_and(|time| now.saturating_sub(time) >= REPORT_DURATION) {
             chain.blocks.lost_height = None;

@@ -220,6 +220,7 @@ impl Validator {
                 certification.handle_request(from, (certified, executed), chain, outbox, now)
             }
             PeerMessage::Certificate(certificate) => {
+                self.gap_search.handle_certificate(from.index, certificate.header.height, now);
                 certification.handle_certificate(from.index, *certificate, outbox, now)
             }
             PeerMessage::Bundle { mut bundle, purpose } if self.readiness.is_ready => {

@@ -159,7 +159,7 @@ impl Validator {
                 now,
             );
         }
-        self.gap_search.poll(&mut self.pipeline.chain, &mut self.outbox, now);
+        self.gap_search.poll(&mut self.pipeline.chain, self.readiness.is_ready, &mut self.outbox, now);
     }
 
     fn serve_clients(&mut self, now: Micros) {

@@ -390,6 +390,41 @@ fn new_disk_is_not_intact_until_the_archive_has_a_lost_segment_of_its_gap_again(
 }
 
 #[test]
+fn new_disk_is_not_intact_while_a_peer_has_a_lost_segment_from_an_outage_longer_than_the_deletion_delay() {
+    for replaced_indexes in [&[3][..], &[1, 2, 3]] {
+        let mut fixture = Fixture::start(u64::MAX, DELETION_DELAY_MS);
+        fixture.committee.tuning.deletion_delay_ms = DELETION_DELAY_MS;
+        (0..40).for_each(|_| fixture.extend_chain(|_, _| {}));
+        for &index in replaced_indexes {
+            fixture.replace_disk(index);
+            (0..10).for_each(|_| fixture.extend_chain(|_, _| {}));
+            assert!(fixture.committee.get_status(index).is_ready);
+        }
+        fixture.archive.0.lock().unwrap().lost_heights = 3..5;
+        (0..10).for_each(|_| fixture.extend_chain(store_all));
+        assert!(fixture.lacks_unarchived_blocks(3), "only peers have blocks 3 and 4");
+        fixture.archive.0.lock().unwrap().lost_heights = 0..0;
+        fixture.extend_chain(store_all);
+        assert!(!fixture.lacks_unarchived_blocks(3));
+    }
+}
+
+#[test]
+fn new_disk_is_intact_if_no_peer_has_a_lost_segment_older_than_the_deletion_delay() {
+    let mut fixture = Fixture::start(u64::MAX, DELETION_DELAY_MS);
+    fixture.committee.tuning.deletion_delay_ms = DELETION_DELAY_MS;
+    (0..60).for_each(|_| fixture.extend_chain(store_all));
+    // A restart drops the deleted blocks from memory too.
+    (0..3).for_each(|index| fixture.restart_member(index));
+    fixture.committee.run_for_ms(3000);
+    fixture.archive.0.lock().unwrap().lost_heights = 3..5;
+    fixture.replace_disk(3);
+    (0..10).for_each(|_| fixture.extend_chain(store_all));
+    assert!(fixture.committee.get_status(3).is_ready);
+    assert!(!fixture.lacks_unarchived_blocks(3));
+}
+
+#[test]
 fn segment_that_a_running_archiver_does_not_repair_ends_the_wait_after_the_deletion_delay() {
     let mut fixture = replace_disk_after_lost_segment();
     for _ in 0..10 {
