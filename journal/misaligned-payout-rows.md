@@ -9,9 +9,13 @@ or a currency counted as no second reading. Short rows were not examined.
 **Fix.** A row that ends before or after the last named column is refused if the cell that such a shift would make its amount is a number. Text that a delimiter has
 split is detected with every delimiter. `replay` uses the same reader.
 
-**Limit.** A short row is refused only if its numbers would shift into columns that have numbers in other rows, because some programs omit empty cells at the end.
-A row that both splits a value and omits an inner cell, such as `a,2,500` under `to,note,amount`, equals a valid one.
+A model's review found two more cases. A short row is now also refused if no row has the column into which its number would shift, unless that has a name such as `note`.
+And `a,2,500` under `to,note,amount` is refused if the column before the amount is text, by its name or by half of its values, or if the amount has a leading zero.
+
+**Open.** `a,2,500` under `to,quantity,amount` pays 500, although its author may have omitted the quantity. A spreadsheet saves the same bytes for 2 and 500, so no reader can refuse
+one and read the other. The same holds for a short row whose last column is empty or text in the other rows, because Excel omits empty cells at the end.
 
 **Cost.** Valid files of those shapes need a column name, quotes or their last delimiters.
 
-**Test.** `misaligned_row_is_refused_if_another_cell_may_be_its_amount`
+**Tests.** `misaligned_row_is_refused_if_another_cell_may_be_its_amount` and `row_that_may_omit_an_inner_cell_is_refused_without_a_numeric_row_to_compare`.
+`row_that_omits_a_numeric_cell_and_splits_its_amount_is_refused` is expected to fail.

@@ -13,6 +13,8 @@ use crate::amount_text::GROUP_SEPARATORS;
 const MAX_PADDED_DIGITS: usize = 4;
 /// The most letters of a currency that is attached to its number, as in `Rp1`.
 const MAX_PREFIX_LETTERS: usize = 3;
+/// A column with one of these names, or its plural, is expected to have text.
+const TEXT_COLUMN_NAMES: [&str; 7] = ["note", "memo", "comment", "remark", "description", "message", "name"];
 
 fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
@@ -77,22 +79,56 @@ fn find_trailing_integer(cell: &str) -> Option<Vec<&str>> {
     (is_integer && !is_code && letter_count <= MAX_PREFIX_LETTERS).then_some(groups)
 }
 
+/// The cells of one column in all records.
+#[derive(Default)]
+struct ColumnStatistics {
+    has_text_name: bool,
+    number_count: usize,
+    text_count: usize,
+    empty_count: usize,
+}
+
+impl ColumnStatistics {
+    fn new(name: &str) -> Self {
+        let has_text_name = TEXT_COLUMN_NAMES.contains(&name.to_lowercase().trim_end_matches('s'));
+        Self { has_text_name, ..Self::default() }
+    }
+
+    fn count_cell(&mut self, cell: &str) {
+        match cell {
+            "" => self.empty_count += 1,
+            _ if resembles_amount(cell) => self.number_count += 1,
+            _ => self.text_count += 1,
+        }
+    }
+
+    /// Only the name describes a column that every record omits.
+    fn may_have_numbers(&self) -> bool {
+        self.number_count > 0 || (self.text_count + self.empty_count == 0 && !self.has_text_name)
+    }
+
+    fn is_text(&self) -> bool {
+        self.has_text_name || self.text_count >= self.number_count
+    }
+}
+
 pub struct StructureCheck<'a> {
     table: &'a Table<'a>,
     columns: Columns<'a>,
     pub record_count: usize,
     /// Whether all records have the same number of cells.
     is_rectangular: bool,
-    /// For each column up to the last named one, whether it follows the amount and has a number in some record.
-    numeric_columns: Vec<bool>,
+    /// For each column up to the last named one.
+    statistics: Vec<ColumnStatistics>,
 }
 
 impl<'a> StructureCheck<'a> {
     /// Reads all records, and fails if there are more than `max_record_count`.
     pub fn new(table: &'a Table<'a>, columns: Columns<'a>, max_record_count: usize) -> Result<Self> {
-        let numeric_columns = vec![false; table.header.count_used_cells()];
+        let names = table.header.list_cells().take(table.header.count_used_cells());
+        let statistics = names.map(ColumnStatistics::new).collect();
         let (mut check, mut first_cell_count) =
-            (Self { table, columns, record_count: 0, is_rectangular: true, numeric_columns }, None);
+            (Self { table, columns, record_count: 0, is_rectangular: true, statistics }, None);
         table.visit_records(|record| {
             check.record_count += 1;
             ensure!(
@@ -101,18 +137,24 @@ impl<'a> StructureCheck<'a> {
             );
             check.is_rectangular &=
                 *first_cell_count.get_or_insert(record.count_cells()) == record.count_cells();
-            let columns = check.numeric_columns.iter_mut().zip(record.list_cells());
-            for (is_numeric, cell) in columns.skip(table.split_indexes().1 + 1) {
-                *is_numeric = *is_numeric || resembles_amount(cell);
+            for (column, cell) in check.statistics.iter_mut().zip(record.list_cells()) {
+                column.count_cell(cell);
             }
             Ok(())
         })?;
         Ok(check)
     }
 
-    /// Returns whether the delimiter after `cells[index]` may be part of a value. A quoted cell is `None`.
-    fn can_join(&self, cells: &[Option<&str>], index: usize, has_padded_cells: bool) -> bool {
-        let (account_indexes, amount_index) = self.table.split_indexes();
+    /// Returns whether the delimiter after `cells[index]` may be part of a value. A quoted cell is `None`. The amount
+    /// starts at `amount_index`.
+    fn can_join(
+        &self,
+        cells: &[Option<&str>],
+        index: usize,
+        amount_index: usize,
+        has_padded_cells: bool,
+    ) -> bool {
+        let (account_indexes, _) = self.table.split_indexes();
         let (Some(left), Some(right)) = (cells[index], cells[index + 1]) else { return false };
         if account_indexes.contains(&index) {
             return false;
@@ -176,7 +218,9 @@ impl<'a> StructureCheck<'a> {
         let has_padded_cells =
             cells[1..].iter().flatten().all(|cell| cell.is_empty() || cell.starts_with(' '));
         let (mut first_index, mut join_count) = (None, 0);
-        for index in (0..cells.len() - 1).filter(|index| self.can_join(&cells, *index, has_padded_cells)) {
+        let (_, amount_index) = self.table.split_indexes();
+        let can_join = |index: &usize| self.can_join(&cells, *index, amount_index, has_padded_cells);
+        for index in (0..cells.len() - 1).filter(can_join) {
             if index - join_count > last_column {
                 break;
             }
@@ -196,7 +240,7 @@ impl<'a> StructureCheck<'a> {
     fn check_alignment(&self, record: &Record) -> Result<()> {
         let (account_indexes, amount_index) = self.table.split_indexes();
         let (cell_count, used_count) = (record.count_cells(), record.count_used_cells());
-        let column_count = self.numeric_columns.len();
+        let column_count = self.statistics.len();
         let is_number =
             |index: &usize| !account_indexes.contains(index) && resembles_amount(record.get_cell(*index));
         // A spreadsheet that has opened a file with a split value pads the header, and may change the delimiter.
@@ -214,7 +258,7 @@ impl<'a> StructureCheck<'a> {
                     || !is_number(&(amount_index - shift))
                     || !(amount_index..cell_count)
                         .filter(is_number)
-                        .all(|index| self.numeric_columns[index + shift]),
+                        .all(|index| self.statistics[index + shift].may_have_numbers()),
                 "it has {cell_count} fields, but the header has {column_count}, so the amount may be {:?} or {:?}; \
                  write a {:?} for each empty cell",
                 record.get_cell(amount_index - shift),
@@ -222,6 +266,26 @@ impl<'a> StructureCheck<'a> {
                 self.table.delimiter
             );
         }
+        Ok(())
+    }
+
+    /// Fails if `record` may omit the cell before a split amount. It then has the expected length, but a number in a text
+    /// column, or an amount with a leading zero.
+    fn check_omitted_cell(&self, record: &Record) -> Result<()> {
+        let (_, amount_index) = self.table.split_indexes();
+        let Some(index) = amount_index.checked_sub(1) else { return Ok(()) };
+        let [left, right] = [index, amount_index].map(|index| record.get_cell(index));
+        let Some(number) = LeadingNumber::parse(right) else { return Ok(()) };
+        let has_leading_zero = number.digits.len() > 1 && number.digits.starts_with('0');
+        ensure!(
+            !(resembles_amount(left)
+                && (has_leading_zero || self.statistics.get(index).is_some_and(ColumnStatistics::is_text))
+                && self.can_join(&record.list_unquoted_cells(), index, index, false)),
+            "{left},{right} may be one amount after an omitted {:?}, or two cells; if it is one, write it without the \
+             comma, and a ',' for the empty cell; if they are two, put the amount in quotes, or separate the columns with \
+             tabs or semicolons",
+            self.table.header.get_cell(index)
+        );
         Ok(())
     }
 
@@ -237,7 +301,10 @@ impl<'a> StructureCheck<'a> {
             "it has {cell_count} fields, but the header has {column_count}; quote values that contain {:?}",
             self.table.delimiter
         );
-        let Some(index) = split else { return self.check_alignment(record) };
+        let Some(index) = split else {
+            self.check_omitted_cell(record)?;
+            return self.check_alignment(record);
+        };
         let [left, right] = [index, index + 1].map(|index| record.get_cell(index));
         let noun = if index == self.table.split_indexes().1 { "amount" } else { "value" };
         let delimiter = self.table.delimiter;

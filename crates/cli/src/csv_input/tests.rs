@@ -243,6 +243,43 @@ fn misaligned_row_is_refused_if_another_cell_may_be_its_amount() {
 }
 
 #[test]
+fn row_that_may_omit_an_inner_cell_is_refused_without_a_numeric_row_to_compare() {
+    let cases = [
+        ("to;gross;amount;invoice\na;900;1001", "the amount may be \"900\" or \"1001\""),
+        ("to;gross;amount;invoice;note\na;900;1001\nb;;70", "the amount may be \"900\" or \"1001\""),
+        ("to,note,amount\na,2,500", "2,500 may be one amount after an omitted \"note\""),
+        ("to,Memo,amount,date\na,12,50,2027-03-01", "12,50 may be one amount after an omitted \"Memo\""),
+        ("to,Zweck,amount\na,2,500.00\nb,Miete,7", "2,500.00 may be one amount"),
+        ("to,quantity,amount\na,2,050", "2,050 may be one amount"),
+    ];
+    for (text, expected) in cases {
+        let message = parse_payouts(text.as_bytes()).expect_err(text).to_string();
+        assert!(message.contains(expected), "expected {expected:?}, got {message:?}");
+        assert_eq!(list_refused_lines(text, 2), [2], "{text}");
+    }
+    // Excel omits the last delimiters in each block of 16 rows that has no value in those columns.
+    let excel_file = format!("to;gross;amount;invoice\n{}{}", "a;3;2;\n".repeat(15), "b;9;8\n".repeat(16));
+    let valid_files = [
+        &excel_file,
+        "to;gross;amount;Notes\na;3;2",
+        "to,note,amount\na,\"12\",2\nb,12,\"500\"\nc,Order 12,500\nd,1001,125",
+        "to;note;amount\na;12;2\nb;2;500",
+        "to,name,note,amount\na,Ann,,2",
+        "to,unit,amount\na,1,2\nb,2,500\nc,3B,500",
+    ];
+    for text in valid_files {
+        assert_eq!(parse_payouts(text.as_bytes()).expect(text)[0], ("a".to_owned(), 200), "{text}");
+    }
+}
+
+/// The author means 2,500 without a quantity. A spreadsheet saves the same bytes for a quantity of 2 and an amount of 500.
+#[test]
+#[should_panic(expected = "another cell is paid")]
+fn row_that_omits_a_numeric_cell_and_splits_its_amount_is_refused() {
+    assert!(parse_payouts(b"to,quantity,amount\na,2,500").is_err(), "another cell is paid");
+}
+
+#[test]
 fn point_that_may_mark_thousands_is_refused_with_any_decimals() {
     for (delimiter, decimals) in
         [',', ';'].into_iter().flat_map(|delimiter| [3, 8].map(|count| (delimiter, count)))
