@@ -16,4 +16,4 @@ applied after it and its cause is not, and its entry gives its exact value. Thes
 The blocks before the cut are searched only for value that does not arrive.
 
 **Limit.** No query returns the contents of a channel. Value that a stalled channel has held since before the oldest block is therefore known
-only from the headers. A receipt that was lost that long ago would pass for such value while any channel has a backlog.
+only from the headers, and makes the audit [inconclusive](audit-passed-lost-receipt.md).

@@ -19,7 +19,7 @@ const FIRST_BLOCK_COUNT: u64 = 64;
 const MAX_REQUEST_COUNT: usize = 1_000_000;
 pub const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// Unmatched value that was sent within this time of the window's start may have arrived before the window, since ledger
-/// times differ between shards. It decides when to read more blocks and which requests to list, but not the verdict.
+/// times differ between shards. It decides when to read more blocks and which requests to list, but causes no discrepancy.
 const WINDOW_MARGIN_MS: u64 = 60_000;
 
 fn subtract_value(total: Value, part: Value) -> Option<Value> {
@@ -86,6 +86,29 @@ fn find_stalled_value(
     Ok(StalledValue { requests: stalled.into_iter().map(assign_ticket).collect(), moving })
 }
 
+/// Waits until every receipt that is now on a channel has reached the shard that executes or parks it. Returns false at
+/// the timeout, or if the shards report no counts.
+fn wait_for_delivery<S: AuditSource>(source: &S) -> bool {
+    // The former owner of a bucket forwards a receipt without an entry, so the wait is repeated for each possible owner.
+    source.get_network().shards().all(|_| {
+        let Some(initial_counts) = source.read_segment_counts() else { return false };
+        let started_at = Instant::now();
+        while let Some(counts) = source.read_segment_counts() {
+            let is_delivered = initial_counts.iter().enumerate().all(|(sender, channels)| {
+                channels
+                    .iter()
+                    .zip(&counts)
+                    .all(|(sent, received)| sent.queued_count <= received[sender].executed_count)
+            });
+            if is_delivered || started_at.elapsed() >= S::ARRIVAL_TIMEOUT {
+                return is_delivered;
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        false
+    })
+}
+
 /// Fills in the requests of `report`, whose headers are those at `cut`. `switched_ids` must include each move
 /// whose handoff crosses `cut`.
 pub fn itemize_in_flight<S: AuditSource>(
@@ -101,12 +124,13 @@ pub fn itemize_in_flight<S: AuditSource>(
     let mut progressed_at = Instant::now();
     // Whether a channel had a backlog at the timeout. What was acknowledged by then is in the blocks of the next read.
     let mut has_backlog = None;
-    let mut has_unknown_handoff = false;
+    let (mut has_unknown_handoff, mut is_delivered) = (false, false);
     while remainder != Value::default() {
         // `end` comes from the previous read, so only a timeout before that one counts.
         let has_timed_out = has_backlog.is_some();
         if !has_timed_out && progressed_at.elapsed() >= S::ARRIVAL_TIMEOUT {
             has_backlog = Some(source.has_channel_backlog());
+            is_delivered = wait_for_delivery(source);
         }
         let end = window.list_last_heights();
         window.read_later_blocks()?;
@@ -121,6 +145,13 @@ pub fn itemize_in_flight<S: AuditSource>(
             let has_stalled_move = switched_ids.iter().any(|id| !handoffs.resolved_ids.contains(id));
             if has_stalled_move && has_backlog != Some(true) {
                 return Err(AuditError::NoConsistentCut);
+            }
+            let is_parked =
+                window.list_headers(&end)?.iter().any(|header| header.totals.parked != Value::default());
+            if is_delivered && !is_parked && !has_stalled_move {
+                // Any backlog is newer than the cut, so `remainder` is lost.
+                has_backlog = Some(false);
+                break;
             }
             // The sources' blocks then replace the destinations' for all handoffs, since one block can have both kinds.
             let move_ids = if has_stalled_move { switched_ids } else { &[] };

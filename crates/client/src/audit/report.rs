@@ -48,7 +48,8 @@ pub struct AuditReport {
     pub requests: Vec<InFlightRequest>,
     /// The part of `in_flight` in buckets that are between their owners.
     pub moving: Value,
-    /// The part of `in_flight` that a stalled channel has held since before the oldest blocks that could be read.
+    /// The part of `in_flight` that no block explains, while a channel is stalled. That channel may have held it since
+    /// before the oldest blocks that could be read, or it may be lost, so the audit is inconclusive unless it is zero.
     pub sent_before_window: Value,
     /// The blocks whose header and entries disagree about the change in held money.
     pub mismatched_blocks: Vec<(ShardId, Height)>,
@@ -125,8 +126,9 @@ impl AuditReport {
         discrepancies
     }
 
+    /// It is false, without any discrepancy, if the audit is inconclusive because of `sent_before_window`.
     pub fn is_balanced(&self) -> bool {
-        self.list_discrepancies().is_empty()
+        self.list_discrepancies().is_empty() && self.sent_before_window == Value::default()
     }
 }
 
@@ -179,13 +181,16 @@ impl fmt::Display for AuditReport {
         }
         if self.sent_before_window != Value::default() {
             let Value { money, tickets } = self.sent_before_window;
-            writeln!(
-                formatter,
-                "\nOn a stalled channel, and too old to list: money {money} and {tickets} tickets"
-            )?;
+            writeln!(formatter, "\nIn flight, and too old to verify: money {money} and {tickets} tickets")?;
         }
         match self.list_discrepancies() {
-            discrepancies if discrepancies.is_empty() => write!(formatter, "\nBalanced."),
+            _ if self.is_balanced() => write!(formatter, "\nBalanced."),
+            discrepancies if discrepancies.is_empty() => {
+                write!(
+                    formatter,
+                    "\nInconclusive: a stalled channel may hold that value. Repeat the audit once it resumes."
+                )
+            }
             discrepancies => write!(formatter, "\nNOT BALANCED: {}.", discrepancies.join("; ")),
         }
     }

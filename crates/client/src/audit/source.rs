@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use mojave_types::{Answer, BlockHeader, CertifiedBlock, Height, Network, Query, ShardId, ValidatorId};
+use mojave_types::{
+    Answer, BlockHeader, CertifiedBlock, Height, Network, Query, SegmentCounts, ShardId, ValidatorId,
+};
 
 use super::AuditError;
 use crate::{Client, ClientError};
@@ -21,6 +23,9 @@ pub trait AuditSource: Sync {
 
     /// Returns whether f+1 validators of some shard report segments that their destination has not acknowledged.
     fn has_channel_backlog(&self) -> bool;
+
+    /// Returns the current counts by shard and peer, or `None` if a shard gives none, as before protocol 4.
+    fn read_segment_counts(&self) -> Option<Vec<Vec<SegmentCounts>>>;
 }
 
 impl AuditSource for Client {
@@ -60,5 +65,15 @@ impl AuditSource for Client {
             let statuses = calls.into_iter().filter_map(|call| call.wait().ok());
             statuses.filter(|status| status.unacknowledged_segment_count > 0).count() >= size.weak_quorum()
         })
+    }
+
+    fn read_segment_counts(&self) -> Option<Vec<Vec<SegmentCounts>>> {
+        let reads: Vec<_> =
+            self.network().shards().map(|shard| self.read_shard(shard, Query::SEGMENT_COUNTS)).collect();
+        let counts = reads.into_iter().map(|read| match read.wait().ok()?.answer {
+            Answer::SegmentCounts(counts) if counts.len() == self.network().shard_count() => Some(counts),
+            _ => None,
+        });
+        counts.collect()
     }
 }
