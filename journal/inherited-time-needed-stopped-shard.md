@@ -9,7 +9,11 @@
 **Fix.** From protocol 4 each shard keeps, in its replicated state, the certificate with the highest ledger time among the bundles that were over `max_id_lead_ms` ahead of it.
 The bundle of a handoff is among them. The answer with the inherited times includes that certificate, and a gateway reads it from every shard.
 
-**Cost.** One more read per gateway, shard and second. A restore drops the certificate, and a shard has none from before the activation: it gets one with the next bundle of the shard that is ahead.
+**Cost.** One more read per gateway, shard and second.
+
+**Open.** A restore drops the certificate, and a shard has none from before the activation. It gets one with the next bundle of the shard that is ahead, so the symptom remains while that shard has been down since then.
+The state of protocol 3 cannot change. A restore could copy a certificate from the archive, which was not tried.
+`inherited_time_has_a_certificate_while_the_former_owner_is_down_since_a_restore` is expected to fail.
 
 **Tests.** `account_that_leaves_a_shard_that_is_two_days_ahead_can_send_a_request`, `inherited_time_is_a_lead_without_an_answer_of_the_shard_that_was_ahead`
 and `inherited_time_is_reported_while_the_shard_that_was_ahead_is_down`.

@@ -6,6 +6,10 @@
 
 **Fix.** They also read it after `id_in_future`, after an outcome whose ledger time is ahead of their own, and at a read if it is over 30 s old.
 
-**Cost.** Those calls take one more round trip, of at most 2 s. The first request after such a move is still refused. A ledger object that makes no call after a clock jump cannot learn of it, since tokens are made offline.
+**Cost.** Those calls take one more round trip, of at most 2 s.
+
+**Open.** The first request after such a move, or after a jump of over a day, is still refused, and tokens are expired until the next call. Ids and tokens are signed offline, so they cannot depend on a change
+that no call has reported. The SDK cannot sign again with a new id either: a refusal has no proof, so a gateway could have both executed.
+Python's `test_first_id_after_a_jump_of_ledger_time_has_that_time` is expected to fail; TypeScript has no such test.
 
 **Tests.** `sdk/python/tests/test_id_clock.py` and `sdk/typescript/test/id-clock.test.js`.

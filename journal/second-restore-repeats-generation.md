@@ -23,7 +23,10 @@ The record is unsigned, because a false one only skips a number.
 Validators of a restore by the release with protocol 3 did not wait, so such a restore always counts as started. Its lack of `shard_times_ms` marks it, and its generation id is unchanged.
 
 **Cost.** The first start after a restore needs a store that accepts a write, and the archiver unless validators may write. If a restored host starts
-before the others are restored, the restore must be run again on all. A copy of the archive from before the record cannot show that a generation has started.
+before the others are restored, the restore must be run again on all.
+
+**Open.** A restore from a copy of the archive that predates the record, with the old genesis and no disks, repeats the generation. Its inputs equal those of another host of the first restore,
+which must get the same result, so no fix is possible while hosts restore independently. `generation_is_not_repeated_with_an_archive_that_lacks_its_start_record` is expected to fail.
 
 **Tests.** `generation_without_an_archived_block_is_not_repeated` and
 `validators_that_cannot_write_to_the_archive_certify_only_after_the_archiver_has_recorded_their_start` in

@@ -66,6 +66,12 @@ def test_id_in_future_drops_the_lead_of_a_shard_that_the_sender_has_left(gateway
         assert get_id_time_ms(ledger, SIGNER) == WALL_TIME_MS
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`sign` makes no network call, so its leads are stale")
+def test_first_id_after_a_jump_of_ledger_time_has_that_time(gateway: Any, ledger: mojave.Ledger) -> None:
+    gateway.network_fields = {"ledger_leads": [LEAD]}
+    assert get_id_time_ms(ledger, SIGNER) == LEDGER_TIME_MS
+
+
 def test_gateway_cannot_date_ids_without_a_valid_certificate(gateway: Any) -> None:
     later_time = (LEDGER_TIME_MS + 1).to_bytes(8, "little").hex()
     certificate = VECTORS["certificate"].replace(LEDGER_TIME_MS.to_bytes(8, "little").hex(), later_time)

@@ -230,6 +230,24 @@ fn account_that_leaves_a_shard_that_is_two_days_ahead_can_send_a_request() {
     assert_eq!(test.get_balance(to), INITIAL_BALANCE + 3 * 7);
 }
 
+/// An SDK dates an id ahead only by a certificate.
+#[test]
+#[should_panic(expected = "the inherited time has no certificate")]
+fn inherited_time_has_a_certificate_while_the_former_owner_is_down_since_a_restore() {
+    let mut test = create_network_after_jump();
+    test.move_bucket(test.get_wallet(1).bucket(), 2);
+    let replay = test.replay_blocks(&[usize::MAX; 3], |count| count - 1);
+    test.restore_from(&replay);
+    test.commit(2, vec![Item::Tick]);
+    let now_ms = test.now_ms;
+    let signed = sign_transfer_at(&mut test, now_ms);
+    let Some(Answer::InheritedTimes { times_ms, certificate }) = read_inherited_times(&mut test, 2) else {
+        panic!("expected inherited times")
+    };
+    assert_eq!((times_ms.len(), test.submit(&signed)), (1, Err(Refusal::OutcomeUnknown)));
+    assert!(certificate.is_some(), "the inherited time has no certificate");
+}
+
 #[test]
 fn inherited_time_dates_ids_only_from_protocol_4() {
     for (version, expected) in
