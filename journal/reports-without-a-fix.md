@@ -25,6 +25,9 @@ These ran on 32 cores at load averages of about 100 to 270. Each `bench` run had
 | A stall of 10 s after a one-way partition | `scripts/test-partition`, with 8 inbound and 8 outbound partitions of 10 to 24 s | Not shown. Traffic resumed within 1.4 s, and execution caught up within 1.7 s. `scripts/test` now runs one partition in each direction. |
 | A restart takes 30 s, or a machine is not ready after 60 s | Two runs, each with 20 kills of one validator in each of two shards, 15 s apart | Not shown. The median was 2.9 s, and 38 of 40 recoveries took under 10 s. One had not ended at the next kill, 10 s later, and counts as 22 s. It was not traced, and the second run took at most 5.7 s. |
 
+The tester of the clients' record saw committees of 10 stall for 8 to 13 s when f lagging validators returned just as f others were killed, against 2 to 3 s without moves.
+The logs show the [documented wait](../docs/storage.md#staging-a-moving-bucket) of up to 5 s for each missed move. No promise bounds that time, so it is unchanged.
+
 ## Leads on validators and restores
 
 The fixer of validators and restores examined these.
