@@ -32,7 +32,11 @@ for defaults in "$root"/packaging/*.default; do
     install -D -m 0640 "$defaults" "$package$path"
     echo "$path" >>"$package/DEBIAN/conffiles"
 done
-install -D -m 0644 -t "$package/usr/share/doc/mojave" "$root"/docs/*.md "$root/packaging/hosts.example.toml"
+# The manual keeps the paths of the source tree, so that its relative links resolve.
+for path in "$root"/{*.md,LICENSE,docs/*.md,docs/images/*,journal/*.md,packaging/alerts.yml,sdk/test-vectors.json}; do
+    install -D -m 0644 "$path" "$package/usr/share/doc/mojave${path#"$root"}"
+done
+install -m 0644 -t "$package/usr/share/doc/mojave" "$root/packaging/hosts.example.toml"
 install -D -m 0644 -t "$package/usr/share/mojave" "$root/packaging/alerts.yml"
 install -D -m 0755 -t "$package/DEBIAN" "$root/packaging/postinst" "$root/packaging/prerm"
 
