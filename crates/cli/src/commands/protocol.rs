@@ -69,7 +69,10 @@ fn show_versions(session: &Session) -> Result<()> {
     }
     let active = view.as_ref().map(|view| view.system_config.protocol_version);
     let validators = session.client.network().validators();
-    let supported = view.and_then(|view| validators.map(|id| get_recorded_support(&view, id)).min());
+    let reported =
+        committees.iter().flat_map(CommitteeReports::list_statuses).map(|status| status.supported_protocol);
+    let supported =
+        view.and_then(|view| validators.map(|id| get_recorded_support(&view, id)).chain(reported).min());
     match active.zip(supported) {
         None => {
             writeln!(text, "\nShard {CONTROL_SHARD} has no quorum, so the network's version is unknown.")?
@@ -115,9 +118,11 @@ fn list_unrecorded_support(
     for (id, status) in
         CommitteeReports::fetch_all(&session.client).into_iter().flat_map(|committee| committee.0)
     {
-        if get_recorded_support(&view, id) < version && !ignored.contains(&id) {
-            let is_upgraded = status.is_some_and(|status| status.supported_protocol >= version);
-            if is_upgraded { &mut unrecorded } else { &mut outdated }.push(id.to_string());
+        let recorded = get_recorded_support(&view, id);
+        // The ledger lags a downgrade too, so its version stands only for a validator that does not answer.
+        let current = status.map_or(recorded, |status| status.supported_protocol);
+        if recorded.min(current) < version && !ignored.contains(&id) {
+            if current >= version { &mut unrecorded } else { &mut outdated }.push(id.to_string());
         }
     }
     ensure!(

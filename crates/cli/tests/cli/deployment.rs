@@ -1,5 +1,6 @@
 //! From a hosts file to a running network, with one loopback address per host.
 
+mod activation;
 mod archive;
 mod credentials;
 
