@@ -60,12 +60,12 @@ groups:
         expr: increase(mojave_archiver_losses_total[1h]) > 0
         labels: { severity: warning }
         annotations:
-          summary: Blocks are missing or damaged in the archive. `mojave archive verify` names them. Copy them back from a backup.
+          summary: Blocks or parts of a snapshot are missing or damaged in the archive. `mojave archive verify` names them. Copy them back from a backup.
       - alert: MojaveRestoreIncomplete
         expr: mojave_archiver_missing_height > mojave_archiver_snapshot_height
         labels: { severity: critical }
         annotations:
-          summary: The archive lacks a block after its newest snapshot, so a restore would lose every later one. Copy it back, or run `mojave archive snapshot --from-validators`.
+          summary: The archive lacks a block after its newest intact snapshot, so a restore would lose every later one. Copy it back, or run `mojave archive snapshot --from-validators`.
       - alert: MojaveSnapshotOverdue
         expr: mojave_archiver_snapshot_lag_seconds > 2 * 86400
         labels: { severity: warning }

@@ -87,6 +87,21 @@ impl Archive {
         self.uncertified_blocks.values().map(|block| block.certificate.header.compute_id())
     }
 
+    /// Returns the uncertified blocks of `shard` above [`Self::find_last_height`], with `None` for a damaged one. A missing
+    /// or damaged object separates them from the verified chain, so a restore discards them.
+    pub fn read_unlinked_blocks(
+        &self,
+        shard: ShardId,
+    ) -> Result<BTreeMap<Height, Option<CertifiedBlock>>, ArchiveError> {
+        let (segments, last_height) = (self.get_segments(shard), self.find_last_height(shard)?);
+        let last_hash = match self.uncertified_blocks.get(&(shard, last_height)) {
+            Some(block) => Ok(Some(block.certificate.header.compute_hash())),
+            None => segments.read_header_hash(last_height),
+        };
+        let result = last_hash.and_then(|last_hash| segments.read_unlinked_blocks(last_height, last_hash));
+        self.report_error(self.confirm_absence(result, |_| true))
+    }
+
     /// Returns consecutive blocks from `first_height` that verify against genesis, or none if the archive lacks that
     /// height. It reads several segments at once.
     pub fn read_verified_blocks(

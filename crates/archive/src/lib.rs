@@ -25,4 +25,4 @@ pub use archiver::run_archiver;
 pub use location::ArchiveLocation;
 pub use snapshots::{Snapshot, SnapshotReader, SnapshotWriter};
 pub use validator_snapshots::ValidatorSnapshots;
-pub use verification::{Gap, ShardReport, verify_shard};
+pub use verification::{Gap, ShardReport, find_snapshot_gaps, verify_shard};

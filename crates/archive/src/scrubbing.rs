@@ -1,4 +1,4 @@
-//! Finds blocks that the store has lost after validators deleted their copies, and a snapshot that is overdue.
+//! Finds blocks that the store has lost after validators deleted their copies, and a snapshot that is overdue or damaged.
 //!
 //! Listings find a missing segment, and reads a damaged one. Each passes over the archive at a bounded pace, and starts at
 //! a random height, so that restarts starve no part.
@@ -16,9 +16,11 @@ use mojave_types::{BlockHeader, Height, ShardId};
 
 use crate::archive::Archive;
 use crate::objects::ignore_damage;
+use crate::snapshots::{Snapshot, SnapshotPart};
 
 pub(crate) const SCRUB_INTERVAL: Duration = Duration::from_secs(20);
 const SNAPSHOT_CHECK_INTERVAL: Duration = Duration::from_secs(600);
+const MAX_PARTS_PER_SNAPSHOT_CHECK: usize = 16;
 const MAX_READS_PER_ROUND: usize = 8;
 /// A round reads no further segment from this size on.
 const TARGET_ROUND_BYTES: usize = 32 << 20;
@@ -35,6 +37,10 @@ pub(crate) struct Scrubber {
     /// One of each gap that was found, in the order of their next checks.
     missing_heights: VecDeque<Height>,
     snapshot_check_at: Instant,
+    /// Where the reads of a snapshot continue, modulo its number of parts.
+    next_part_index: usize,
+    /// At most one of each snapshot.
+    lost_parts: Vec<SnapshotPart>,
 }
 
 impl Scrubber {
@@ -48,6 +54,8 @@ impl Scrubber {
             unread_heights: None,
             missing_heights,
             snapshot_check_at,
+            next_part_index: rand::random::<u32>() as usize,
+            lost_parts: Vec::new(),
         };
         // An alert on an increase needs the sample before it.
         scrubber.count_losses(0);
@@ -55,7 +63,7 @@ impl Scrubber {
     }
 
     fn count_losses(&self, loss_count: u64) {
-        let help = "Ranges of blocks that were found missing or damaged in the store.";
+        let help = "Ranges of blocks, and snapshots, that were found missing or damaged in the store.";
         self.status.add_count("losses", help, vec![("shard", self.shard.to_string())], loss_count);
     }
 
@@ -66,7 +74,8 @@ impl Scrubber {
     /// Checks some of the blocks below `end_height`, all of which were stored.
     pub fn run_round(&mut self, end_height: Height) -> Result<()> {
         let result = if end_height > Height(1) { self.check_blocks(end_height) } else { Ok(()) };
-        let result = result.and(self.check_snapshot());
+        let result =
+            result.and(if Instant::now() < self.snapshot_check_at { Ok(()) } else { self.check_snapshot() });
         let height = self.missing_heights.iter().max().map_or(0, |height| height.0);
         self.set_gauge(
             "missing_height",
@@ -132,11 +141,41 @@ impl Scrubber {
         Ok(())
     }
 
-    fn check_snapshot(&mut self) -> Result<()> {
-        if Instant::now() < self.snapshot_check_at {
-            return Ok(());
+    fn is_part_lost(&self, part: &SnapshotPart) -> Result<bool> {
+        Ok(ignore_damage(part.read_bytes(&self.archive).map(Some))?.is_none())
+    }
+
+    /// Reads the next parts of `snapshot`, and returns the first that is missing or damaged.
+    fn find_lost_part(&mut self, snapshot: &Snapshot) -> Result<Option<SnapshotPart>> {
+        let parts = snapshot.list_parts();
+        for _ in 0..parts.len().min(MAX_PARTS_PER_SNAPSHOT_CHECK) {
+            let part = &parts[self.next_part_index % parts.len()];
+            if self.is_part_lost(part)? {
+                return Ok(Some(part.clone()));
+            }
+            self.next_part_index += 1;
         }
-        let snapshot = self.archive.find_newest_snapshot()?;
+        Ok(None)
+    }
+
+    /// Returns the newest snapshot that is not known to have lost a part.
+    fn find_intact_snapshot(&mut self) -> Result<Option<Snapshot>> {
+        for index in (0..self.lost_parts.len()).rev() {
+            if !self.is_part_lost(&self.lost_parts[index])? {
+                self.lost_parts.swap_remove(index);
+            }
+        }
+        while let Some(snapshot) = self.archive.search_snapshots(&self.lost_parts, &mut Vec::new())? {
+            let Some(part) = self.find_lost_part(&snapshot)? else { return Ok(Some(snapshot)) };
+            tracing::error!("a part of a snapshot is missing or damaged; `mojave archive verify` names it");
+            self.lost_parts.push(part);
+            self.count_losses(1);
+        }
+        Ok(None)
+    }
+
+    pub fn check_snapshot(&mut self) -> Result<()> {
+        let snapshot = self.find_intact_snapshot()?;
         let height = snapshot.and_then(|snapshot| Some(snapshot.headers.get(self.shard.index())?.height));
         let next_height = match height {
             Some(height) => Some(height + 1),
@@ -150,7 +189,7 @@ impl Scrubber {
             next_header.transpose()?.map_or(0, |header| now_ms.saturating_sub(header.ledger_time_ms));
         self.set_gauge(
             "snapshot_height",
-            "The last block in the newest snapshot, or 0.",
+            "The last block in the newest intact snapshot, or 0.",
             height.unwrap_or_default().0,
         );
         self.set_gauge(

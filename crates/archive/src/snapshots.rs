@@ -31,6 +31,20 @@ impl Snapshot {
     fn get_directory(&self) -> String {
         get_directory(self.headers.iter().map(|header| header.ledger_time_ms).max().unwrap_or_default())
     }
+
+    pub(crate) fn list_parts(&self) -> Vec<SnapshotPart> {
+        let directory = self.get_directory();
+        self.part_digests
+            .iter()
+            .map(|&digest| SnapshotPart { directory: directory.clone(), digest })
+            .collect()
+    }
+}
+
+#[derive(Clone, PartialEq, Eq)]
+pub(crate) struct SnapshotPart {
+    directory: String,
+    digest: Digest,
 }
 
 fn get_directory(ledger_time_ms: u64) -> String {
@@ -85,22 +99,21 @@ impl SnapshotWriter<'_> {
 /// Its errors wrap an `ArchiveError`.
 pub struct SnapshotReader<'a> {
     archive: &'a Archive,
-    directory: String,
-    part_digests: std::slice::Iter<'a, Digest>,
+    next_parts: std::vec::IntoIter<SnapshotPart>,
     part: Cursor<Vec<u8>>,
 }
 
-impl SnapshotReader<'_> {
-    fn read_part(&self, digest: Digest) -> Result<Vec<u8>> {
-        let name = format!("{}/parts/{digest}", self.directory);
+impl SnapshotPart {
+    /// A missing part is a `DamagedObject` too.
+    pub fn read_bytes(&self, archive: &Archive) -> Result<Vec<u8>> {
+        let name = format!("{}/parts/{}", self.directory, self.digest);
         let max_bytes = lz4_flex::block::get_maximum_output_size(PART_BYTES) as u64;
-        let bytes =
-            self.archive.confirm_absence(self.archive.objects.read(&name, max_bytes), Option::is_none)?;
+        let bytes = archive.confirm_absence(archive.objects.read(&name, max_bytes), Option::is_none)?;
         let bytes = bytes
             .ok_or_else(|| DamagedObject(self.directory.clone()))
             .with_context(|| format!("{name} is missing"))?;
         let part =
-            (hash_bulk(&bytes) == digest).then(|| lz4_flex::block::decompress(&bytes, PART_BYTES).ok());
+            (hash_bulk(&bytes) == self.digest).then(|| lz4_flex::block::decompress(&bytes, PART_BYTES).ok());
         Ok(part.flatten().ok_or(DamagedObject(name))?)
     }
 }
@@ -108,10 +121,11 @@ impl SnapshotReader<'_> {
 impl Read for SnapshotReader<'_> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         while self.part.position() == self.part.get_ref().len() as u64
-            && let Some(digest) = self.part_digests.next()
+            && let Some(part) = self.next_parts.next()
         {
-            self.part =
-                Cursor::new(self.archive.report_error(self.read_part(*digest)).map_err(io::Error::other)?);
+            self.part = Cursor::new(
+                self.archive.report_error(part.read_bytes(self.archive)).map_err(io::Error::other)?,
+            );
         }
         self.part.read(buffer)
     }
@@ -145,15 +159,29 @@ impl Archive {
         ledger_time_ms: u64,
         mut is_trusted: impl FnMut(PublicKey) -> bool,
     ) -> Result<Vec<Snapshot>> {
-        self.search_manifests(ledger_time_ms, |confirmed| confirmed.archiver.key.is_some_and(&mut is_trusted))
+        self.search_manifests(ledger_time_ms, &mut Vec::new(), |confirmed| {
+            confirmed.archiver.key.is_some_and(&mut is_trusted)
+        })
     }
 
     /// Returns the newest finished snapshot of any signer that no restore has discarded.
     pub(crate) fn find_newest_snapshot(&self) -> Result<Option<Snapshot>> {
+        self.search_snapshots(&[], &mut Vec::new())
+    }
+
+    /// Like [`Self::find_newest_snapshot`], but skips a snapshot with any of `lost_parts`.
+    /// It appends the damaged manifests that may be newer to `damaged_manifests`.
+    pub(crate) fn search_snapshots(
+        &self,
+        lost_parts: &[SnapshotPart],
+        damaged_manifests: &mut Vec<DamagedObject>,
+    ) -> Result<Option<Snapshot>> {
         let is_kept = |confirmed: &Confirmed<Snapshot>| {
             !confirmed.value.headers.iter().any(|header| self.objects.network.is_discarded(header))
+                && !confirmed.value.list_parts().iter().any(|part| lost_parts.contains(part))
         };
-        let find_newest = |time_ms| Ok(self.search_manifests(time_ms, is_kept)?.into_iter().next());
+        let find_newest =
+            |time_ms| Ok(self.search_manifests(time_ms, damaged_manifests, is_kept)?.into_iter().next());
         self.list_snapshot_times()?.into_iter().map(find_newest).find_map(Result::transpose).transpose()
     }
 
@@ -161,15 +189,17 @@ impl Archive {
     fn search_manifests(
         &self,
         ledger_time_ms: u64,
+        damaged_manifests: &mut Vec<DamagedObject>,
         mut is_accepted: impl FnMut(&Confirmed<Snapshot>) -> bool,
     ) -> Result<Vec<Snapshot>> {
         let directory = format!("{}/manifest", get_directory(ledger_time_ms));
         let mut snapshots = Vec::new();
         for digest in self.objects.list_objects(&directory, |name, _| name.parse::<Digest>().ok())? {
-            let bytes =
-                ignore_damage(self.objects.read(&format!("{directory}/{digest}"), MAX_MANIFEST_BYTES))?;
+            let name = format!("{directory}/{digest}");
+            let bytes = ignore_damage(self.objects.read(&name, MAX_MANIFEST_BYTES))?;
             let confirmed: Option<Confirmed<Snapshot>> =
                 bytes.and_then(|bytes| decode_confirmed(&self.objects.network, DIRECTORY, &bytes));
+            damaged_manifests.extend(confirmed.is_none().then_some(DamagedObject(name)));
             snapshots.extend(confirmed.filter(&mut is_accepted).map(|confirmed| confirmed.value));
         }
         snapshots.sort_by_key(|snapshot| {
@@ -179,7 +209,10 @@ impl Archive {
     }
 
     pub fn open_snapshot<'a>(&'a self, snapshot: &'a Snapshot) -> SnapshotReader<'a> {
-        let (directory, part_digests) = (snapshot.get_directory(), snapshot.part_digests.iter());
-        SnapshotReader { archive: self, directory, part_digests, part: Cursor::default() }
+        SnapshotReader {
+            archive: self,
+            next_parts: snapshot.list_parts().into_iter(),
+            part: Cursor::default(),
+        }
     }
 }

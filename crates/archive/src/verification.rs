@@ -1,4 +1,4 @@
-//! Checks that the archive has every certified block and every live volume of a shard.
+//! Checks that the archive has every certified block and every live volume of a shard, and all of its newest snapshot.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -15,6 +15,7 @@ use crate::archive::Archive;
 use crate::archiver::committee::Committee;
 use crate::objects::DamagedObject;
 use crate::segments::Certificates;
+use crate::snapshots::Snapshot;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const VOLUME_LIST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -25,6 +26,7 @@ const MISSING: &str = "missing";
 pub enum Gap {
     Blocks { first_height: Height, last_height: Height, cause: String },
     Volume { root: Digest, cause: String },
+    Snapshot { cause: String },
 }
 
 impl fmt::Display for Gap {
@@ -34,6 +36,7 @@ impl fmt::Display for Gap {
                 write!(formatter, "blocks {first_height} to {last_height}: {cause}")
             }
             Self::Volume { root, cause } => write!(formatter, "volume {root}: {cause}"),
+            Self::Snapshot { cause } => write!(formatter, "snapshot of all shards: {cause}"),
         }
     }
 }
@@ -91,6 +94,17 @@ pub(crate) fn find_block_gaps(
         }
     }
     Ok(gaps)
+}
+
+/// Reads every part of the newest snapshot. Returns those that are missing or damaged, and damaged manifests.
+pub fn find_snapshot_gaps(archive: &Archive) -> Result<Vec<Gap>> {
+    let mut damaged_manifests = Vec::new();
+    let snapshot = archive.search_snapshots(&[], &mut damaged_manifests)?;
+    let mut causes: Vec<_> = damaged_manifests.iter().map(DamagedObject::to_string).collect();
+    for part in snapshot.iter().flat_map(Snapshot::list_parts) {
+        causes.extend(classify_result(part.read_bytes(archive).map(Some))?.err());
+    }
+    Ok(causes.into_iter().map(|cause| Gap::Snapshot { cause }).collect())
 }
 
 /// Returns the roots that f+1 of at least 2f+1 validators name.

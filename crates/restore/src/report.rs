@@ -9,7 +9,7 @@ use mojave_archive::Archive;
 use mojave_execution::Replay;
 use mojave_node::deployment::HostDirectory;
 use mojave_types::archive::ArchiveReader;
-use mojave_types::{BlockHeader, Height, Network, ShardId, Step, ValidatorId};
+use mojave_types::{BlockHeader, CertifiedBlock, Height, Network, ShardId, Step, ValidatorId};
 use serde::Serialize;
 
 use crate::blocks::read_blocks;
@@ -101,14 +101,23 @@ struct RequestList {
 }
 
 impl RequestList {
-    /// Adds the archived hops after `kept`, and returns the first height that is unreadable.
-    fn add_requests(
-        &mut self,
-        archive: &Archive,
-        kept: &BlockHeader,
-        last_height: Height,
-    ) -> Result<Option<Height>> {
+    fn add_block(&mut self, block: &CertifiedBlock) -> Result<()> {
+        let BlockHeader { shard, height, .. } = block.certificate.header;
+        for entry in &block.entries {
+            match entry.step {
+                Step::Request { .. } => self.request_count += 1,
+                Step::Receipt(_) => self.receipt_count += 1,
+                Step::Replay => continue,
+            }
+            self.file.write_line(&serde_json::json!({ "shard": shard, "height": height, "entry": entry }))?;
+        }
+        Ok(())
+    }
+
+    /// Adds the archived hops after `kept`. Returns the last height that the archive has had, and the first that is unreadable.
+    fn add_requests(&mut self, archive: &Archive, kept: &BlockHeader) -> Result<(Height, Option<Height>)> {
         let (shard, mut height, mut unreadable_height) = (kept.shard, kept.height + 1, None);
+        let mut last_height = archive.find_last_height(shard)?.max(kept.height);
         while height <= last_height {
             let blocks = read_blocks(archive, shard, height)?;
             if blocks.is_empty() {
@@ -116,20 +125,16 @@ impl RequestList {
                 height = archive.find_next_segment(shard, height)?.unwrap_or(Height::MAX);
             }
             for block in blocks {
-                for entry in &block.entries {
-                    match entry.step {
-                        Step::Request { .. } => self.request_count += 1,
-                        Step::Receipt(_) => self.receipt_count += 1,
-                        Step::Replay => continue,
-                    }
-                    self.file.write_line(
-                        &serde_json::json!({ "shard": shard, "height": height, "entry": entry }),
-                    )?;
-                }
+                self.add_block(&block)?;
                 height += 1;
             }
         }
-        Ok(unreadable_height)
+        for (height, block) in archive.read_unlinked_blocks(shard)?.range(last_height + 1..) {
+            unreadable_height.get_or_insert(last_height + 1);
+            last_height = *height;
+            block.iter().try_for_each(|block| self.add_block(block))?;
+        }
+        Ok((last_height, unreadable_height))
     }
 }
 
@@ -150,7 +155,7 @@ pub fn build_report(
     let (required_intact_count, mut shards) = (network.committee_size.weak_quorum(), Vec::new());
     for shard in network.shards() {
         let kept = replay.get_header(shard);
-        let archived_height = archive.find_last_height(shard)?.max(kept.height);
+        let (archived_height, unreadable_height) = list.add_requests(archive, kept)?;
         let intact_validators = survivors.list_intact_validators(shard);
         shards.push(ShardReport {
             shard,
@@ -158,7 +163,7 @@ pub fn build_report(
             ledger_time_ms: kept.ledger_time_ms,
             archived_height,
             known_height: survivors.find_last_height(kept, archived_generation).max(archived_height),
-            unreadable_height: list.add_requests(archive, kept, archived_height)?,
+            unreadable_height,
             may_have_later_blocks: intact_validators.len() < required_intact_count,
             intact_validators,
         });

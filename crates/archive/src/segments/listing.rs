@@ -77,6 +77,16 @@ impl Segments<'_> {
         min_group: Option<u64>,
         mut search: impl FnMut(Listing) -> Result<Option<T>>,
     ) -> Result<Option<T>> {
+        self.search_group_numbers(format, min_group, |group| search(self.list_group(format, group)?))
+    }
+
+    /// Like [`Self::search_groups`], but `search` gets each group's number.
+    pub(super) fn search_group_numbers<T>(
+        &self,
+        format: Format,
+        min_group: Option<u64>,
+        mut search: impl FnMut(u64) -> Result<Option<T>>,
+    ) -> Result<Option<T>> {
         let list_numbers = |directory: String, min_number: Option<u64>| {
             let mut numbers = self.objects.list_directories(&directory)?;
             match min_number {
@@ -92,7 +102,7 @@ impl Segments<'_> {
         };
         for first_group in parents.into_iter().filter_map(|parent| parent.checked_mul(GROUPS_PER_DIRECTORY)) {
             for group in list_numbers(format.get_parent_directory(self.shard, first_group), min_group)? {
-                if let Some(result) = search(self.list_group(format, group)?)? {
+                if let Some(result) = search(group)? {
                     return Ok(Some(result));
                 }
             }

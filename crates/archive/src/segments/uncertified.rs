@@ -5,7 +5,7 @@
 //! so the one that was stored last at a height counts.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use anyhow::Result;
 use mojave_crypto::Digest;
@@ -24,15 +24,26 @@ fn is_signed(network: &Network, certificate: &Certificate) -> bool {
         || PreparedCertificate(certificate.clone()).is_valid(network)
 }
 
+fn get_header_hash(name: &SegmentName) -> Option<Digest> {
+    name.uncertified.map(|suffix| suffix.header_hash)
+}
+
 impl Segments<'_> {
+    /// Returns those of the newest generation in `group` by height, and at each height the last stored one first.
+    fn list_uncertified_group(&self, group: u64) -> Result<Vec<SegmentName>> {
+        let mut names = self.list_names(Format::V2, group)?;
+        let generation = self.objects.network.get_generation();
+        names.retain(|name| name.uncertified.is_some() && name.generation == generation);
+        names.sort_by_key(|name| {
+            (name.first_height, Reverse((name.uncertified.map(|suffix| suffix.sequence_number), name.digest)))
+        });
+        Ok(names)
+    }
+
     /// Returns those of the newest generation at `height`, the last stored one first.
     fn list_uncertified_names(&self, height: Height) -> Result<Vec<SegmentName>> {
-        let mut names = self.list_names(Format::V2, Format::V2.get_group(height))?;
-        let expected = (height, self.objects.network.get_generation());
-        names.retain(|name| name.uncertified.is_some() && (name.first_height, name.generation) == expected);
-        names.sort_by_key(|name| {
-            Reverse((name.uncertified.map(|suffix| suffix.sequence_number), name.digest))
-        });
+        let mut names = self.list_uncertified_group(Format::V2.get_group(height))?;
+        names.retain(|name| name.first_height == height);
         Ok(names)
     }
 
@@ -67,7 +78,7 @@ impl Segments<'_> {
             let header = &block.certificate.header;
             (header.shard, header.height, header.epoch.get_generation())
                 == (self.shard, name.first_height, name.generation)
-                && name.uncertified.is_some_and(|suffix| suffix.header_hash == header.compute_hash())
+                && get_header_hash(name) == Some(header.compute_hash())
                 && block.verify_contents().is_ok()
                 && block.certificate.descendants.is_empty()
         }))
@@ -75,8 +86,14 @@ impl Segments<'_> {
 
     /// Returns the chain from the child of `parent_hash` at `height`. It ends with a signed block, which proves the others.
     fn read_descendants(&self, height: Height, parent_hash: Digest) -> Result<VecDeque<CertifiedBlock>> {
+        let mut damaged_hash = None;
         for name in self.list_uncertified_names(height)? {
-            if let Some(block) = self.read_uncertified_block(&name)?
+            let Some(block) = self.read_uncertified_block(&name)? else {
+                damaged_hash = damaged_hash.or(get_header_hash(&name));
+                continue;
+            };
+            // A damaged block has still replaced the other blocks that were stored before it.
+            if (damaged_hash.is_none() || damaged_hash == get_header_hash(&name))
                 && block.certificate.header.parent == parent_hash
             {
                 let mut chain = self.read_descendants(height + 1, block.certificate.header.compute_hash())?;
@@ -94,5 +111,36 @@ impl Segments<'_> {
         let last_height = self.find_last_named_height()?;
         let Some(parent_hash) = self.read_header_hash(last_height)? else { return Ok(VecDeque::new()) };
         self.read_descendants(last_height + 1, parent_hash)
+    }
+
+    /// Returns the uncertified blocks above `last_height`, with `None` for a damaged one. It omits those of a branch that
+    /// was rolled back, as far as `last_hash` and their parents show that.
+    pub fn read_unlinked_blocks(
+        &self,
+        last_height: Height,
+        last_hash: Option<Digest>,
+    ) -> Result<BTreeMap<Height, Option<CertifiedBlock>>> {
+        let mut names = Vec::new();
+        self.search_group_numbers(Format::V2, Some(Format::V2.get_group(last_height)), |group| {
+            names.extend(self.list_uncertified_group(group)?);
+            Ok(None::<()>)
+        })?;
+        let (mut blocks, mut rolled_back_hashes) = (BTreeMap::new(), BTreeSet::new());
+        let mut current_hashes = BTreeMap::from_iter(last_hash.map(|hash| (last_height, hash)));
+        for name in names.iter().filter(|name| name.first_height > last_height) {
+            let (height, Some(hash)) = (name.first_height, get_header_hash(name)) else { continue };
+            let block = self.read_uncertified_block(name)?;
+            let has_rolled_back_parent = block.as_ref().is_some_and(|block| {
+                let parent = &block.certificate.header.parent;
+                rolled_back_hashes.contains(parent)
+                    || current_hashes.get(&(height - 1)).is_some_and(|current| current != parent)
+            });
+            if has_rolled_back_parent || *current_hashes.entry(height).or_insert(hash) != hash {
+                rolled_back_hashes.insert(hash);
+            } else if let entry @ None = blocks.entry(height).or_default() {
+                *entry = block;
+            }
+        }
+        Ok(blocks)
     }
 }

@@ -66,6 +66,35 @@ fn newest_snapshot_is_reported_with_the_age_of_the_next_block() {
 }
 
 #[test]
+fn snapshot_with_a_lost_part_does_not_count_until_that_is_back() {
+    let (fixture, status) = (Fixture::new(), ServiceStatus::default());
+    let mut scrubber = create_scrubber(&fixture, &status);
+    for height in [1, 2] {
+        let header = BlockHeader { height: Height(height), ledger_time_ms: height, ..Default::default() };
+        let mut writer = fixture.archive.create_snapshot(vec![header]);
+        for part_index in 0..20 {
+            writer.write_all(&[part_index]).and_then(|()| writer.flush()).unwrap();
+        }
+        writer.finish(&create_credential(&fixture.network, "operator", true)).unwrap();
+    }
+    // Two checks cover all parts of a snapshot.
+    let mut run_checks = || {
+        (0..2).for_each(|_| scrubber.check_snapshot().unwrap());
+        ["snapshot_height", "losses_total"].map(|name| read_metric(&status, name))
+    };
+    assert_eq!(run_checks(), [2, 0]);
+    let mut entries = std::fs::read_dir(fixture.get_path("snapshots/000000000000002/parts")).unwrap();
+    let path = entries.next().unwrap().unwrap().path();
+    let bytes = std::fs::read(&path).unwrap();
+    for (loss_count, is_deleted) in [(1, true), (2, false)] {
+        if is_deleted { std::fs::remove_file(&path) } else { std::fs::write(&path, "damaged") }.unwrap();
+        (0..2).for_each(|_| assert_eq!(run_checks(), [1, loss_count]));
+        std::fs::write(&path, &bytes).unwrap();
+        assert_eq!(run_checks(), [2, loss_count]);
+    }
+}
+
+#[test]
 fn snapshots_of_one_ledger_time_are_ordered_by_height() {
     let fixture = Fixture::new();
     let credential = create_credential(&fixture.network, "operator", true);

@@ -103,3 +103,41 @@ fn restore_reads_a_block_with_2f_plus_1_prepare_signatures_and_its_ancestors() {
     let signed_later = fixture.store_uncertified_child(&prepared, 11, 2);
     assert_eq!(fixture.list_uncertified_ids().last(), Some(&signed_later.compute_id()));
 }
+
+#[test]
+fn damaged_or_missing_block_ends_the_chain_and_leaves_its_branch_unlinked() {
+    let fixture = Fixture::new();
+    fixture.archive.create_marker().unwrap();
+    let blocks = fixture.build_blocks(1..2);
+    let segment_path = fixture.get_segment_path(fixture.store_blocks(1, &blocks));
+    let parent = decode::<CertifiedBlock>(&blocks[0]).unwrap().certificate.header;
+    let find_path = |header: &BlockHeader| {
+        let mut paths =
+            std::fs::read_dir(segment_path.parent().unwrap()).unwrap().map(|entry| entry.unwrap().path());
+        paths.find(|path| path.to_str().unwrap().ends_with(&header.compute_hash().to_string())).unwrap()
+    };
+    // Returns the length of the chain, and each unlinked height with whether its block is intact.
+    let read_blocks = || {
+        let archive = Archive::open(&fixture.archive.location, fixture.network.clone()).unwrap();
+        let unlinked = archive.with_uncertified_blocks().unwrap().read_unlinked_blocks(SHARD).unwrap();
+        let heights: Vec<_> = unlinked.iter().map(|(height, block)| (height.0, block.is_some())).collect();
+        (fixture.list_uncertified_ids().len(), heights)
+    };
+    // This branch of the heights 2 to 5 is rolled back.
+    (2..=5).fold(parent.clone(), |parent, _| fixture.store_uncertified_child(&parent, 10, 2));
+    let first = fixture.store_uncertified_child(&parent, 11, 2);
+    let second = fixture.store_uncertified_child(&first, 11, 2);
+    assert_eq!(read_blocks(), (2, vec![]));
+
+    let first_path = find_path(&first);
+    std::fs::write(&first_path, vec![0; std::fs::read(&first_path).unwrap().len()]).unwrap();
+    assert_eq!(read_blocks(), (0, vec![(2, false), (3, true)]));
+    std::fs::write(&first_path, "").unwrap();
+    assert_eq!(read_blocks(), (0, vec![(2, false), (3, true)]));
+    fixture.store_uncertified_child(&parent, 11, 2);
+    assert_eq!(read_blocks(), (2, vec![]));
+
+    fixture.store_uncertified_child(&second, 11, 2);
+    std::fs::remove_file(find_path(&second)).unwrap();
+    assert_eq!(read_blocks(), (1, vec![(4, true)]));
+}

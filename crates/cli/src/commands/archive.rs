@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use mojave_archive::{Archive, ArchiveLocation, ShardReport, verify_shard};
+use mojave_archive::{Archive, ArchiveLocation, ShardReport, find_snapshot_gaps, verify_shard};
 use mojave_crypto::PublicKey;
 use mojave_restore::{SnapshotSource, store_snapshot};
 use mojave_types::Height;
@@ -21,7 +21,7 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Read and verify every certified block and every live volume, and name each gap
+    /// Read and verify every certified block, every live volume and the newest snapshot, and name each gap
     Verify(VerifyArguments),
     /// Replay the archive, and store the state of all shards in it, so that `mojave restore` need not start at block 1
     ///
@@ -115,7 +115,7 @@ fn verify_archive(arguments: VerifyArguments) -> Result<()> {
     let session = arguments.network.connect()?;
     let (first_height, timeout) = (Height(arguments.from_height), Duration::from_secs(arguments.wait.into()));
     let (archive, client, credential) = (&archive, &session.client, &credential);
-    let reports = std::thread::scope(|scope| {
+    let mut reports = std::thread::scope(|scope| {
         let spawn_check = |shard| {
             scope.spawn(move || {
                 verify_shard(archive, client, credential.clone(), shard, first_height, timeout)
@@ -127,6 +127,9 @@ fn verify_archive(arguments: VerifyArguments) -> Result<()> {
             .map(|thread| thread.join().map_err(|_| anyhow!("a check has panicked"))?)
             .collect::<Result<Vec<_>>>()
     })?;
+    if arguments.shard.is_none() {
+        reports[0].gaps.extend(find_snapshot_gaps(archive)?);
+    }
     session
         .options
         .print(reports.iter().flat_map(describe_report).collect::<Vec<_>>().join("\n"), &reports)?;

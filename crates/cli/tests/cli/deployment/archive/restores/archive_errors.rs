@@ -1,5 +1,7 @@
 //! Restores and snapshots on an archive that fails or has lost blocks.
 
+use mojave_node::deployment::HostDirectory;
+
 use super::*;
 
 const SNAPSHOT: &str = "archive snapshot --network h1 --credential archiver.credential.key";
@@ -119,5 +121,65 @@ fn snapshot_stops_before_it_uses_the_disk_reserve_of_validators() {
         let is_stored = fixture.start_script("snapshot", &script).child.wait().unwrap().success();
         let log = fs::read_to_string(fixture.get_path("snapshot.log")).unwrap();
         assert_eq!((is_stored, log.contains("the validators need")), (expected, !expected), "{log}");
+    }
+}
+
+#[test]
+fn damaged_uncertified_block_is_not_discarded_without_consent() {
+    let _lock = lock_machine();
+    let mut fixture =
+        Fixture::create_with_wallets_and_settings("[parameters]\nsnapshot_interval_ms = 600000");
+    fixture.settle_transfer(0, 2);
+    fixture.wait_until_archived();
+    fixture.archiver = None;
+    (0..2).for_each(|_| fixture.settle_transfer(0, 2));
+    let height = fixture.client.read_shard(ShardId(0), Query::Header).wait().unwrap().height;
+    wait_until("all validators of shard 0 have the transfers", || {
+        fixture.list_statuses()[..4].iter().all(|status| status.certified_height >= height)
+    });
+    fixture.hosts.drain(..).for_each(HostProcess::stop_gracefully);
+    // Without their stored blocks, the two survivors have no certificates.
+    for host in 1..=2 {
+        let directory = HostDirectory(fixture.get_path(&format!("h{host}")));
+        let path = directory.get_data_directory(directory.list_validators().unwrap()[0]);
+        fs::remove_dir_all(path.join("archive")).unwrap();
+        fixture.hosts.push(fixture.deployment.start_host(host));
+    }
+    fixture.restart_archiver("");
+    wait_until("the archiver has stored the survivors' blocks", || {
+        let archive = fixture.open_archive(fixture.client.network().clone());
+        archive.with_uncertified_blocks().unwrap().find_last_height(ShardId(0)).unwrap() >= height
+    });
+    fixture.hosts.drain(..).for_each(HostProcess::stop_gracefully);
+    fixture.archiver = None;
+    fixture.delete_data(3, "");
+    let paths = fixture.list_segments(0);
+    let path = paths.iter().find(|path| path.to_str().unwrap().contains(".uncertified-")).unwrap();
+    fs::write(path, "damaged").unwrap();
+
+    fixture.deployment.assert_command_fails(&format!("{RESTORE} h3"), "is missing or damaged in the archive");
+    fixture.restore_hosts(3..=3, "--max-discarded-blocks 1000");
+    let text = fs::read_to_string(fixture.get_path("h3/restore-1-discarded.jsonl")).unwrap();
+    let expected_key = serde_json::json!(fixture.requests[2].request.key);
+    let mut lines = text.lines().map(|line| serde_json::from_str::<serde_json::Value>(line).unwrap());
+    assert!(lines.any(|line| line["entry"]["key"] == expected_key), "{text}");
+}
+
+#[test]
+fn verification_names_a_damaged_or_missing_object_of_the_newest_snapshot() {
+    const VERIFY: &str = "archive verify --network h1 --archive storage/bucket/ledger";
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_with_wallets();
+    fixture.settle_transfer(0, 1);
+    fixture.wait_until_archived();
+    fixture.run_with_archive(SNAPSHOT).unwrap();
+    let paths = list_files(&fixture.get_path("storage"));
+    for (directory, is_deleted) in [("parts", false), ("parts", true), ("manifest", false)] {
+        let path = paths.iter().find(|path| path.parent().unwrap().ends_with(directory)).unwrap();
+        let bytes = fs::read(path).unwrap();
+        if is_deleted { fs::remove_file(path) } else { fs::write(path, "damaged") }.unwrap();
+        fixture.deployment.assert_command_fails(VERIFY, path.file_name().unwrap().to_str().unwrap());
+        fs::write(path, bytes).unwrap();
+        fixture.deployment.run_command(VERIFY);
     }
 }
