@@ -30,7 +30,7 @@ const IDLE_WAIT: Duration = Duration::from_secs(1);
 /// Each validator searches the archive for a block that it lacks, so the wait at a gap doubles up to this.
 const MAX_GAP_WAIT: Duration = Duration::from_secs(300);
 /// The client reports a gap only after 2f+1 replies. It is also one if no block arrives for this long, while f+1 validators
-/// report that their unarchived blocks start later.
+/// report that their unarchived blocks start later, or a snapshot has it.
 const GAP_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct BlockFollower {
@@ -39,7 +39,7 @@ pub struct BlockFollower {
     call: Option<CallId>,
     /// Where the next segment starts, unless the archive must be listed to find out.
     resume_height: Option<Height>,
-    /// The last block of the snapshot with which it has passed a gap.
+    /// The last block of the newest snapshot, at the start or at the last gap.
     snapshot_header: Option<BlockHeader>,
     gap_wait: Duration,
     /// It succeeds with each stored segment, and while there is nothing to store.
@@ -76,6 +76,30 @@ impl BlockFollower {
         Ok(self.context.get_segments().find_last_height()?.unwrap_or_default() + 1)
     }
 
+    /// The scrubber reports an unreadable snapshot, which must not keep blocks from being stored.
+    fn read_snapshot_header(&mut self) {
+        if let Ok(snapshot) = self.context.archive.find_newest_snapshot() {
+            self.snapshot_header =
+                snapshot.and_then(|snapshot| snapshot.headers.get(self.context.shard.index()).cloned());
+        }
+    }
+
+    fn get_snapshot_height(&self) -> Height {
+        self.snapshot_header.as_ref().map_or(Height(0), |header| header.height)
+    }
+
+    /// Returns the parent of block `height`, as far as the segments or the snapshot show it.
+    fn find_parent_hash(&self, height: Height) -> Result<Option<Digest>> {
+        let snapshot_hash = match &self.snapshot_header {
+            Some(header) if header.height == height => Some(header.parent),
+            Some(header) if header.height == height - 1 && header.height > Height(0) => {
+                Some(header.compute_hash())
+            }
+            _ => None,
+        };
+        Ok(self.context.get_segments().read_header_hash(height - 1)?.or(snapshot_hash))
+    }
+
     fn set_resume_height(&mut self, height: Height) {
         self.resume_height = Some(height);
         self.context.repair_end_height.store(height.0, Ordering::Relaxed);
@@ -87,11 +111,10 @@ impl BlockFollower {
         tracing::error!(height = %gap_height, "no validator has the next block");
         self.task.record_result(false);
         self.context.count_gaps(1);
-        let snapshot = self.context.archive.find_newest_snapshot()?;
-        let header = snapshot.and_then(|snapshot| snapshot.headers.get(self.context.shard.index()).cloned());
-        if let Some(header) = header.filter(|header| header.height >= gap_height) {
-            self.set_resume_height(header.height.saturating_add(1));
-            self.snapshot_header = Some(header);
+        self.read_snapshot_header();
+        if self.get_snapshot_height() >= gap_height {
+            // A restore reads uncertified blocks only after an archived one, so the snapshot's last block is tried first.
+            self.set_resume_height(self.get_snapshot_height().max(gap_height.saturating_add(1)));
             return Ok(());
         }
         self.context.has_repaired.store(false, Ordering::Relaxed);
@@ -139,13 +162,13 @@ impl BlockFollower {
     /// Returns the height of a block that no validator has, once all before it are stored. It also stores them before it
     /// returns the error of a download, since they may be the last copies.
     fn store_segments<'scope>(&mut self, scope: &'scope Scope<'scope, '_>) -> Result<Height> {
+        if self.resume_height.is_none() {
+            self.read_snapshot_header();
+        }
         // The height of the first of `blocks`, which are in no upload yet.
         let mut first_height = self.resume_height.map_or_else(|| self.find_archive_end(), Ok)?;
         self.set_resume_height(first_height);
-        let snapshot_header =
-            self.snapshot_header.as_ref().filter(|header| header.height == first_height - 1);
-        let mut parent = (self.context.get_segments().read_header_hash(first_height - 1)?)
-            .or(snapshot_header.map(BlockHeader::compute_hash));
+        let mut parent = self.find_parent_hash(first_height)?;
         let (mut blocks, mut upload) = (Vec::new(), None::<Upload>);
         let (started_at, mut uploaded_at) = (Instant::now(), None::<Instant>);
         // Why the download has ended: a gap, or an error.
@@ -193,7 +216,9 @@ impl BlockFollower {
                 }
             };
             let is_waiting = is_idle && page.is_empty();
-            if is_waiting && self.context.unarchived_height.load(Ordering::Relaxed) > next_height.0 {
+            let is_behind = self.context.unarchived_height.load(Ordering::Relaxed) > next_height.0
+                || self.get_snapshot_height() >= next_height;
+            if is_waiting && is_behind {
                 download_result = (gap_deadline <= Instant::now()).then_some(Ok(()));
                 continue;
             }

@@ -103,13 +103,21 @@ fn blocks_of_f_plus_1_survivors_are_stored_after_a_gap() {
 
 #[test]
 fn confirmed_blocks_after_the_snapshot_are_stored_again_after_a_gap() {
-    let (directory, (mut committee, network)) = (TempDir::new().unwrap(), MockCommittee::start());
-    let (archive, _) = start_archiver(&directory, network);
-    committee.wait_for_follower();
-    let header = decode::<CertifiedBlock>(&committee.blocks[5]).unwrap().certificate.header;
-    let credential = ClientCredential { secret_key: derive_key("operator"), signed: None };
-    archive.create_snapshot(vec![header]).finish(&credential).unwrap();
-    committee.endpoints.truncate(2);
-    committee.serve_until([5, 10], "the blocks after the gap are stored", || has_last_block(&archive));
-    assert_eq!(archive.read_verified_blocks(SHARD, Height(7)).unwrap().len(), 6);
+    // The snapshot's last block is the parent of an uncertified one, so it is stored too if the survivor has it.
+    for oldest_height in [5, 7] {
+        let (directory, (mut committee, network)) = (TempDir::new().unwrap(), MockCommittee::start());
+        let header = decode::<CertifiedBlock>(&committee.blocks[5]).unwrap().certificate.header;
+        let credential = ClientCredential { secret_key: derive_key("operator"), signed: None };
+        let archive =
+            Archive::open(&ArchiveLocation::Directory(directory.path().to_owned()), network.clone()).unwrap();
+        archive.create_snapshot(vec![header]).finish(&credential).unwrap();
+        committee.endpoints.truncate(1);
+        start_archiver(&directory, network);
+        committee.serve_until([oldest_height, 10], "the blocks after the gap are stored", || {
+            has_last_block(&archive)
+        });
+        let first_height = oldest_height.max(6);
+        let blocks = archive.read_verified_blocks(SHARD, Height(first_height)).unwrap();
+        assert_eq!(first_height + blocks.len() as u64, LAST_HEIGHT + 1);
+    }
 }
