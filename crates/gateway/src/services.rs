@@ -151,7 +151,8 @@ impl Services {
         let lags = self.monitor.measure_lags(shards, self.max_index_lag).await;
         let wait = async {
             lags.iter().find(|lag| **lag <= self.max_index_lag)?;
-            let read = self.client.read(Query::Account(account)).await.ok()?;
+            let read = self.client.read(Query::Account(account));
+            let read = tokio::time::timeout(OWNER_CHECK_TIMEOUT, read).await.ok()?.ok()?;
             lags.get(read.shard.index()).filter(|lag| **lag <= self.max_index_lag)?;
             while self.query_index(IndexReader::get_status).await.ok()?.shards[read.shard.index()].height
                 < read.height
@@ -160,6 +161,9 @@ impl Services {
             }
             Some(())
         };
-        matches!(tokio::time::timeout(OWNER_CHECK_TIMEOUT, wait).await, Ok(Some(())))
+        matches!(
+            tokio::time::timeout(OWNER_CHECK_TIMEOUT.saturating_add(self.max_index_lag), wait).await,
+            Ok(Some(()))
+        )
     }
 }

@@ -157,3 +157,23 @@ fn answers_that_a_gap_may_have_changed_are_refused() {
         assert!(response.body.to_string().contains("skipped blocks"), "{}", response.body);
     }
 }
+
+#[test]
+fn past_balance_waits_for_an_index_within_the_allowed_lag() {
+    let (network, state) = start_committee();
+    let ledger_time_ms = get_wall_time_ms();
+    let first = BlockHeader { height: Height(1), parent: network.id, ledger_time_ms, ..Default::default() };
+    let second = BlockHeader { height: Height(2), parent: first.compute_hash(), ..first };
+    state.lock().unwrap().header = second.clone();
+    state.lock().unwrap().account = Some(Account::new(7, network.genesis.accounts[0].key, None));
+    let (fixture, directory) = start_gateway(network.clone(), ledger_time_ms, 600);
+    let location = DatabaseLocation::Sqlite(directory.path().join("index.sqlite"));
+    let indexer = std::thread::spawn(move || {
+        std::thread::sleep(Duration::from_secs(5));
+        let writer = IndexWriter::open(&location, &network).unwrap();
+        Indexer::start(Arc::new(SingleBlock(second)), writer, Default::default())
+    });
+    let response = fixture.get_path(&format!("/v1/accounts/{}/balance?time_ms=1", AccountId([1; 16])));
+    indexer.join().unwrap();
+    assert_eq!(response.body["balance"], "7", "{}", response.body);
+}

@@ -18,6 +18,7 @@ pub struct ShardState {
     pub control: ControlView,
     pub status: ValidatorStatus,
     pub inherited_times: Answer,
+    pub account: Option<Account>,
     pub event: Option<mojave_types::Event>,
     /// It answers with another header.
     pub liar: Option<ValidatorIndex>,
@@ -75,7 +76,7 @@ impl ShardState {
             Query::INHERITED_TIMES => self.inherited_times.clone(),
             Query::Tickets { .. } => Answer::Tickets(Vec::new()),
             Query::Event(_) => Answer::Event(self.event.clone()),
-            _ => Answer::Account(None),
+            _ => Answer::Account(self.account),
         };
         Some(match message {
             ClientMessage::GetStatus { id } => {
@@ -135,6 +136,7 @@ pub fn start_committees(shard_count: u16, shards: &[ShardId]) -> (Arc<Network>, 
         status,
         inherited_times: Answer::InheritedTimes { times_ms: Vec::new(), certificate: None },
         event: None,
+        account: None,
         liar: None,
         is_saving: false,
         submitted_keys: BTreeSet::new(),
