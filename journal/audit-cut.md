@@ -15,5 +15,4 @@ the headers call in flight is real.
 applied after it and its cause is not, and its entry gives its exact value. These receipts must equal the headers' value in flight.
 The blocks before the cut are searched only for value that does not arrive.
 
-**Limit.** No query returns the contents of a channel. Value that a stalled channel has held since before the oldest block is therefore known
-only from the headers, and makes the audit [inconclusive](audit-passed-lost-receipt.md).
+**Limit.** No block shows value that a stalled channel has held since before the oldest one. It is [compared with the stored segments](audit-passed-lost-receipt.md), but not listed by request.

@@ -2,11 +2,15 @@
 
 - **Found by** a model's review, and reproduced on scripted chains.
 - **Symptom.** A transfer whose credit never executed was "Balanced": as `sent_before_window` if its block was deleted and any channel had a backlog, and as a request in flight otherwise.
-- **Cause.** A busy channel always has a backlog, and a listed request needed none.
-- **Fix.** Value that no block explains never passes. While a channel is stalled, a healthy ledger and one with an old loss give the same answers, so the verdict is `Inconclusive`.
-  From protocol 4 the audit also compares the shards' segment counts. Once every queued segment is executed, with nothing parked or moving, value that has not arrived is `NOT BALANCED`.
-- **Cost.** A healthy ledger exits with 1 while a channel holds value from before the oldest block, or from the minute after it. An audit with a stalled channel takes 3 s more.
-- **Open.** A lost receipt whose request is in the blocks is still listed as in flight while a channel or a handoff is stalled, and always before protocol 4.
-  No query returns a channel's contents, and the counts do not say which segment has a receipt, so the answers equal those of a healthy ledger. A fix needs a new query, or must fail every audit with a stalled channel.
-- **Tests.** `lost_receipt_fails_the_audit_although_busy_channels_have_a_backlog`, `receipt_on_a_stalled_channel_balances_only_if_a_block_shows_it` and
-  `test_audit_is_inconclusive_once_a_channel_is_stalled_for_longer_than_blocks_are_kept`. `recently_lost_receipt_fails_the_audit_while_a_channel_is_stalled` is expected to fail.
+  The first fix failed every audit with value that no block explains, so a healthy ledger with a long stall exited with 1.
+- **Cause.** A busy channel always has a backlog, and no query returned a channel's contents.
+- **Fix.** From protocol 4, `Query::SegmentValue` returns the value in up to 16 stored segments. What has not arrived must equal the parked value plus that of the segments that were queued at the cut and are still unexecuted.
+  A former owner can forward a receipt into a later segment, so only a difference at the third cut is reported. Cumulative totals per channel would need no stored segment, but would change the replicated state.
+- **Cost.** One more read per shard, and one per 16 stalled segments. A stall adds 3 s, and a loss takes three cuts.
+- **Open.** The comparison does not hold if a stall keeps a shard in an earlier epoch, or if an epoch starts or the parked value changes during the audit: forwarding and parking have no entry.
+  It also needs the counts at the cut, which validators keep for about 5 s. With a confirmed stall the audit then passes, and prints the value as `Unverified`. A lost receipt can be part of it.
+  Before protocol 4 all value that does not arrive is unverified. Validators then report only the sum of their backlogs, which confirms a stall only if it exceeds what the shard can have sent in 3 s.
+  So old value in a small backlog of a shard that keeps paying a third one is `NOT BALANCED`.
+- **Tests.** `lost_receipt_fails_the_audit_while_a_channel_is_stalled`, `receipt_on_a_stalled_channel_is_verified_with_or_without_its_block`, `segment_value_is_readable_until_the_acknowledgement` and
+  `test_audit_balances_while_a_channel_is_stalled_for_longer_than_blocks_are_kept`.
+  `lost_receipt_fails_the_audit_while_an_epoch_marker_is_stalled` and `small_stalled_backlog_of_a_busy_shard_balances_before_protocol_4` are expected to fail.

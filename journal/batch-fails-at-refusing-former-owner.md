@@ -11,4 +11,4 @@ At a round trip of 100 ms, all 500 transfers settled in each of three runs, agai
 
 **Cost.** Most of such a batch waits for that deadline, so it took 2.5 s.
 
-**Test.** `batch_follows_a_sender_that_left_a_refusing_shard`
+**Tests.** `batch_follows_a_sender_that_left_a_refusing_shard` and `refused_submission_awaits_a_route_refresh`

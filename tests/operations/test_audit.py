@@ -4,7 +4,6 @@ import concurrent.futures
 import contextlib
 import itertools
 import json
-import subprocess
 import threading
 from collections.abc import Iterator
 from pathlib import Path
@@ -112,9 +111,7 @@ def write_genesis_without_other_shards(deployment: Deployment, shard: int) -> Pa
     return path
 
 
-def test_audit_is_inconclusive_once_a_channel_is_stalled_for_longer_than_blocks_are_kept(
-    deployment: Deployment,
-) -> None:
+def test_audit_balances_while_a_channel_is_stalled_for_longer_than_blocks_are_kept(deployment: Deployment) -> None:
     deployment.create_network(2, "[parameters]\nsnapshot_interval_ms = 300")
     for shard in range(2):
         path = write_genesis_without_other_shards(deployment, shard)
@@ -129,13 +126,9 @@ def test_audit_is_inconclusive_once_a_channel_is_stalled_for_longer_than_blocks_
     def is_older_than_blocks() -> bool:
         for _ in range(20):
             deployment.run_command("transfer --network h1 --from treasury --to treasury --amount 1")
-        command = [str(EXECUTABLE), "audit", "--network", "h1", "--json"]
-        result = subprocess.run(command, cwd=deployment.root, capture_output=True, text=True)
-        report = json.loads(result.stdout)
+        report = run_json_command(deployment, "audit")
         assert int(report["in_flight"]["money"]) == 77
-        expected = (0, 0, False) if report["requests"] else (1, 77, True)
-        is_inconclusive = "the audit is inconclusive" in result.stderr
-        assert (result.returncode, int(report["sent_before_window"]["money"]), is_inconclusive) == expected
+        assert int(report["unverified"]["money"]) == 0
         return not report["requests"]
 
     wait_until("the block of the transfer is deleted", is_older_than_blocks)

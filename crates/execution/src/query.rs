@@ -11,9 +11,11 @@ use mojave_state::keys::RowKey;
 use mojave_state::{FrozenRecord, State};
 use mojave_types::{
     Account, AccountId, Answer, BUCKET_COUNT, BlockHeader, BucketId, CONTROL_SHARD, Certificate, Height,
-    MAX_PAGE_SIZE, Ownership, Parameters, ProtocolConfig, Query, Refusal, SegmentCounts, Ticket, TicketId,
+    MAX_PAGE_SIZE, MAX_SEGMENTS_PER_QUERY, Ownership, Parameters, ProtocolConfig, Query, Refusal,
+    SegmentCounts, ShardId, Ticket, TicketId,
 };
 
+use crate::channels::sum_segment_values;
 use crate::hops::{RecordKeeper, RowReader, get_account_time_ms};
 use crate::routing::check_route;
 
@@ -39,6 +41,8 @@ pub struct Version {
     pub control: Option<Arc<ControlState>>,
     pub lead_certificate: Option<Arc<Certificate>>,
     pub segment_counts: Vec<SegmentCounts>,
+    /// Indexed by the peer shard.
+    pub acknowledged_counts: Vec<u64>,
 }
 
 /// The readable heights.
@@ -67,6 +71,7 @@ fn count_other_rows(answer: &Answer) -> usize {
         Answer::Accounts { accounts, .. } => 1 + 2 * accounts.len(),
         Answer::SeatMap(seats) => 1 + seats.len() / SEATS_PER_ROW,
         Answer::SegmentCounts(counts) => counts.len(),
+        Answer::SegmentValue { message_count, .. } => 1 + *message_count as usize,
         Answer::Ownership(_) | Answer::Control(_) | Answer::InheritedTimes { .. } => {
             BUCKET_COUNT / BUCKETS_PER_ROW
         }
@@ -139,6 +144,31 @@ impl VersionHistory {
         get_time_ms(height + 1).or(times.idle_time_ms).filter(|end_ms| *end_ms > min_end_ms)
     }
 
+    /// Returns `None` if an acknowledgement after `version` has deleted one of the segments.
+    fn read_segment_value(
+        &self,
+        state: &State,
+        version: &Version,
+        peer: ShardId,
+        first_sequence: u64,
+        segment_count: u16,
+    ) -> Option<Answer> {
+        let is_valid = version.protocol.returns_pruned_outcomes && segment_count <= MAX_SEGMENTS_PER_QUERY;
+        let Some(counts) = version.segment_counts.get(peer.index()).filter(|_| is_valid) else {
+            return Some(Answer::Refused(Refusal::Malformed));
+        };
+        let sequences = first_sequence..first_sequence.saturating_add(segment_count.into());
+        let is_deleted_at = |version: &Version| first_sequence < version.acknowledged_counts[peer.index()];
+        if is_deleted_at(version) || sequences.end > counts.queued_count {
+            return Some(Answer::SegmentValue { value: None, message_count: 0 });
+        }
+        if is_deleted_at(self.versions.back()?) {
+            return None;
+        }
+        let (value, message_count) = sum_segment_values(&state.rows, peer, sequences);
+        Some(Answer::SegmentValue { value: Some(value), message_count })
+    }
+
     fn build_answer(
         &self,
         state: &mut State,
@@ -177,6 +207,9 @@ impl VersionHistory {
                 true => Answer::SegmentCounts(version.segment_counts.clone()),
                 false => Answer::Refused(Refusal::Malformed),
             },
+            Query::SegmentValue { peer, first_sequence, segment_count } => {
+                self.read_segment_value(state, version, peer, first_sequence, segment_count)?
+            }
             Query::Ownership => Answer::Ownership(Ownership::clone(&version.ownership)),
             Query::Control => match &version.control {
                 Some(control) => Answer::Control(Box::new(control.build_view(ledger_time_ms))),

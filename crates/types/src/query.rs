@@ -9,11 +9,12 @@ use serde::{Deserialize, Serialize};
 use crate::{
     AccountId, Amount, BlockHeader, BucketId, Buyer, Certificate, ControlView, EventId, FlagPair, Height,
     Ownership, PayoutBatch, PayoutBatchId, PayoutPage, Refusal, RequestKey, Reserves, Sale, SeatRange,
-    SeatStatus, Status, TicketId, TicketTerms, Value,
+    SeatStatus, ShardId, Status, TicketId, TicketTerms, Value,
 };
 
 /// The most rows in one page. A larger `limit` is lowered to it.
 pub const MAX_PAGE_SIZE: u16 = 1000;
+pub const MAX_SEGMENTS_PER_QUERY: u16 = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -70,6 +71,13 @@ pub enum Query {
         limit: u16,
     },
     Reserves(AccountId),
+    /// The value in `segment_count` segments for `peer`, at most [`MAX_SEGMENTS_PER_QUERY`]. An older release cannot
+    /// decode it, so send it only to a shard that has answered [`Self::SEGMENT_COUNTS`].
+    SegmentValue {
+        peer: ShardId,
+        first_sequence: u64,
+        segment_count: u16,
+    },
 }
 
 impl Query {
@@ -92,6 +100,7 @@ impl Query {
             | Self::Buyer { .. }
             | Self::SeatMap { .. }
             | Self::Reserves(_)
+            | Self::SegmentValue { .. }
             | Self::Ownership
             | Self::Control => LARGE_QUERY_WEIGHT,
         }
@@ -113,7 +122,7 @@ impl Query {
             | Self::SeatMap { event, .. } => Some(event.issuer.bucket()),
             &Self::INHERITED_TIMES | &Self::SEGMENT_COUNTS => None,
             Self::Accounts { bucket, .. } => Some(*bucket),
-            Self::Header | Self::Ownership | Self::Control => None,
+            Self::Header | Self::Ownership | Self::Control | Self::SegmentValue { .. } => None,
         }
     }
 }
@@ -234,6 +243,11 @@ pub enum Answer {
     },
     /// Indexed by the peer shard.
     SegmentCounts(Vec<SegmentCounts>),
+    SegmentValue {
+        /// In receipts and handoffs. It is `None` if one of the segments is acknowledged or not yet queued.
+        value: Option<Value>,
+        message_count: u32,
+    },
 }
 
 /// The progress of a shard's two channels with one peer.

@@ -50,7 +50,11 @@ pub fn answer_query(bucket: &mut Bucket, query: &Query, account_time_ms: u64) ->
             Answer::SeatMap(statuses.take(get_page_size(limit)).collect())
         }
         Query::Reserves(account) => Answer::Reserves(bucket.describe_reserves(account, account_time_ms)),
-        Query::Record { .. } | Query::Header | Query::Ownership | Query::Control => return None,
+        Query::Record { .. }
+        | Query::Header
+        | Query::Ownership
+        | Query::Control
+        | Query::SegmentValue { .. } => return None,
     })
 }
 

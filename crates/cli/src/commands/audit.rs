@@ -22,11 +22,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let session = arguments.network.connect()?;
     let report = audit(&session.client, &AuditOptions { sums_accounts: arguments.accounts })?;
     session.options.print(if arguments.all { format!("{report:#}") } else { report.to_string() }, &report)?;
-    let discrepancies = report.list_discrepancies();
-    ensure!(discrepancies.is_empty(), "the audit failed: {}", discrepancies.join("; "));
-    ensure!(
-        report.is_balanced(),
-        "the audit is inconclusive: it cannot verify `sent_before_window` while a channel is stalled"
-    );
+    ensure!(report.is_balanced(), "the audit failed: {}", report.list_discrepancies().join("; "));
     Ok(())
 }

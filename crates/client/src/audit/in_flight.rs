@@ -8,11 +8,16 @@ use std::time::{Duration, Instant};
 use mojave_types::{Height, MoveId, RequestKey, Value};
 
 use super::AuditError;
+use super::channels::{
+    SegmentCountTable, SegmentRange, confirm_stall, has_channel_backlog, list_unexecuted_ranges,
+    wait_for_delivery,
+};
 use super::flows::UnmatchedValue;
 use super::handoffs::{has_later_activation, sum_departures, sum_handoffs};
 use super::report::AuditReport;
 use super::source::AuditSource;
 use super::window::BlockWindow;
+use crate::ClientError;
 
 /// The blocks per shard before the cut that are always read. Each further read takes twice as many.
 const FIRST_BLOCK_COUNT: u64 = 64;
@@ -86,26 +91,18 @@ fn find_stalled_value(
     Ok(StalledValue { requests: stalled.into_iter().map(assign_ticket).collect(), moving })
 }
 
-/// Waits until every receipt that is now on a channel has reached the shard that executes or parks it. Returns false at
-/// the timeout, or if the shards report no counts.
-fn wait_for_delivery<S: AuditSource>(source: &S) -> bool {
-    // The former owner of a bucket forwards a receipt without an entry, so the wait is repeated for each possible owner.
-    source.get_network().shards().all(|_| {
-        let Some(initial_counts) = source.read_segment_counts() else { return false };
-        let started_at = Instant::now();
-        while let Some(counts) = source.read_segment_counts() {
-            let is_delivered = initial_counts.iter().enumerate().all(|(sender, channels)| {
-                channels
-                    .iter()
-                    .zip(&counts)
-                    .all(|(sent, received)| sent.queued_count <= received[sender].executed_count)
-            });
-            if is_delivered || started_at.elapsed() >= S::ARRIVAL_TIMEOUT {
-                return is_delivered;
-            }
-            std::thread::sleep(POLL_INTERVAL);
-        }
-        false
+/// The channels after `ARRIVAL_TIMEOUT`. What was executed by then is in the blocks of the next read.
+struct ChannelStatus {
+    has_backlog: bool,
+    is_delivered: bool,
+    /// Before protocol 4, both this and `is_delivered` can be false.
+    is_stalled: bool,
+    counts: Option<SegmentCountTable>,
+}
+
+fn sum_segment_values(source: &impl AuditSource, ranges: &[SegmentRange]) -> Result<Value, AuditError> {
+    ranges.iter().try_fold(Value::default(), |sum, range| {
+        Ok(sum.wrapping_add(source.read_segment_value(range)?.ok_or(AuditError::NoConsistentCut)?))
     })
 }
 
@@ -118,19 +115,29 @@ pub fn itemize_in_flight<S: AuditSource>(
     switched_ids: &[MoveId],
     report: &mut AuditReport,
 ) -> Result<(), AuditError> {
+    let cut_counts = match source.read_segment_counts(Some(cut)) {
+        Err(AuditError::Client(ClientError::HeightUnavailable { .. })) => None,
+        counts => counts?,
+    };
+    let list_ranges =
+        |counts: Option<SegmentCountTable>| Some(list_unexecuted_ranges(cut_counts.as_ref()?, &counts?));
     window.read_earlier_blocks(FIRST_BLOCK_COUNT)?;
     let expected = report.parked.wrapping_add(report.in_flight);
     let (mut values, mut remainder) = (Vec::new(), expected);
-    let mut progressed_at = Instant::now();
-    // Whether a channel had a backlog at the timeout. What was acknowledged by then is in the blocks of the next read.
-    let mut has_backlog = None;
-    let (mut has_unknown_handoff, mut is_delivered) = (false, false);
+    let (mut progressed_at, mut channel_status) = (Instant::now(), None);
+    let mut accepts_earlier_value = false;
     while remainder != Value::default() {
         // `end` comes from the previous read, so only a timeout before that one counts.
-        let has_timed_out = has_backlog.is_some();
-        if !has_timed_out && progressed_at.elapsed() >= S::ARRIVAL_TIMEOUT {
-            has_backlog = Some(source.has_channel_backlog());
-            is_delivered = wait_for_delivery(source);
+        let previous_status = channel_status.take();
+        if previous_status.is_none() && progressed_at.elapsed() >= S::ARRIVAL_TIMEOUT {
+            let (has_backlog, is_delivered) = (has_channel_backlog(source), wait_for_delivery(source)?);
+            let counts = source.read_segment_counts(None)?;
+            let is_stalled = if counts.is_some() {
+                !is_delivered
+            } else {
+                has_backlog && confirm_stall(source, &mut window)?
+            };
+            channel_status = Some(ChannelStatus { has_backlog, is_delivered, is_stalled, counts });
         }
         let end = window.list_last_heights();
         window.read_later_blocks()?;
@@ -140,17 +147,41 @@ pub fn itemize_in_flight<S: AuditSource>(
         let parts = values.iter().map(|(_, value)| *value).chain([report.moving]);
         let next_remainder = parts.fold(expected, Value::wrapping_sub);
         if std::mem::replace(&mut remainder, next_remainder) != next_remainder {
-            (progressed_at, has_backlog) = (Instant::now(), None);
-        } else if has_timed_out {
-            let has_stalled_move = switched_ids.iter().any(|id| !handoffs.resolved_ids.contains(id));
-            if has_stalled_move && has_backlog != Some(true) {
+            (progressed_at, channel_status) = (Instant::now(), None);
+        } else if let Some(ChannelStatus { has_backlog, is_delivered, is_stalled, counts }) = previous_status
+        {
+            // Equal ranges before and after the read of `end` are those at `end`.
+            let ranges = list_ranges(counts);
+            if ranges.is_some() && ranges != list_ranges(source.read_segment_counts(None)?) {
+                continue;
+            }
+            let stalled_ids: Vec<_> =
+                switched_ids.iter().copied().filter(|id| !handoffs.resolved_ids.contains(id)).collect();
+            let has_stalled_move = !stalled_ids.is_empty();
+            if has_stalled_move && !has_backlog {
                 return Err(AuditError::NoConsistentCut);
             }
-            let is_parked =
-                window.list_headers(&end)?.iter().any(|header| header.totals.parked != Value::default());
-            if is_delivered && !is_parked && !has_stalled_move {
-                // Any backlog is newer than the cut, so `remainder` is lost.
-                has_backlog = Some(false);
+            let headers = [window.list_headers(cut)?, window.list_headers(&end)?];
+            let parked = headers[1]
+                .iter()
+                .map(|header| header.totals.parked)
+                .fold(Value::default(), Value::wrapping_add);
+            // Otherwise a receipt or a bucket can have left `ranges` without reducing `remainder`.
+            let is_comparable = headers.iter().flatten().all(|header| header.epoch == report.epoch)
+                && parked == report.parked
+                && !has_later_activation(&window.handoffs, cut, &stalled_ids);
+            if let Some(ranges) = ranges.filter(|_| is_comparable) {
+                report.missing =
+                    remainder.wrapping_sub(parked).wrapping_sub(sum_segment_values(source, &ranges)?);
+            } else if is_delivered && parked == Value::default() && !has_stalled_move {
+                // Any backlog is newer than the cut.
+                report.missing = remainder;
+            } else if is_delivered {
+                return Err(AuditError::NoConsistentCut);
+            } else {
+                report.unverified = remainder;
+            }
+            if report.missing != Value::default() {
                 break;
             }
             // The sources' blocks then replace the destinations' for all handoffs, since one block can have both kinds.
@@ -161,11 +192,13 @@ pub fn itemize_in_flight<S: AuditSource>(
             let stalled = find_stalled_value(&mut window, (cut, &end), move_ids, remainder)?;
             values.extend(stalled.requests);
             report.moving = report.moving.wrapping_add(stalled.moving.unwrap_or_default());
-            has_unknown_handoff = stalled.moving.is_none();
+            let has_unknown_handoff = stalled.moving.is_none();
             // A bucket that has arrived is on no stalled channel, and a later cut has it inside.
             if has_unknown_handoff && has_later_activation(&window.handoffs, cut, switched_ids) {
                 return Err(AuditError::NoConsistentCut);
             }
+            accepts_earlier_value = (is_stalled || report.unverified == Value::default())
+                && (has_unknown_handoff || window.find_start_time_ms().is_some());
             break;
         } else {
             std::thread::sleep(POLL_INTERVAL);
@@ -174,8 +207,7 @@ pub fn itemize_in_flight<S: AuditSource>(
     report.requests = window.flows.describe_requests(values.into_iter());
     // No block is left to show value that a channel has held since before the window.
     let earlier = subtract_value(expected, report.sum_requests().wrapping_add(report.moving))
-        .filter(|_| has_unknown_handoff || window.find_start_time_ms().is_some())
-        .filter(|earlier| subtract_value(report.supply, *earlier).is_some() && has_backlog == Some(true));
+        .filter(|earlier| accepts_earlier_value && subtract_value(report.supply, *earlier).is_some());
     report.sent_before_window = earlier.unwrap_or_default();
     report.verified_block_count = window.block_count;
     report.mismatched_blocks = window.mismatched_blocks;

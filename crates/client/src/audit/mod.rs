@@ -5,6 +5,7 @@
 //! request by request.
 
 mod accounts;
+mod channels;
 mod flows;
 mod handoffs;
 mod in_flight;
@@ -17,7 +18,7 @@ mod window;
 use std::time::{Duration, Instant};
 
 use in_flight::{POLL_INTERVAL, itemize_in_flight};
-use mojave_types::{BlockHeader, Epoch, Height, MoveId, MovePhase, ShardId};
+use mojave_types::{BlockHeader, Epoch, Height, MoveId, MovePhase, ShardId, Value};
 pub use report::{AccountSum, AuditReport, InFlightRequest, ShardBalance};
 use source::AuditSource;
 use window::BlockWindow;
@@ -66,7 +67,7 @@ fn retry_with_new_cuts(
     timeout: Duration,
     mut audit_cut: impl FnMut() -> Result<AuditReport, AuditError>,
 ) -> Result<AuditReport, AuditError> {
-    let (started_at, mut attempt_count) = (Instant::now(), 0);
+    let (started_at, mut attempt_count, mut mismatch_count) = (Instant::now(), 0, 0);
     loop {
         attempt_count += 1;
         match audit_cut() {
@@ -74,6 +75,10 @@ fn retry_with_new_cuts(
                 if attempt_count < MIN_ATTEMPTS || started_at.elapsed() < timeout =>
             {
                 std::thread::sleep(RETRY_DELAY)
+            }
+            // A channel that resumes can deliver a receipt to a former owner, which forwards it in a segment after the cut.
+            Ok(report) if report.missing != Value::default() && mismatch_count + 1 < MIN_ATTEMPTS => {
+                mismatch_count += 1
             }
             result => return result,
         }
@@ -100,7 +105,9 @@ fn wait_for_epoch<S: AuditSource>(source: &S, epoch: Epoch) -> Result<Vec<BlockH
         if headers.iter().all(|header| header.epoch >= epoch) {
             return Ok(headers);
         } else if has_timed_out {
-            return source.has_channel_backlog().then_some(headers).ok_or(AuditError::NoConsistentCut);
+            return channels::has_channel_backlog(source)
+                .then_some(headers)
+                .ok_or(AuditError::NoConsistentCut);
         }
         std::thread::sleep(POLL_INTERVAL);
     }

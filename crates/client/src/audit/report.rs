@@ -48,9 +48,13 @@ pub struct AuditReport {
     pub requests: Vec<InFlightRequest>,
     /// The part of `in_flight` in buckets that are between their owners.
     pub moving: Value,
-    /// The part of `in_flight` that no block explains, while a channel is stalled. That channel may have held it since
-    /// before the oldest blocks that could be read, or it may be lost, so the audit is inconclusive unless it is zero.
+    /// The part of `in_flight` that a stalled channel has held since before the oldest blocks that could be read.
     pub sent_before_window: Value,
+    /// The part of `parked` and `in_flight` that neither arrived nor was compared with the stored segments. A lost receipt
+    /// in it is not detected.
+    pub unverified: Value,
+    /// The value that has not arrived, minus that of the unexecuted segments. Anything but zero is a discrepancy.
+    pub missing: Value,
     /// The blocks whose header and entries disagree about the change in held money.
     pub mismatched_blocks: Vec<(ShardId, Height)>,
     pub verified_block_count: u64,
@@ -82,6 +86,8 @@ impl AuditReport {
             requests: Vec::new(),
             moving: Value::default(),
             sent_before_window: Value::default(),
+            unverified: Value::default(),
+            missing: Value::default(),
             mismatched_blocks: Vec::new(),
             verified_block_count: 0,
         }
@@ -106,7 +112,11 @@ impl AuditReport {
         if self.compute_total() != self.supply {
             discrepancies.push("the total differs from the supply".to_owned());
         }
-        if !self.is_itemized() {
+        if self.missing != Value::default() {
+            let (money, tickets) = (self.missing.money.cast_signed(), self.missing.tickets.cast_signed());
+            discrepancies
+                .push(format!("money {money} and {tickets} tickets are in flight but on no channel"));
+        } else if !self.is_itemized() {
             let Value { money, tickets } = self.sum_requests();
             discrepancies
                 .push(format!("the requests in flight add up to money {money} and {tickets} tickets"));
@@ -126,9 +136,8 @@ impl AuditReport {
         discrepancies
     }
 
-    /// It is false, without any discrepancy, if the audit is inconclusive because of `sent_before_window`.
     pub fn is_balanced(&self) -> bool {
-        self.list_discrepancies().is_empty() && self.sent_before_window == Value::default()
+        self.list_discrepancies().is_empty()
     }
 }
 
@@ -181,16 +190,20 @@ impl fmt::Display for AuditReport {
         }
         if self.sent_before_window != Value::default() {
             let Value { money, tickets } = self.sent_before_window;
-            writeln!(formatter, "\nIn flight, and too old to verify: money {money} and {tickets} tickets")?;
+            writeln!(
+                formatter,
+                "\nOn a stalled channel, and too old to list: money {money} and {tickets} tickets"
+            )?;
+        }
+        if self.unverified != Value::default() && self.is_balanced() {
+            let Value { money, tickets } = self.unverified;
+            writeln!(
+                formatter,
+                "\nUnverified: money {money} and {tickets} tickets have not arrived. Repeat the audit later."
+            )?;
         }
         match self.list_discrepancies() {
-            _ if self.is_balanced() => write!(formatter, "\nBalanced."),
-            discrepancies if discrepancies.is_empty() => {
-                write!(
-                    formatter,
-                    "\nInconclusive: a stalled channel may hold that value. Repeat the audit once it resumes."
-                )
-            }
+            discrepancies if discrepancies.is_empty() => write!(formatter, "\nBalanced."),
             discrepancies => write!(formatter, "\nNOT BALANCED: {}.", discrepancies.join("; ")),
         }
     }

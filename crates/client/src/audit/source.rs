@@ -1,13 +1,18 @@
 //! What an audit reads from the network.
 
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use mojave_types::{
-    Answer, BlockHeader, CertifiedBlock, Height, Network, Query, SegmentCounts, ShardId, ValidatorId,
+    Answer, BlockHeader, CertifiedBlock, Height, MAX_SEGMENTS_PER_QUERY, Network, Query, Refusal, ShardId,
+    ValidatorId, Value,
 };
 
 use super::AuditError;
+use super::channels::{SegmentCountTable, SegmentRange};
 use crate::{Client, ClientError};
+
+const MAX_SEGMENT_QUERIES_IN_FLIGHT: usize = 32;
 
 pub trait AuditSource: Sync {
     /// How long the audit waits for the next receipt in flight, before it looks for the rest in earlier blocks.
@@ -21,11 +26,17 @@ pub trait AuditSource: Sync {
     /// Returns one or more verified blocks from `first_height`.
     fn read_blocks(&self, shard: ShardId, first_height: Height) -> Result<Vec<CertifiedBlock>, ClientError>;
 
-    /// Returns whether f+1 validators of some shard report segments that their destination has not acknowledged.
-    fn has_channel_backlog(&self) -> bool;
+    /// Returns those of `validators` that report unacknowledged segments, each with their number.
+    fn read_backlogs(&self, validators: impl Iterator<Item = ValidatorId>) -> BTreeMap<ValidatorId, u64>;
 
-    /// Returns the current counts by shard and peer, or `None` if a shard gives none, as before protocol 4.
-    fn read_segment_counts(&self) -> Option<Vec<Vec<SegmentCounts>>>;
+    /// Returns the counts at `heights`, or else the current ones. They are `None` before protocol 4.
+    fn read_segment_counts(
+        &self,
+        heights: Option<&[Height]>,
+    ) -> Result<Option<SegmentCountTable>, AuditError>;
+
+    /// Returns the value in `range`, or `None` if its sender no longer stores all of it.
+    fn read_segment_value(&self, range: &SegmentRange) -> Result<Option<Value>, AuditError>;
 }
 
 impl AuditSource for Client {
@@ -54,26 +65,50 @@ impl AuditSource for Client {
         self.get_blocks(shard, first_height).wait()
     }
 
-    fn has_channel_backlog(&self) -> bool {
-        let size = self.network().committee_size;
-        self.network().shards().any(|shard| {
-            let calls: Vec<_> = size
-                .members()
-                .iter()
-                .map(|index| self.get_validator_status(ValidatorId { shard, index }))
-                .collect();
-            let statuses = calls.into_iter().filter_map(|call| call.wait().ok());
-            statuses.filter(|status| status.unacknowledged_segment_count > 0).count() >= size.weak_quorum()
-        })
+    fn read_backlogs(&self, validators: impl Iterator<Item = ValidatorId>) -> BTreeMap<ValidatorId, u64> {
+        let calls: Vec<_> = validators.map(|id| (id, self.get_validator_status(id))).collect();
+        let backlogs = calls
+            .into_iter()
+            .filter_map(|(id, call)| Some((id, call.wait().ok()?.unacknowledged_segment_count)));
+        backlogs.filter(|(_, segment_count)| *segment_count > 0).collect()
     }
 
-    fn read_segment_counts(&self) -> Option<Vec<Vec<SegmentCounts>>> {
-        let reads: Vec<_> =
-            self.network().shards().map(|shard| self.read_shard(shard, Query::SEGMENT_COUNTS)).collect();
-        let counts = reads.into_iter().map(|read| match read.wait().ok()?.answer {
-            Answer::SegmentCounts(counts) if counts.len() == self.network().shard_count() => Some(counts),
-            _ => None,
+    fn read_segment_counts(
+        &self,
+        heights: Option<&[Height]>,
+    ) -> Result<Option<SegmentCountTable>, AuditError> {
+        let start_read = |shard: ShardId| match heights {
+            Some(heights) => self.read_at(shard, heights[shard.index()], Query::SEGMENT_COUNTS),
+            None => self.read_shard(shard, Query::SEGMENT_COUNTS),
+        };
+        let reads: Vec<_> = self.network().shards().map(start_read).collect();
+        let counts = reads.into_iter().map(|read| match read.wait().map(|read| read.answer) {
+            Ok(Answer::SegmentCounts(counts)) => Ok(Some(counts)),
+            Ok(_) | Err(ClientError::Refused(Refusal::Malformed)) => Ok(None),
+            Err(error) => Err(error.into()),
         });
         counts.collect()
+    }
+
+    fn read_segment_value(&self, range: &SegmentRange) -> Result<Option<Value>, AuditError> {
+        let mut pages =
+            range.sequences.clone().step_by(MAX_SEGMENTS_PER_QUERY.into()).map(|first_sequence| {
+                let segment_count =
+                    (range.sequences.end - first_sequence).min(MAX_SEGMENTS_PER_QUERY.into()) as u16;
+                self.read_shard(
+                    range.sender,
+                    Query::SegmentValue { peer: range.recipient, first_sequence, segment_count },
+                )
+            });
+        let mut reads: VecDeque<_> = pages.by_ref().take(MAX_SEGMENT_QUERIES_IN_FLIGHT).collect();
+        let mut sum = Value::default();
+        while let Some(read) = reads.pop_front() {
+            let Answer::SegmentValue { value: Some(value), .. } = read.wait()?.answer else {
+                return Ok(None);
+            };
+            sum = sum.wrapping_add(value);
+            reads.extend(pages.next());
+        }
+        Ok(Some(sum))
     }
 }

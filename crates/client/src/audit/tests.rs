@@ -1,5 +1,6 @@
 //! Audits of scripted chains, in which the test decides what each read of the headers sees.
 
+use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -8,9 +9,10 @@ use mojave_types::testing::{build_genesis, certify_header};
 use mojave_types::{
     AccountId, BucketId, BucketMove, CertifiedBlock, Entry, EventId, Network, Operation, ReceiptBody,
     RejectCode, RequestId, RequestKey, Seat, SeatChoice, SegmentCounts, ShardEvent, Status, Step, TicketId,
-    TicketTerms, Totals, Value,
+    TicketTerms, Totals, ValidatorId, Value,
 };
 
+use super::channels::{SegmentCountTable, SegmentRange};
 use super::*;
 
 const ACCOUNT: AccountId = AccountId([2; 16]);
@@ -34,6 +36,8 @@ struct ScriptedLedger {
     /// segment, which it has executed by the next read. With `None`, the shards report no counts.
     stalled_channels: Option<Vec<(usize, usize)>>,
     segment_count: AtomicU64,
+    /// The value in each segment of a stalled channel, from sequence 0. Only the first is inside the first cut.
+    segment_values: Vec<Value>,
 }
 
 fn make_key(number: u128) -> RequestKey {
@@ -65,6 +69,7 @@ impl ScriptedLedger {
             has_channel_backlog: false,
             stalled_channels: None,
             segment_count: AtomicU64::new(0),
+            segment_values: Vec::new(),
         }
     }
 
@@ -183,25 +188,25 @@ impl AuditSource for ScriptedLedger {
         Ok(self.chains[shard.index()][height.0 as usize..].iter().take(10).cloned().collect())
     }
 
-    fn has_channel_backlog(&self) -> bool {
-        self.has_channel_backlog
+    fn read_backlogs(&self, validators: impl Iterator<Item = ValidatorId>) -> BTreeMap<ValidatorId, u64> {
+        validators.filter(|id| self.has_channel_backlog && id.shard == ShardId(0)).map(|id| (id, 1)).collect()
     }
 
-    fn read_segment_counts(&self) -> Option<Vec<Vec<SegmentCounts>>> {
-        let (stalled, count) =
-            (self.stalled_channels.as_ref()?, self.segment_count.fetch_add(1, Ordering::Relaxed));
+    fn read_segment_value(&self, range: &SegmentRange) -> Result<Option<Value>, AuditError> {
+        let values =
+            range.sequences.clone().filter_map(|sequence| self.segment_values.get(sequence as usize));
+        Ok(Some(values.copied().fold(Value::default(), Value::wrapping_add)))
+    }
+
+    fn read_segment_counts(&self, _: Option<&[Height]>) -> Result<Option<SegmentCountTable>, AuditError> {
+        let Some(stalled) = &self.stalled_channels else { return Ok(None) };
+        let count = self.segment_count.fetch_add(1, Ordering::Relaxed);
         let get_counts = |shard, peer| SegmentCounts {
             queued_count: count + 1,
             executed_count: if stalled.contains(&(peer, shard)) { 0 } else { count },
         };
-        Some((0..3).map(|shard| (0..3).map(|peer| get_counts(shard, peer)).collect()).collect())
+        Ok(Some((0..3).map(|shard| (0..3).map(|peer| get_counts(shard, peer)).collect()).collect()))
     }
-}
-
-#[track_caller]
-fn assert_inconclusive(report: &AuditReport) {
-    assert!(!report.is_balanced() && report.list_discrepancies().is_empty(), "{report}");
-    assert!(report.requests.is_empty() && report.to_string().contains("\nInconclusive"), "{report}");
 }
 
 #[track_caller]
@@ -256,11 +261,7 @@ fn transfer_that_arrived_in_a_deleted_block_is_not_in_flight_whatever_the_clocks
         ledger.has_channel_backlog = true;
         let report = ledger.audit_last_blocks();
         let is_listed = destination_time_ms < HOUR_MS - 60_000;
-        if is_listed {
-            assert_balanced(&report, &[(2, make_value(100, 0))]);
-        } else {
-            assert_inconclusive(&report);
-        }
+        assert_balanced(&report, &[(2, make_value(100, 0))][..usize::from(is_listed)]);
         assert_eq!(report.sent_before_window.money, if is_listed { 0 } else { 100 });
     }
 }
@@ -276,12 +277,12 @@ fn settled_transfer_is_not_listed_for_a_stalled_one_of_the_same_amount() {
     assert!(!ledger.audit_last_blocks().is_balanced(), "no channel holds the value");
     ledger.has_channel_backlog = true;
     let report = ledger.audit_last_blocks();
-    assert_inconclusive(&report);
+    assert_balanced(&report, &[]);
     assert_eq!(report.sent_before_window, make_value(100, 0));
 }
 
 #[test]
-fn value_that_is_stalled_behind_a_million_requests_is_inconclusive() {
+fn value_that_is_stalled_behind_a_million_requests_balances() {
     let mut ledger = ScriptedLedger::new();
     ledger.has_channel_backlog = true;
     ledger.push_transfer(0, 1);
@@ -293,7 +294,7 @@ fn value_that_is_stalled_behind_a_million_requests_is_inconclusive() {
         ledger.push_block(0, entries.collect(), |_| {});
     }
     let report = ledger.audit_last_blocks();
-    assert_inconclusive(&report);
+    assert_balanced(&report, &[]);
     assert_eq!(report.sent_before_window, make_value(100, 0));
 }
 
@@ -308,7 +309,7 @@ fn stalled_transfer_is_found_before_newer_ones_of_the_same_amount() {
 }
 
 #[test]
-fn value_that_was_sent_in_a_deleted_block_balances_only_if_it_arrives() {
+fn value_that_was_sent_in_a_deleted_block_balances_if_it_arrives_or_a_channel_is_stalled() {
     let mut ledger = ScriptedLedger::new();
     ledger.push_transfer(0, 1);
     ledger.push_empty_blocks(0, 2);
@@ -317,7 +318,7 @@ fn value_that_was_sent_in_a_deleted_block_balances_only_if_it_arrives() {
 
     ledger.has_channel_backlog = true;
     let report = ledger.audit_last_blocks();
-    assert_inconclusive(&report);
+    assert_balanced(&report, &[]);
     assert_eq!(report.sent_before_window, make_value(100, 0));
 
     ledger.has_channel_backlog = false;
@@ -345,10 +346,14 @@ fn lost_receipt_fails_the_audit_although_busy_channels_have_a_backlog() {
 }
 
 #[test]
-fn receipt_on_a_stalled_channel_balances_only_if_a_block_shows_it() {
-    let audit_from = |first_height| create_ledger_without_credit(first_height, &[(0, 1)]).audit_last_blocks();
-    assert_balanced(&audit_from(1), &[(1, make_value(100, 0))]);
-    assert_inconclusive(&audit_from(2));
+fn receipt_on_a_stalled_channel_is_verified_with_or_without_its_block() {
+    for (first_height, expected) in [(1, &[(1, make_value(100, 0))][..]), (2, &[])] {
+        let mut ledger = create_ledger_without_credit(first_height, &[(0, 1)]);
+        ledger.segment_values = vec![make_value(100, 0), make_value(7, 0)];
+        let report = ledger.audit_last_blocks();
+        assert_balanced(&report, expected);
+        assert_eq!(report.unverified, Value::default());
+    }
 }
 
 #[test]
@@ -359,12 +364,86 @@ fn parked_receipt_is_not_lost_although_no_channel_is_stalled() {
 }
 
 #[test]
-#[should_panic(expected = "the lost receipt is listed as in flight")]
-fn recently_lost_receipt_fails_the_audit_while_a_channel_is_stalled() {
-    let mut ledger = create_ledger_without_credit(1, &[(0, 1)]);
-    // Only this transfer is on the stalled channel.
-    ledger.push_transfer(0, 2);
-    assert!(!ledger.audit_last_blocks().is_balanced(), "the lost receipt is listed as in flight");
+fn lost_receipt_fails_the_audit_while_a_channel_is_stalled() {
+    for first_height in [1, 2] {
+        let mut ledger = create_ledger_without_credit(first_height, &[(0, 1)]);
+        // Only this transfer, and one after the cut, are on the stalled channel.
+        ledger.push_transfer(0, 2);
+        ledger.segment_values = vec![make_value(100, 0); 2];
+        let report = ledger.audit_last_blocks();
+        assert!(report.to_string().contains("NOT BALANCED"), "{report}");
+        assert_eq!(report.missing, make_value(100, 0));
+    }
+}
+
+#[test]
+fn lost_receipt_fails_the_audit_while_a_handoff_is_stalled() {
+    for lost_amount in [0, 100] {
+        let mut ledger = create_ledger_without_credit(1, &[(0, 1)]);
+        ledger.push_handoffs(0, 1, &[(1, 5000)], &[]);
+        (1..3).for_each(|shard| ledger.push_handoffs(shard, 1, &[], &[]));
+        ledger.first_heights[0] = 4;
+        ledger.segment_values = vec![make_value(5100 - lost_amount, 0)];
+        let report = ledger.audit_moves(1, &[1]).unwrap();
+        assert_eq!((report.missing.money, report.unverified.money), (lost_amount, 0));
+        assert_eq!(report.is_balanced(), lost_amount == 0, "{report}");
+    }
+}
+
+/// Audits a transfer of 100 that has not arrived, while the channel with `stored_amount` keeps shard 1 in epoch 0.
+fn audit_across_epochs(stored_amount: u64) -> AuditReport {
+    let mut ledger = create_ledger_without_credit(2, &[(0, 1)]);
+    ledger.push_handoffs(0, 1, &[], &[]);
+    ledger.segment_values = vec![make_value(stored_amount, 0)];
+    ledger.audit_moves(1, &[]).unwrap()
+}
+
+#[test]
+fn value_behind_a_stalled_epoch_marker_balances_as_unverified() {
+    let report = audit_across_epochs(100);
+    assert_balanced(&report, &[]);
+    assert!(report.to_string().contains("Unverified: money 100 "), "{report}");
+}
+
+/// The bug is open: `journal/audit-passed-lost-receipt.md`.
+#[test]
+#[should_panic(expected = "the lost receipt passes as unverified")]
+fn lost_receipt_fails_the_audit_while_an_epoch_marker_is_stalled() {
+    assert!(!audit_across_epochs(0).is_balanced(), "the lost receipt passes as unverified");
+}
+
+/// Audits a transfer from a deleted block that has not arrived. Its shard reports a backlog of one segment.
+fn audit_before_protocol_4(is_busy: bool) -> AuditReport {
+    let mut ledger = ScriptedLedger { stalled_channels: None, ..create_ledger_without_credit(2, &[]) };
+    if is_busy {
+        // This transfer is sent while the backlog is sampled.
+        ledger.push_transfer(0, 2);
+        *ledger.first_reads.lock().unwrap() = vec![[3, 0, 0]; 4];
+    }
+    ledger.audit_last_blocks()
+}
+
+#[test]
+fn only_the_backlog_of_an_idle_shard_confirms_a_stall_before_protocol_4() {
+    let [idle_report, busy_report] = [false, true].map(audit_before_protocol_4);
+    assert_balanced(&idle_report, &[]);
+    assert_eq!(idle_report.unverified, make_value(100, 0));
+    assert!(busy_report.to_string().contains("NOT BALANCED"), "{busy_report}");
+}
+
+/// The bug is open: `journal/audit-passed-lost-receipt.md`. A loss gives the same answers.
+#[test]
+#[should_panic(expected = "the stall is not confirmed")]
+fn small_stalled_backlog_of_a_busy_shard_balances_before_protocol_4() {
+    assert!(audit_before_protocol_4(true).is_balanced(), "the stall is not confirmed");
+}
+
+#[test]
+fn receipt_that_is_forwarded_to_a_stalled_channel_after_the_cut_balances_at_the_next_cut() {
+    let mut ledger = create_ledger_without_credit(1, &[(2, 1)]);
+    ledger.segment_values = vec![Value::default(), make_value(100, 0)];
+    let report = retry_with_new_cuts(Duration::ZERO, || Ok(ledger.audit_last_blocks())).unwrap();
+    assert_balanced(&report, &[(1, make_value(100, 0))]);
 }
 
 #[test]
@@ -501,7 +580,7 @@ fn stalled_handoff_from_a_deleted_block_is_not_listed() {
     ledger.push_empty_blocks(0, 2);
     ledger.first_heights[0] = 4;
     let report = ledger.audit_moves(1, &[1]).unwrap();
-    assert_inconclusive(&report);
+    assert_balanced(&report, &[]);
     assert_eq!((report.moving.money, report.sent_before_window.money), (0, 5000));
 }
 

@@ -2,9 +2,9 @@
 
 use std::net::TcpListener;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Waker};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mojave_client::{Client, ClientConfig, ClientError};
 use mojave_network::{Endpoint, EndpointConfig, Event, Identity, Limits};
@@ -91,6 +91,15 @@ fn build_reply(frame: &[u8], owner: ShardId) -> Option<ServerMessage> {
 /// Connects to a network in which shard 0 refuses the credential and shard 1 reports `owner` for every bucket. The
 /// validators run until the returned guard is dropped.
 fn connect_with_refusing_shard(owner: ShardId, config: ClientConfig) -> (Client, Arc<()>) {
+    connect_with_delayed_refusal(owner, config, &Arc::new(OnceLock::from(())))
+}
+
+/// Like `connect_with_refusing_shard`, but shard 0 is silent until `refusal_signal` is set.
+fn connect_with_delayed_refusal(
+    owner: ShardId,
+    config: ClientConfig,
+    refusal_signal: &Arc<OnceLock<()>>,
+) -> (Client, Arc<()>) {
     let (network, listeners) = bind_network();
     let (secret_key, guard) = (derive_key("planner"), Arc::new(()));
     for (id, listener) in network.validators().zip(listeners) {
@@ -105,7 +114,11 @@ fn connect_with_refusing_shard(owner: ShardId, config: ClientConfig) -> (Client,
         if id.shard == ShardId(0) {
             endpoint.set_revoked_credentials(&[(secret_key.public_key(), u64::MAX)].into());
         }
+        let refusal_signal = refusal_signal.clone();
         std::thread::spawn(move || {
+            if id.shard == ShardId(0) {
+                refusal_signal.wait();
+            }
             while weak_guard.strong_count() > 0 {
                 let mut replies = Vec::new();
                 let result = endpoint.poll(Some(Duration::from_millis(100)), &mut |event| {
@@ -134,29 +147,35 @@ fn read_follows_an_account_that_left_a_refusing_shard() {
     assert_eq!(result.map(|read| read.answer), Ok(Answer::Account(None)));
 }
 
-/// Submits a batch from a new client, and returns how many of its calls fail at the sender's former owner.
-fn count_batch_failures() -> usize {
+#[test]
+fn batch_follows_a_sender_that_left_a_refusing_shard() {
     // The long `initial_retry_timeout` delays resends as their rate limit does, but at any machine speed.
     let config = ClientConfig { initial_retry_timeout: 60_000_000, ..ClientConfig::default() };
-    let (client, _guard) = connect_with_refusing_shard(ShardId(1), config);
+    let refusal_signal = Arc::default();
+    let (client, _guard) = connect_with_delayed_refusal(ShardId(1), config, &refusal_signal);
     let (mut world, sender) = (World::new(), build_account(1, 0));
     let requests: Vec<_> = (0..500).map(|_| world.sign_transfer(sender, build_account(2, 0))).collect();
     let calls: Vec<_> = requests.iter().map(|request| client.submit(request.clone())).collect();
+    // The routing table changes after the batch is sent and before the refusal, so no deadline races with it.
+    client.read_shard(ShardId(1), Query::Ownership).wait().unwrap();
+    refusal_signal.set(()).unwrap();
     let results = calls.into_iter().map(|call| call.wait());
     let failure_count =
         results.filter(|result| matches!(result, Err(ClientError::CredentialRefused(_)))).count();
     // Control: with the new routing table, a request reaches shard 1, which answers `BadSignature`.
-    let read_account = || client.read(Query::Account(sender)).wait();
-    assert!((0..10).any(|_| read_account().is_ok()), "the routing table was not refreshed");
     let error = client.submit(requests[0].clone()).wait().err();
     assert_eq!(error, Some(ClientError::Refused(Refusal::BadSignature)));
-    failure_count
+    assert_eq!(failure_count, 0, "submissions failed at the former owner");
 }
 
 #[test]
-fn batch_follows_a_sender_that_left_a_refusing_shard() {
-    // On a stalled machine, the route refresh of one client can miss its deadline.
-    assert!((0..3).any(|_| count_batch_failures() == 0), "submissions failed at the former owner");
+fn refused_submission_awaits_a_route_refresh() {
+    const REFRESH_TIMEOUT: Duration = Duration::from_secs(2);
+    let request = World::new().sign_transfer(build_account(1, 0), build_account(2, 0));
+    let started_at = Instant::now();
+    let (client, _guard) = connect_with_refusing_shard(ShardId(0), ClientConfig::default());
+    assert!(matches!(client.submit(request).wait(), Err(ClientError::CredentialRefused(_))));
+    assert!(started_at.elapsed() >= REFRESH_TIMEOUT, "the submission failed before REFRESH_TIMEOUT");
 }
 
 #[test]

@@ -7,9 +7,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::Digest;
 use mojave_state::keys::RowKey;
 use mojave_state::{RowStore, State};
-use mojave_types::{ChannelState, Epoch, SegmentRun, ShardId, extend_chain, hash_segment};
+use mojave_types::{ChannelState, Epoch, SegmentRun, ShardId, Value, extend_chain, hash_segment};
 
-use super::message::{Message, append_message};
+use super::message::{Message, append_message, parse_segment};
 
 /// A block adds segments to one channel's chain until they reach this size.
 const MAX_RELEASED_BYTES_PER_BLOCK: usize = 8 << 20;
@@ -239,6 +239,17 @@ impl Channel {
 fn read_segment(rows: &RowStore, destination: ShardId, sequence: u64) -> Vec<u8> {
     let row = rows.get_uncached(RowKey::for_segment(destination, sequence));
     row.expect("a segment is stored until it is acknowledged")
+}
+
+/// Returns the value and the number of messages in the stored segments `sequences` for `destination`.
+pub fn sum_segment_values(rows: &RowStore, destination: ShardId, sequences: Range<u64>) -> (Value, u32) {
+    // It continues after an absent segment, so that one attempt records all of its cache misses.
+    let segments =
+        sequences.filter_map(|sequence| rows.get_uncached(RowKey::for_segment(destination, sequence)));
+    segments.fold((Value::default(), 0), |totals, segment| {
+        let (_, messages) = parse_segment(&segment);
+        messages.fold(totals, |(sum, count), message| (sum.wrapping_add(message.get_value()), count + 1))
+    })
 }
 
 /// What a relayer needs to know about both channels with one peer.

@@ -6,7 +6,7 @@ use mojave_state::{BucketSummary, SealBounds};
 use mojave_types::volume::SealedRange;
 use mojave_types::{
     AccountId, BucketId, BucketMove, Epoch, EventId, ManifestId, MoveId, ProtocolVersion, Receipt,
-    ReceiptBody, Record, RequestKey, SystemConfig, ValidatorSet, decode, encode_into,
+    ReceiptBody, Record, RequestKey, SystemConfig, ValidatorSet, Value, decode, encode_into,
 };
 
 const LENGTH_BYTES: usize = size_of::<u32>();
@@ -140,6 +140,17 @@ pub enum Message {
 }
 
 impl Message {
+    /// Returns what the message adds to its sender's `Totals::sent`.
+    pub fn get_value(&self) -> Value {
+        if let Self::Receipt(Receipt { body, .. }) | Self::FirstReceipt { body, .. } = self {
+            body.get_value()
+        } else if let Self::Handoff { summary, .. } = self {
+            summary.held
+        } else {
+            Value::default()
+        }
+    }
+
     /// Returns the request and the addressee of a receipt.
     #[inline]
     pub fn get_hop(&self) -> Option<(RequestKey, AccountId)> {

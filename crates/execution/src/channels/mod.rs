@@ -10,7 +10,7 @@ use std::ops::Index;
 use mojave_state::State;
 use mojave_types::{Bundle, ChannelState, Epoch, SegmentCounts, SegmentRun, ShardId};
 
-pub use self::channel::{Channel, ChannelProgress, MAX_SEGMENTS_IN_FLIGHT};
+pub use self::channel::{Channel, ChannelProgress, MAX_SEGMENTS_IN_FLIGHT, sum_segment_values};
 pub use self::message::{Message, parse_segment};
 use self::parked_backlogs::ParkedBacklogs;
 
@@ -69,6 +69,10 @@ impl Channels {
     /// Returns the leaves of `channels_root`.
     pub fn list_states(&self) -> Vec<ChannelState> {
         self.list_shards().map(|peer| self[peer].get_state(peer)).collect()
+    }
+
+    pub fn list_acknowledged_counts(&self) -> Vec<u64> {
+        self.peers.iter().map(Channel::get_acknowledged_count).collect()
     }
 
     pub fn list_segment_counts(&self) -> Vec<SegmentCounts> {

@@ -186,3 +186,28 @@ fn load_is_reported_once_and_an_idle_shard_sends_nothing() {
     }
     test.verify_history();
 }
+
+fn build_segment_query(peer: u16, first_sequence: u64, segment_count: u16) -> Query {
+    Query::SegmentValue { peer: ShardId(peer), first_sequence, segment_count }
+}
+
+#[test]
+fn segment_value_is_readable_until_the_acknowledgement() {
+    let mut test = TestNetwork::new(2);
+    (1..=3).for_each(|count| send_transfers(&mut test, count));
+    let executor = test.get_executor(0);
+    let height = executor.get_height();
+    let expected = Answer::SegmentValue { value: Some(Value { money: 5, tickets: 0 }), message_count: 5 };
+    assert_eq!(executor.read(height, &build_segment_query(1, 1, 2)), Some(expected));
+    let absent = Some(Answer::SegmentValue { value: None, message_count: 0 });
+    for query in [build_segment_query(1, 1, 3), build_segment_query(1, u64::MAX, 2)] {
+        assert_eq!(executor.read(height, &query), absent);
+    }
+    for query in [build_segment_query(2, 0, 1), build_segment_query(1, 0, MAX_SEGMENTS_PER_QUERY + 1)] {
+        assert_eq!(executor.read(height, &query), Some(Answer::Refused(Refusal::Malformed)));
+    }
+    test.drain();
+    let (executor, query) = (test.get_executor(0), build_segment_query(1, 1, 2));
+    assert_eq!(executor.read(height, &query), None);
+    assert_eq!(executor.read(executor.get_height(), &query), absent);
+}

@@ -146,6 +146,7 @@ impl Batch {
             (Query::Buyer { .. }, _) => matches!(answer, Answer::Buyer(_)),
             (Query::SeatMap { .. }, _) => matches!(answer, Answer::SeatMap(_)),
             (Query::Reserves(_), _) => matches!(answer, Answer::Reserves(_)),
+            (Query::SegmentValue { .. }, _) => matches!(answer, Answer::SegmentValue { .. }),
             (Query::Ownership, _) => matches!(answer, Answer::Ownership(_)),
             (Query::Control, _) => matches!(answer, Answer::Control(_)),
             (Query::Ticket { .. } | Query::Accounts { .. } | Query::Header, _) => false,
