@@ -134,6 +134,11 @@ impl Operation {
         }
     }
 
+    /// Returns whether it is a one-way request of a buyer to an issuer.
+    pub fn is_seat_hold_or_release(&self) -> bool {
+        matches!(self, Self::HoldSeats { .. } | Self::ReleaseSeats { .. })
+    }
+
     #[inline]
     pub fn get_scan_token(&self) -> Option<&ScanToken> {
         if let Self::ScanTicket { token, .. } = self { Some(token) } else { None }

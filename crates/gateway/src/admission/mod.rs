@@ -51,6 +51,8 @@ pub type Route = (RouteEnd, RouteEnd);
 enum RequestKind {
     OneWay,
     RoundTrip,
+    /// Seat holds and their releases. Those of a hot seller keep their slots while validators refuse them.
+    SeatHold,
     /// These are almost certain to be rejected, so their window has the smallest size.
     SoldOutOrder,
 }
@@ -65,7 +67,10 @@ struct Window {
 
 impl Window {
     fn new(kind: RequestKind) -> Self {
-        let slot_count = if kind == RequestKind::OneWay { INITIAL_SIZE } else { INITIAL_ORDER_SIZE };
+        let slot_count = match kind {
+            RequestKind::OneWay | RequestKind::SeatHold => INITIAL_SIZE,
+            RequestKind::RoundTrip | RequestKind::SoldOutOrder => INITIAL_ORDER_SIZE,
+        };
         Self { size: WindowSize::new(slot_count), used_count: 0, queue: SlotQueue::default() }
     }
 
@@ -91,6 +96,7 @@ impl State {
         match PrimaryOrder::from_operation(operation) {
             Some(order) if self.sold_out_events.is_sold_out(order) => RequestKind::SoldOutOrder,
             _ if operation.is_round_trip() => RequestKind::RoundTrip,
+            _ if operation.is_seat_hold_or_release() => RequestKind::SeatHold,
             _ => RequestKind::OneWay,
         }
     }

@@ -231,3 +231,17 @@ fn first_orders_for_a_hot_seller_leave_slots_for_other_counterparties() {
     let windowed_count = others.iter().filter(|permit| permit.has_window()).count();
     assert!(windowed_count < 10, "windowed_count is {windowed_count}");
 }
+
+#[test]
+fn queued_seat_holds_delay_neither_transfers_nor_orders() {
+    let admission = create_admission();
+    let event = EventId { issuer: SELLER, number: 1 };
+    let hold = Operation::HoldSeats { event, seats: SeatChoice::Any(1), max_total: 1 };
+    let holds: Vec<_> =
+        (0..=FIRST_QUEUED_INDEX).map(|_| request_permit(&admission, 0, 0, hold.clone())).collect();
+    assert!(holds.last().unwrap().is_queued());
+    for operation in [TRANSFER, build_order(1)] {
+        let permit = request_permit(&admission, 0, 0, operation);
+        assert!(permit.has_window() && !permit.is_queued());
+    }
+}

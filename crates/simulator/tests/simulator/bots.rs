@@ -236,3 +236,123 @@ fn late_shard_pushes_back_on_the_orders_of_its_hot_seller_alone() -> TestResult 
     assert_eq!([1, 2, 3].map(get_refusal), [Some(Refusal::from(OverloadCause::ChannelBacklog)), None, None]);
     sale.script.finish()
 }
+
+fn build_hold(seller: usize) -> Operation {
+    let event = EventId { issuer: get_account_id(seller), number: OPEN_EVENT };
+    Operation::HoldSeats { event, seats: SeatChoice::Any(1), max_total: 0 }
+}
+
+fn build_release(seller: usize) -> Operation {
+    Operation::ReleaseSeats {
+        event: EventId { issuer: get_account_id(seller), number: OPEN_EVENT },
+        seats: vec![0],
+    }
+}
+
+/// Sends each request from a new wallet on shard 0 to that shard's first validator.
+struct WalletLoad {
+    sale: Sale,
+    sent_count: usize,
+}
+
+impl WalletLoad {
+    fn start(request_count: usize) -> Result<Self, String> {
+        Ok(Self { sale: Sale::start(2 * request_count)?, sent_count: 0 })
+    }
+
+    /// Sends 2,000 requests per second on `connection`.
+    fn send_requests(
+        &mut self,
+        connection: usize,
+        operation: &Operation,
+        request_count: usize,
+    ) -> TestResult {
+        for _ in 0..request_count {
+            let request = self.sale.sign_request(2 * self.sent_count, operation.clone());
+            self.sent_count += 1;
+            self.sale.script.send_raw(connection, get_validator_id(0, 0), &ClientMessage::Submit(request));
+            self.sale.script.run_for(MILLISECOND / 2)?;
+        }
+        Ok(())
+    }
+
+    fn find_refusal(&self, connection: usize) -> Option<Refusal> {
+        let mut replies = self.sale.script.list_raw_replies(connection).peekable();
+        assert!(replies.peek().is_some(), "connection {connection} has no reply");
+        replies.find_map(|reply| match reply {
+            ServerMessage::Refused { refusal, .. } => Some(*refusal),
+            _ => None,
+        })
+    }
+}
+
+#[test]
+fn late_shard_refuses_only_the_holds_of_its_hot_seller_until_it_catches_up() -> TestResult {
+    const OTHER_SELLER: usize = 3;
+    const REQUEST_COUNT: usize = 1200;
+    for operation in [build_hold(SELLER), build_release(SELLER)] {
+        let mut load = WalletLoad::start(REQUEST_COUNT + 5)?;
+        load.sale.script.set_filter(|_, to, message| {
+            to.shard == ShardId(0) || !matches!(message, PeerMessage::Consensus(_))
+        });
+        load.send_requests(0, &operation, REQUEST_COUNT)?;
+        load.sale.script.run_for(3 * SECOND)?;
+        let transfer = Operation::Transfer { to: get_account_id(SELLER), amount: 0 };
+        for (connection, probe) in (1..).zip([&operation, &build_hold(OTHER_SELLER), &transfer]) {
+            load.send_requests(connection, probe, 1)?;
+        }
+        load.sale.script.run_for(SECOND)?;
+        load.sale.script.set_filter(|_, _, _| true);
+        load.sale.script.run_for(20 * SECOND)?;
+        load.send_requests(4, &operation, 1)?;
+        load.sale.script.run_for(SECOND)?;
+        let refusals = [1, 2, 3, 4].map(|connection| load.find_refusal(connection));
+        assert_eq!(refusals, [Some(OverloadCause::ChannelBacklog.into()), None, None, None]);
+        load.sale.script.finish()?;
+    }
+    Ok(())
+}
+
+#[test]
+fn holds_are_admitted_on_the_shard_of_their_seller() -> TestResult {
+    const REQUEST_COUNT: usize = 4000;
+    let mut load = WalletLoad::start(REQUEST_COUNT + 1)?;
+    for request_count in [REQUEST_COUNT, 1] {
+        load.send_requests(0, &build_hold(0), request_count)?;
+        load.sale.script.run_for(5 * SECOND)?;
+    }
+    assert_eq!(load.find_refusal(0), None);
+    load.sale.script.finish()
+}
+
+/// No segment goes from shard 1 to shard 0, so only pulls bring acknowledgements.
+#[test]
+fn moderate_rate_of_holds_is_admitted_without_reverse_traffic() -> TestResult {
+    const STEP_COUNT: usize = 600;
+    const REQUESTS_PER_STEP: usize = 8;
+    let mut load = WalletLoad::start(STEP_COUNT * REQUESTS_PER_STEP)?;
+    for _ in 0..STEP_COUNT {
+        load.send_requests(0, &build_hold(SELLER), REQUESTS_PER_STEP)?;
+        load.sale.script.run_for(STEP)?;
+    }
+    load.sale.script.run_for(SECOND)?;
+    assert_eq!(load.find_refusal(0), None);
+    load.sale.script.finish()
+}
+
+/// After the burst, no request causes a commit on either shard, and one validator answers no pull.
+#[test]
+fn holds_are_admitted_after_a_burst_without_reverse_traffic() -> TestResult {
+    const REQUEST_COUNT: usize = 1200;
+    for isolated_validator in (0..4).map(|index| get_validator_id(1, index)) {
+        let mut load = WalletLoad::start(REQUEST_COUNT + 1)?;
+        load.sale.script.set_filter(move |from, to, _| ![from, to].contains(&isolated_validator));
+        load.send_requests(0, &build_hold(SELLER), REQUEST_COUNT)?;
+        load.sale.script.run_for(3 * SECOND)?;
+        load.send_requests(1, &build_hold(SELLER), 1)?;
+        load.sale.script.run_for(SECOND)?;
+        assert_eq!(load.find_refusal(1), None, "isolated_validator is {isolated_validator:?}");
+        load.sale.script.finish()?;
+    }
+    Ok(())
+}

@@ -5,7 +5,7 @@ use mojave_types::{ClientId, OverloadCause, Refusal, RequestKey, SignedRequest};
 use super::watches::Watch;
 use super::{ClientContext, ClientService};
 use crate::hold_guard::can_order_request;
-use crate::mempool::Slot;
+use crate::mempool::{Seller, Slot};
 use crate::outbox::Outbox;
 
 impl ClientService {
@@ -16,10 +16,12 @@ impl ClientService {
         context: &mut ClientContext<'_>,
     ) {
         let (key, operation) = (request.request.key, &request.request.operation);
-        let seller = operation.get_counterparty().filter(|_| operation.is_round_trip());
+        let sends_reply = operation.is_round_trip();
+        let seller =
+            operation.get_counterparty().filter(|_| sends_reply || operation.is_seat_hold_or_release());
         let seller = seller.map(|account| match context.executor.check_route(account.bucket()) {
-            Err(Refusal::WrongShard { owner }) => (owner, account),
-            _ => (self.config.id.shard, account),
+            Err(Refusal::WrongShard { owner }) => Seller { shard: owner, account, sends_reply },
+            _ => Seller { shard: self.config.id.shard, account, sends_reply },
         });
         let result = self.check_request(client, &request, context).and_then(|()| {
             match context.mempool.admission.throttle_request(client, request, seller, context.now)? {

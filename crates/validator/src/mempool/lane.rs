@@ -1,12 +1,10 @@
 //! The requests that share one window of the throttle: those in flight, and those that wait for a slot.
 
-use std::collections::VecDeque;
-
 use mojave_types::{
     AccountId, ClientId, FairClass, FairQueue, LatencyWindow, Micros, SenderRank, SignedRequest,
 };
 
-use super::count_table::CountTable;
+use super::backlog::Backlog;
 use super::throttle::{Seller, Slot};
 
 /// The size of a queued request is this divided by the queue's capacity, which follows the window.
@@ -16,12 +14,6 @@ const MIN_QUEUE_CAPACITY: usize = 32;
 const MEAN_WEIGHT: f64 = 1.0 / 16.0;
 /// Without a flood, busy senders have this many slots per light request in flight, whatever the latency.
 const ORDINARY_BUSY_FACTOR: usize = 3;
-/// A shard is not congested by fewer unacknowledged orders than this many initial windows, however late they are.
-const MIN_CONGESTED_WINDOW_COUNT: usize = 4;
-/// Nor is a seller with fewer than this part of them a cause.
-const SELLER_SHARE_DIVISOR: usize = 16;
-/// With this many, all its sellers are. Rejected orders add nothing to the channel, so its backlog does not bound them.
-const MAX_COMMITTED_COUNT: usize = 1 << 15;
 
 /// A rank, or a credential or a connection within it. The ranks have equal shares, so one with few requests does not
 /// wait, whichever the bots have. The senders within a rank have equal rates within a factor of two.
@@ -39,13 +31,6 @@ impl FairClass for RankedClient {
     }
 }
 
-struct CommittedRequest {
-    slot: Slot,
-    admitted_at: Micros,
-    /// The length of the channel to the seller's shard after the commit, once that is executed.
-    sent_count: Option<u64>,
-}
-
 pub(super) struct Lane {
     pub window: LatencyWindow,
     /// How many commits a request takes until its slot is free.
@@ -57,9 +42,7 @@ pub(super) struct Lane {
     /// keep enough slots beside a flood, at any rate.
     mean_light_count: f64,
     queue: FairQueue<RankedClient, (SignedRequest, Option<Seller>)>,
-    committed: VecDeque<CommittedRequest>,
-    /// Of `committed`.
-    seller_counts: CountTable<AccountId>,
+    committed: Backlog,
 }
 
 impl Lane {
@@ -72,8 +55,7 @@ impl Lane {
             light_count: 0,
             mean_light_count: 0.0,
             queue: FairQueue::new(1, QUEUE_SIZE),
-            committed: VecDeque::new(),
-            seller_counts: CountTable::default(),
+            committed: Backlog::default(),
         }
     }
 
@@ -97,10 +79,7 @@ impl Lane {
     /// Returns whether the shard of `seller` is `congestion_delay` late with many orders, and a large part is for it.
     pub fn is_seller_congested(&self, seller: AccountId, congestion_delay: Micros, now: Micros) -> bool {
         let max_age = self.window.get_base_latency().unwrap_or(0).saturating_add(congestion_delay);
-        self.committed.len() >= MIN_CONGESTED_WINDOW_COUNT * self.initial_size
-            && self.committed.front().is_some_and(|oldest| now.saturating_sub(oldest.admitted_at) > max_age)
-            && (self.seller_counts.get_count(&seller) > self.committed.len() / SELLER_SHARE_DIVISOR
-                || self.committed.len() >= MAX_COMMITTED_COUNT)
+        self.committed.is_seller_congested(seller, self.initial_size, now.saturating_sub(max_age))
     }
 
     /// Returns the dropped requests. The queue holds what half a commit frees, since a client resends a request that
@@ -130,30 +109,24 @@ impl Lane {
     }
 
     pub fn record_commit(&mut self, slot: Slot, admitted_at: Micros) {
-        slot.seller.into_iter().for_each(|(_, seller)| self.seller_counts.increment(seller));
-        self.committed.push_back(CommittedRequest { slot, admitted_at, sent_count: None });
+        self.committed.push_request(slot, admitted_at);
     }
 
     pub fn has_committed_requests(&self) -> bool {
-        !self.committed.is_empty()
+        self.committed.len() > 0
     }
 
     /// Frees the slots of the requests up to whose commit the channel is acknowledged. Every order has a reply, which
     /// carries the acknowledgement, so that takes as long as a purchase. Both counts are 0 without a channel.
     pub fn follow_channel(&mut self, sent_count: u64, acknowledged_count: u64, now: Micros) {
-        for request in self.committed.iter_mut().rev().take_while(|request| request.sent_count.is_none()) {
-            request.sent_count = Some(sent_count);
-        }
+        self.committed.record_execution(sent_count);
         // At the start of a flood, the first request of each bot is light too.
         let light_count =
             (self.light_count as f64).min(2.0 * self.mean_light_count + MIN_QUEUE_CAPACITY as f64);
         self.mean_light_count += MEAN_WEIGHT * (light_count - self.mean_light_count);
         let demand = (self.busy_count + self.queue.len()).saturating_sub(self.mean_light_count as usize);
-        while let Some(CommittedRequest { slot, admitted_at, .. }) =
-            self.committed.pop_front_if(|request| request.sent_count <= Some(acknowledged_count))
-        {
+        while let Some((slot, admitted_at)) = self.committed.pop_acknowledged_request(acknowledged_count) {
             self.free_slot(slot);
-            slot.seller.into_iter().for_each(|(_, seller)| self.seller_counts.decrement(seller));
             let latency = now.saturating_sub(admitted_at);
             self.window.record_latency(latency, now);
             if !slot.is_light {
@@ -168,6 +141,7 @@ mod tests {
     use mojave_types::ShardId;
 
     use super::*;
+    use crate::mempool::backlog::MAX_COMMITTED_COUNT;
 
     /// Execution rejects the orders, so they add nothing to the channel's backlog, and each names another seller.
     #[test]
@@ -176,7 +150,8 @@ mod tests {
         for number in 0..100_000_u64 {
             let (seller, now) = (AccountId(u128::from(number).to_le_bytes()), 1000 * number);
             if !lane.is_seller_congested(seller, 200_000, now) {
-                let slot = Slot { seller: Some((ShardId(1), seller)), is_light: false };
+                let seller = Seller { shard: ShardId(1), account: seller, sends_reply: true };
+                let slot = Slot { seller: Some(seller), is_light: false };
                 lane.occupy_slot(slot);
                 lane.record_commit(slot, now);
                 lane.follow_channel(1, 0, now);

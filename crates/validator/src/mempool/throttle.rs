@@ -2,13 +2,15 @@
 //!
 //! Requests of light senders always pass. Those of busy ones share a window that follows their latency, and wait for it
 //! in a short fair queue whose overflow is refused. Orders have a window per seller's shard, and keep their slot until
-//! that shard has acknowledged them, so a hot seller slows down no other request (`journal/bots.md`).
+//! that shard has acknowledged them, so a hot seller slows down no other request (`journal/bots.md`). Seat holds
+//! share the window of transfers, but a hot seller's are refused like its orders.
 
 use std::collections::BTreeMap;
 
 use mojave_execution::Executor;
 use mojave_types::{AccountId, ClientId, Micros, OverloadCause, SenderRanks, ShardId, SignedRequest};
 
+use super::backlog::Backlog;
 use super::lane::{Lane, RankedClient};
 use crate::config::Config;
 
@@ -19,8 +21,14 @@ const ORDER_HOP_COUNT: usize = 3;
 /// such requests, a bulk sender may have the larger batches, and so the throughput, of a longer latency.
 const PROTECTION_FACTOR: Micros = 10;
 
-/// The account that answers an order or a refund claim, and its shard.
-pub(crate) type Seller = (ShardId, AccountId);
+/// The counterparty of an order, a refund claim, a seat hold or its release.
+#[derive(Clone, Copy)]
+pub(crate) struct Seller {
+    pub shard: ShardId,
+    pub account: AccountId,
+    /// Whether `shard` answers the request with a receipt, which carries the acknowledgement.
+    pub sends_reply: bool,
+}
 
 /// What an admitted request occupies.
 #[derive(Clone, Copy)]
@@ -32,10 +40,14 @@ pub(crate) struct Slot {
 pub(crate) struct Throttle {
     congestion_delay: Micros,
     own_shard: ShardId,
-    shard_count: usize,
+    /// The initial size of a lane of orders to another shard.
+    order_window_size: usize,
     pub ranks: SenderRanks,
     /// By the seller's shard.
     lanes: BTreeMap<Option<ShardId>, Lane>,
+    /// Seat holds and releases by the seller's shard, with their commit times. They cause no reply, so their
+    /// acknowledgement may need a pull. In a lane of orders, that wait would occupy slots and shrink the window.
+    hold_backlogs: BTreeMap<ShardId, Backlog>,
     protected_until: Micros,
     /// The requests that lost their position in a queue.
     dropped: Vec<(ClientId, SignedRequest)>,
@@ -46,21 +58,35 @@ impl Throttle {
         Self {
             congestion_delay: config.tuning.congestion_delay,
             own_shard: config.id.shard,
-            shard_count: config.network.shard_count(),
+            order_window_size: INITIAL_WINDOW_SIZE / config.network.shard_count(),
             ranks: SenderRanks::new(seed),
             lanes: BTreeMap::new(),
+            hold_backlogs: BTreeMap::new(),
             protected_until: 0,
             dropped: Vec::new(),
         }
     }
 
     fn get_lane(&mut self, seller: Option<Seller>) -> &mut Lane {
-        let order_window_size = INITIAL_WINDOW_SIZE / self.shard_count;
-        self.lanes.entry(seller.map(|(shard, _)| shard)).or_insert_with(|| match seller {
+        let shard = seller.filter(|seller| seller.sends_reply).map(|seller| seller.shard);
+        self.lanes.entry(shard).or_insert_with(|| match shard {
             None => Lane::new(INITIAL_WINDOW_SIZE, 1),
-            Some((shard, _)) if shard == self.own_shard => Lane::new(order_window_size / ORDER_HOP_COUNT, 1),
-            Some(_) => Lane::new(order_window_size, ORDER_HOP_COUNT),
+            Some(shard) if shard == self.own_shard => Lane::new(self.order_window_size / ORDER_HOP_COUNT, 1),
+            Some(_) => Lane::new(self.order_window_size, ORDER_HOP_COUNT),
         })
+    }
+
+    fn is_seller_congested(&self, Seller { shard, account, sends_reply }: Seller, now: Micros) -> bool {
+        if sends_reply {
+            let lane = self.lanes.get(&Some(shard));
+            return lane.is_some_and(|lane| lane.is_seller_congested(account, self.congestion_delay, now));
+        }
+        let commit_latency = self.lanes.get(&None).and_then(|lane| lane.window.get_base_latency());
+        let normal_age = commit_latency.unwrap_or(0).saturating_mul(ORDER_HOP_COUNT as Micros);
+        let cutoff_time = now.saturating_sub(normal_age).saturating_sub(self.congestion_delay);
+        self.hold_backlogs
+            .get(&shard)
+            .is_some_and(|backlog| backlog.is_seller_congested(account, self.order_window_size, cutoff_time))
     }
 
     /// Returns `request` if it may be admitted now. Otherwise it is among the results of [`Self::pop_request`] or of
@@ -74,10 +100,11 @@ impl Throttle {
     ) -> Result<Option<(SignedRequest, Slot)>, OverloadCause> {
         let rank = self.ranks.record_request(client.get_credential(), client, &request);
         let class = RankedClient { rank, is_wasteful: self.ranks.is_wasteful(client), client: Some(client) };
-        let (is_protected, congestion_delay) = (now < self.protected_until, self.congestion_delay);
+        let is_protected = now < self.protected_until;
+        let is_congested = seller.is_some_and(|seller| self.is_seller_congested(seller, now));
         let (slot, lane) = (Slot { seller, is_light: rank.is_light() }, self.get_lane(seller));
         lane.window.record_arrival(slot.is_light);
-        if seller.is_some_and(|(_, account)| lane.is_seller_congested(account, congestion_delay, now)) {
+        if is_congested {
             return Err(OverloadCause::ChannelBacklog);
         }
         if slot.is_light || !is_protected || lane.has_free_slot() && !lane.has_queue() {
@@ -117,6 +144,9 @@ impl Throttle {
                 now.saturating_add(self.congestion_delay.saturating_mul(PROTECTION_FACTOR));
         }
         self.get_lane(slot.seller).record_commit(slot, admitted_at);
+        if let Some(Seller { shard, sends_reply: false, .. }) = slot.seller {
+            self.hold_backlogs.entry(shard).or_default().push_request(slot, now);
+        }
     }
 
     /// Frees the slots of the committed requests that need nothing more from another shard.
@@ -125,6 +155,12 @@ impl Throttle {
             let channel = shard.map(|shard| executor.get_channel_progress(shard)).unwrap_or_default();
             lane.follow_channel(channel.sent_count, channel.acknowledged_count, now);
         }
+        self.hold_backlogs.retain(|shard, backlog| {
+            let channel = executor.get_channel_progress(*shard);
+            backlog.record_execution(channel.sent_count);
+            while backlog.pop_acknowledged_request(channel.acknowledged_count).is_some() {}
+            backlog.len() > 0
+        });
     }
 }
 
@@ -141,9 +177,10 @@ mod tests {
         let mut throttle = Throttle {
             congestion_delay: 200_000,
             own_shard: ShardId(0),
-            shard_count: 1,
+            order_window_size: INITIAL_WINDOW_SIZE,
             ranks: SenderRanks::new(1),
             lanes: BTreeMap::new(),
+            hold_backlogs: BTreeMap::new(),
             protected_until: Micros::MAX,
             dropped: Vec::new(),
         };
