@@ -98,7 +98,7 @@ pub(crate) struct Payload<'a> {
     pub outbox: &'a mut Outbox,
     /// False under back-pressure: the vertex then carries protocol items only.
     pub allows_requests: bool,
-    /// See `Consensus::get_unconfirmed_times`.
+    /// See `Consensus::get_remaining_downtime`.
     pub unconfirmed_times: Range<u64>,
     /// See `Validator::find_unconfirmed_hold_time_ms`.
     pub unconfirmed_hold_time_ms: Option<u64>,

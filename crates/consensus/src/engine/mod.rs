@@ -247,6 +247,13 @@ impl Consensus {
         Some(self.clock.find_stop_time_ms(now)?..self.clock.get_wall_time_ms(now).saturating_sub(margin_ms))
     }
 
+    /// Returns the part of the downtime that the next block's time may not reach, which is empty without a long stop.
+    pub fn get_remaining_downtime(&self, now: Micros) -> Range<u64> {
+        let margin_ms = self.context.timeouts.get_stall_duration() / 1000;
+        let start_ms = self.clock.get_timestamp_ms(now).saturating_sub(margin_ms);
+        self.find_downtime(now).map_or(0..0, |downtime_ms| start_ms..downtime_ms.end)
+    }
+
     /// Returns the value of `now` from which the timestamps of own vertices are at least `time_ms`.
     pub fn find_timestamp_time(&self, time_ms: u64, now: Micros) -> Micros {
         now.saturating_add(self.clock.compute_delay(time_ms, now))

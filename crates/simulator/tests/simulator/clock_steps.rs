@@ -141,6 +141,14 @@ fn scan_in_transit_redeems_no_ticket_with_a_token_that_expired_during_a_long_sto
 }
 
 #[test]
+fn scan_from_another_shard_settles_after_clocks_step_ahead() -> TestResult {
+    let mut script = Script::start_quiet(2)?;
+    let scan = sign_scan(&mut script, 1)?;
+    (0..4).try_for_each(|node| script.inject_fault(Fault::SetClockLead(node, 60 * MINUTE)))?;
+    script.settle(&scan).map(drop)
+}
+
+#[test]
 fn capture_behind_a_gap_does_not_take_a_hold_that_a_read_has_shown_as_ended() -> TestResult {
     let mut script = Script::start_quiet(2)?;
     let until_ms = (script.get_time() + 5 * MINUTE) / 1000;

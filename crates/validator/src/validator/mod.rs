@@ -226,7 +226,7 @@ impl Validator {
             PeerMessage::Bundle { mut bundle, purpose } if self.readiness.is_ready => {
                 self.consensus.observe_ledger_time(bundle.certificate.header.ledger_time_ms, now);
                 let mut read_cost = 0;
-                let times_ms = self.consensus.get_unconfirmed_times(now);
+                let times_ms = self.consensus.get_remaining_downtime(now);
                 if !times_ms.is_empty() {
                     read_cost = cost::estimate_message(&bundle);
                     let has_hold = self.find_unconfirmed_hold_time_ms(now).is_some();

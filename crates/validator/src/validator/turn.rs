@@ -177,7 +177,7 @@ impl Validator {
             self.mempool.push_due_tick(&self.consensus, self.commit_time, now);
         }
         let mut payload = Payload {
-            unconfirmed_times: self.consensus.get_unconfirmed_times(now),
+            unconfirmed_times: self.consensus.get_remaining_downtime(now),
             unconfirmed_hold_time_ms: self
                 .find_unconfirmed_hold_time_ms(now)
                 .filter(|_| self.can_read_state()),
