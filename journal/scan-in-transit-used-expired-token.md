@@ -6,8 +6,8 @@
 
 **Cause.** Blocks have the time of the stop until the wall clock is confirmed. Admission refuses a token that has expired in between, but bundles were checked only for ended holds.
 
-**Fix.** While a jump is unconfirmed, a validator cuts a bundle before a scan with such a token, and fills no gap that one waits behind. Like the guard for holds, it relies on each author.
+**Fix.** Until the clock is confirmed, a validator cuts a bundle before a scan with such a token, and fills no gap that one waits behind. It was [corrected](fast-clocks-rejected-valid-scan.md) later.
 
-**Cost.** Later receipts of that channel stay `saved` until a request with a current id reaches the shard, or ledger time passes the expiry. If all clocks of the shard are in fact fast, such a scan waits for their correction or its expiry.
+**Cost.** Later receipts of that channel stay `saved` until a request with a current id reaches the shard, or ledger time passes the expiry.
 
 **Test.** `scan_in_transit_redeems_no_ticket_with_a_token_that_expired_during_a_long_stop`.

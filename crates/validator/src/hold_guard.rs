@@ -3,13 +3,14 @@
 //! Reads omit such a hold, but it still exists at the time that blocks get. So only payments that it cannot affect are ordered.
 //! Likewise, no bundle is ordered with a scan whose token has expired by that clock.
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use mojave_execution::{ChannelMessage, Executor, parse_segment};
 use mojave_types::storage::allow_blocking_reads;
 use mojave_types::{
-    Answer, Bundle, Item, Operation, Query, Receipt, ReceiptBody, Request, ShardId, VerifiedItems,
+    Answer, Bundle, Item, MoveId, Operation, Query, Receipt, ReceiptBody, Request, ShardId, VerifiedItems,
 };
 
 use crate::cost::{Cost, estimate_message};
@@ -26,6 +27,7 @@ fn is_payment(operation: &Operation) -> bool {
 struct TimeDependencies {
     /// Whether a message reads a hold or moves a bucket.
     uses_holds: bool,
+    has_receipt_using_holds: bool,
     token_expiries_ms: BTreeSet<u64>,
 }
 
@@ -44,7 +46,7 @@ impl TimeDependencies {
                 if let ReceiptBody::Scan { expires_at_ms, .. } = body {
                     self.token_expiries_ms.insert(expires_at_ms);
                 }
-                !matches!(
+                self.has_receipt_using_holds |= !matches!(
                     body,
                     ReceiptBody::Open { .. }
                         | ReceiptBody::Credit { .. }
@@ -56,7 +58,8 @@ impl TimeDependencies {
                         | ReceiptBody::Royalty { .. }
                         | ReceiptBody::Fee { .. }
                         | ReceiptBody::Captured { .. }
-                )
+                );
+                self.has_receipt_using_holds
             }
             other => !matches!(
                 other,
@@ -70,16 +73,21 @@ impl TimeDependencies {
 }
 
 /// What has expired by the unconfirmed wall clock, but not at the time that blocks get.
+#[derive(Default)]
 pub(crate) struct UnconfirmedExpiries {
+    /// See `Consensus::get_remaining_downtime`.
     pub times_ms: Range<u64>,
-    /// Whether the guard is active.
-    pub has_hold: bool,
+    /// See `Validator::find_unconfirmed_hold_time_ms`.
+    pub hold_time_ms: Option<u64>,
+    /// Whether a bucket may arrive with a hold that has ended.
+    pub awaits_bucket: bool,
 }
 
 impl UnconfirmedExpiries {
     fn is_independent_of(&self, dependencies: &TimeDependencies) -> bool {
         let next_expiry_ms = dependencies.token_expiries_ms.range(self.times_ms.start..).next();
-        !(self.has_hold && dependencies.uses_holds)
+        !(self.hold_time_ms.is_some() && dependencies.uses_holds
+            || self.awaits_bucket && dependencies.has_receipt_using_holds)
             && next_expiry_ms.is_none_or(|time_ms| *time_ms >= self.times_ms.end)
     }
 }
@@ -94,24 +102,17 @@ pub(crate) fn can_order_request(request: &Request, hold_time_ms: u64, executor: 
         )
 }
 
-/// Returns whether a peer's `item` may be ordered while `unconfirmed_times` have passed only by the wall clock, and reads omit
-/// the holds that end by `hold_time_ms`. It may read the disk.
-pub(crate) fn can_order_item(
-    item: &Item,
-    unconfirmed_times: &Range<u64>,
-    hold_time_ms: Option<u64>,
-    executor: &mut Executor,
-) -> bool {
+/// Returns whether a peer's `item` is independent of `expiries`. It may read the disk.
+pub(crate) fn can_order_item(item: &Item, expiries: &UnconfirmedExpiries, executor: &mut Executor) -> bool {
     match item {
-        Item::Request(signed) => hold_time_ms.is_none_or(|time_ms| {
+        Item::Request(signed) => expiries.hold_time_ms.is_none_or(|time_ms| {
             let can_order = can_order_request(&signed.request, time_ms, executor);
             // The next client's query would be charged for this read.
             executor.take_read_row_count();
             can_order
         }),
-        Item::Bundle(bundle) if !unconfirmed_times.is_empty() => {
-            UnconfirmedExpiries { times_ms: unconfirmed_times.clone(), has_hold: hold_time_ms.is_some() }
-                .is_independent_of(&TimeDependencies::from_segments(&bundle.run.segments))
+        Item::Bundle(bundle) if !expiries.times_ms.is_empty() => {
+            expiries.is_independent_of(&TimeDependencies::from_segments(&bundle.run.segments))
         }
         _ => true,
     }
@@ -126,6 +127,8 @@ pub(crate) struct HoldGuard {
     /// The sequence numbers in each channel's early window, and their dependencies. Bundles are not verified yet, so without
     /// it a peer could have those segments read at will.
     early_dependencies: BTreeMap<ShardId, (Vec<Range<u64>>, TimeDependencies)>,
+    /// The pending moves when their parked receipts were last read, and whether one of those uses holds.
+    parked_dependency: RefCell<(Vec<(MoveId, u64)>, bool)>,
 }
 
 impl HoldGuard {
@@ -190,10 +193,31 @@ impl HoldGuard {
         }
     }
 
-    /// Returns whether it has not ended, and a hold ends within `downtime_ms`.
+    /// Returns whether it has not ended, and a hold ends within `downtime_ms` or a parked receipt may meet one that does.
     pub fn is_active(&self, downtime_ms: &Range<u64>, executor: &Executor) -> bool {
-        // Only the first call after a start or after the arrival of a bucket reads the disk.
-        !self.has_ended(downtime_ms) && allow_blocking_reads(|| executor.has_hold_end_by(downtime_ms.end))
+        // Only the first call after a start, or after the arrival of a bucket or a parked receipt, reads the disk.
+        !self.has_ended(downtime_ms)
+            && allow_blocking_reads(|| {
+                executor.has_hold_end_by(downtime_ms.end) || self.has_parked_dependency(executor)
+            })
+    }
+
+    fn has_parked_dependency(&self, executor: &Executor) -> bool {
+        let (moves, uses_holds) = &mut *self.parked_dependency.borrow_mut();
+        if !executor.iter_pending_moves().eq(moves.iter().copied()) {
+            let mut dependencies = TimeDependencies::default();
+            *moves = executor.iter_pending_moves().collect();
+            *uses_holds = executor.iter_parked_receipts().any(|receipt| {
+                dependencies.add_message(ChannelMessage::Receipt(receipt));
+                dependencies.uses_holds
+            });
+        }
+        *uses_holds
+    }
+
+    /// Returns whether it has not ended, and a bucket is moving to this shard.
+    pub fn awaits_bucket(&self, downtime_ms: &Range<u64>, executor: &Executor) -> bool {
+        !self.has_ended(downtime_ms) && executor.iter_pending_moves().next().is_some()
     }
 }
 

@@ -1,14 +1,13 @@
 //! Assembles this validator's batches at the moment of proposing: protocol items first, then client requests.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::ops::Range;
 
 use mojave_consensus::{Batch, ItemTime, MAX_BATCH_BYTES, PayloadSource};
 use mojave_crypto::Digest;
 use mojave_execution::Executor;
 use mojave_types::{BucketId, Item, Micros, RequestKey, VerifiedItem, accept_unsigned, encode_into};
 
-use crate::hold_guard::can_order_item;
+use crate::hold_guard::{UnconfirmedExpiries, can_order_item};
 use crate::mempool::Mempool;
 use crate::outbox::Outbox;
 use crate::prepared_batch::{MAX_ITEMS_PER_BATCH, MIN_ITEM_WEIGHT, compute_batch_weight, list_item_times};
@@ -98,10 +97,7 @@ pub(crate) struct Payload<'a> {
     pub outbox: &'a mut Outbox,
     /// False under back-pressure: the vertex then carries protocol items only.
     pub allows_requests: bool,
-    /// See `Consensus::get_remaining_downtime`.
-    pub unconfirmed_times: Range<u64>,
-    /// See `Validator::find_unconfirmed_hold_time_ms`.
-    pub unconfirmed_hold_time_ms: Option<u64>,
+    pub expiries: UnconfirmedExpiries,
     pub now: Micros,
 }
 
@@ -162,9 +158,7 @@ impl PayloadSource for Payload<'_> {
     }
 
     fn list_item_times(&mut self, batch: &Batch) -> Vec<ItemTime> {
-        list_item_times(batch, |item| {
-            !can_order_item(item, &self.unconfirmed_times, self.unconfirmed_hold_time_ms, self.executor)
-        })
+        list_item_times(batch, |item| !can_order_item(item, &self.expiries, self.executor))
     }
 
     fn take_batches(&mut self, max_count: usize, max_weight: usize) -> Vec<Batch> {
@@ -220,8 +214,7 @@ mod tests {
             executor: &mut Executor::open(config.network.clone(), ShardId(0), store, CacheConfig::default()),
             outbox: &mut Outbox::new(&config),
             allows_requests: true,
-            unconfirmed_times: 0..0,
-            unconfirmed_hold_time_ms: None,
+            expiries: UnconfirmedExpiries::default(),
             now: START,
         };
         let attestation = Attestation::Staged { id: MoveId(1) };

@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use mojave_state::StoreReads;
-use mojave_state::keys::RowKey;
+use mojave_state::keys::{RowKey, decode_row};
 use mojave_types::volume::RecordWitness;
 use mojave_types::{
-    AccountId, Answer, BlockHeader, BucketId, ChannelState, Height, Item, MoveTask, ProtocolConfig,
-    ProtocolVersion, Query, Record, Refusal, RequestKey, SegmentRun, ShardId, SignedRequest, SystemConfig,
-    ValidatorIndex,
+    AccountId, Answer, BlockHeader, BucketId, ChannelState, Height, Item, MoveId, MoveTask, ProtocolConfig,
+    ProtocolVersion, Query, Receipt, Record, Refusal, RequestKey, SegmentRun, ShardId, SignedRequest,
+    SystemConfig, ValidatorIndex,
 };
 
 use super::Executor;
@@ -120,6 +120,19 @@ impl Executor {
         sequences.filter_map(move |sequence| {
             self.state.rows.get_uncached(RowKey::for_early_segment(peer, sequence))
         })
+    }
+
+    /// Returns the incoming moves whose bucket is not active yet, each with the number of its parked messages.
+    pub fn iter_pending_moves(&self) -> impl Iterator<Item = (MoveId, u64)> {
+        self.destination.iter_pending_moves()
+    }
+
+    /// Returns the receipts that wait for a handoff. It may read the store.
+    pub fn iter_parked_receipts(&self) -> impl Iterator<Item = Receipt> {
+        let keys = self
+            .iter_pending_moves()
+            .flat_map(|(id, count)| (0..count).map(move |index| RowKey::for_parked_receipt(id, index)));
+        keys.filter_map(|key| self.state.rows.get_uncached(key)).map(|row| decode_row(&row))
     }
 
     /// Returns the unacknowledged segments from `first_sequence` that `state`, this shard's view at any height,

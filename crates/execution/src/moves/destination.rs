@@ -257,6 +257,12 @@ impl MigrationDestination {
         size_bytes
     }
 
+    /// Returns the moves whose bucket is not active yet, each with the number of its parked messages.
+    pub fn iter_pending_moves(&self) -> impl Iterator<Item = (MoveId, u64)> {
+        let moves = self.moves.iter().filter(|(_, incoming)| !incoming.is_activated());
+        moves.map(|(id, incoming)| (*id, incoming.parked_count))
+    }
+
     /// Returns the next message that waited for the handoff of move `id`, once that is executed.
     pub fn take_parked_message(&mut self, state: &mut State, id: MoveId) -> Option<ParkedMessage> {
         let incoming = self.moves.get_mut(&id)?;

@@ -9,7 +9,7 @@ use mojave_types::{
 };
 use mojave_validator::PeerMessage;
 
-use crate::support::{SECOND, Script, TestResult, get_validator_id};
+use crate::support::{SECOND, Script, TestResult, get_validator_id, share};
 
 pub const MINUTE: Micros = 60 * SECOND;
 
@@ -137,6 +137,30 @@ fn scan_in_transit_redeems_no_ticket_with_a_token_that_expired_during_a_long_sto
             Status::Rejected(RejectCode::TokenExpired)
         );
     }
+    Ok(())
+}
+
+#[test]
+fn scan_in_transit_is_released_only_after_the_block_time_has_passed_its_expiry() -> TestResult {
+    let mut script = Script::start_quiet(2)?;
+    let scan = sign_scan(&mut script, 1)?;
+    let expiry_ms = scan.request.list_expiries_ms().min().unwrap();
+    stop_network_with_gap(&mut script, std::slice::from_ref(&scan))?;
+    let (first_timestamp_ms, filter_timestamp_ms) = share(None);
+    script.set_filter(move |from, _, message| {
+        if let PeerMessage::Consensus(Message::Proposal(proposal)) = message
+            && from.shard.0 == 0
+            && !proposal.vertex.batches.is_empty()
+            && proposal.vertex.timestamp_ms >= expiry_ms
+        {
+            filter_timestamp_ms.borrow_mut().get_or_insert(proposal.vertex.timestamp_ms);
+        }
+        true
+    });
+    script.run_for(2 * MINUTE)?;
+    // A block's time may trail the timestamp of its vertex by the stall duration.
+    assert!(first_timestamp_ms.take().unwrap() > expiry_ms + 3000);
+    assert_eq!(submit_before_confirmation(&mut script, scan)?, Status::Rejected(RejectCode::TokenExpired));
     Ok(())
 }
 

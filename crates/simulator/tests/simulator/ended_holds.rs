@@ -1,8 +1,11 @@
 //! Items that reach consensus after a long stop without passing an admission that knows the ended holds.
 
 use mojave_consensus::Message;
-use mojave_simulator::{Fault, get_account_id};
-use mojave_types::{Amount, ClientMessage, Operation, RejectCode, SignedRequest, Status};
+use mojave_execution::{ChannelMessage, parse_segment};
+use mojave_simulator::{Counter, Fault, get_account_id};
+use mojave_types::{
+    Amount, ClientMessage, Operation, RejectCode, ShardEvent, ShardId, SignedRequest, Status,
+};
 use mojave_validator::PeerMessage;
 
 use crate::clock_steps::{MINUTE, hold_funds, read_held_amount, stop_shard_for, submit_before_confirmation};
@@ -104,6 +107,54 @@ fn clock_that_is_corrected_before_any_peer_replies_counts_as_a_long_stop() -> Te
     script.send_raw(0, get_validator_id(0, 3), &ClientMessage::Submit(transfer.clone()));
     assert_eq!(submit_before_confirmation(&mut script, transfer)?, Status::Settled);
     Ok(())
+}
+
+#[test]
+fn capture_does_not_take_an_ended_hold_of_a_bucket_whose_handoff_was_in_transit() -> TestResult {
+    for is_parked in [true, false] {
+        let mut script = Script::start_quiet(3)?;
+        let until_ms = (script.get_time() + 5 * MINUTE) / 1000;
+        let hold = script.sign(1, Operation::HoldFunds { to: get_account_id(0), amount: 7, until_ms });
+        script.settle(&hold)?;
+        script.set_filter(|_, _, message| !has_handoff(message));
+        script.start_move(1, 1, 2);
+        script.run_until("the cut", |world| {
+            let mut events = world.get_blocks(ShardId(1)).iter().flat_map(|block| &block.events);
+            events.any(|event| matches!(event, ShardEvent::EpochStarted { .. }))
+        })?;
+        script.run_for(SECOND)?;
+        if !is_parked {
+            (8..12).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
+        }
+        let capture = script.sign(
+            0,
+            Operation::CaptureFunds { payer: get_account_id(1), hold: hold.request.key.id, amount: 7 },
+        );
+        script.send_raw(0, get_validator_id(0, 0), &ClientMessage::Submit(capture.clone()));
+        script.run_for(2 * SECOND)?;
+        assert_eq!(script.get_count(Counter::Moves), 0);
+        (4..12).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
+        stop_shard_for(&mut script, 15 * MINUTE)?;
+        script.restart(8..12)?;
+        script.run_for(10 * SECOND)?;
+        script.set_filter(|_, _, _| true);
+        script.restart(4..8)?;
+        script.run_for(10 * SECOND)?;
+        assert_eq!(
+            script.get_count(Counter::Moves),
+            u64::from(!is_parked),
+            "only a parked capture delays the handoff"
+        );
+        let status = submit_before_confirmation(&mut script, capture)?;
+        assert_eq!(status, Status::Rejected(RejectCode::HoldNotFound));
+    }
+    Ok(())
+}
+
+fn has_handoff(message: &PeerMessage) -> bool {
+    let PeerMessage::Bundle { bundle, .. } = message else { return false };
+    let mut messages = bundle.run.segments.iter().flat_map(|segment| parse_segment(segment.as_ref()).1);
+    messages.any(|message| matches!(message, ChannelMessage::Handoff { .. }))
 }
 
 /// See journal/voters-ignored-ended-holds.md.

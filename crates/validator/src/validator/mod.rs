@@ -226,12 +226,10 @@ impl Validator {
             PeerMessage::Bundle { mut bundle, purpose } if self.readiness.is_ready => {
                 self.consensus.observe_ledger_time(bundle.certificate.header.ledger_time_ms, now);
                 let mut read_cost = 0;
-                let times_ms = self.consensus.get_remaining_downtime(now);
-                if !times_ms.is_empty() {
+                let expiries = self.find_unconfirmed_expiries(now);
+                if !expiries.times_ms.is_empty() {
                     read_cost = cost::estimate_message(&bundle);
-                    let has_hold = self.find_unconfirmed_hold_time_ms(now).is_some();
-                    let (expiries, executor) =
-                        (UnconfirmedExpiries { times_ms, has_hold }, self.pipeline.executor());
+                    let executor = self.pipeline.executor();
                     if !self.hold_guard.filter_bundle(&mut bundle, &expiries, executor, &mut read_cost) {
                         return read_cost;
                     }
@@ -361,6 +359,15 @@ impl Validator {
         let downtime_ms = self.consensus.find_downtime(now)?;
         (!self.can_read_state() || self.hold_guard.is_active(&downtime_ms, self.pipeline.executor()))
             .then_some(downtime_ms.end)
+    }
+
+    fn find_unconfirmed_expiries(&self, now: Micros) -> UnconfirmedExpiries {
+        let Some(downtime_ms) = self.consensus.find_downtime(now) else { return Default::default() };
+        UnconfirmedExpiries {
+            times_ms: self.consensus.get_remaining_downtime(now),
+            hold_time_ms: self.find_unconfirmed_hold_time_ms(now),
+            awaits_bucket: self.hold_guard.awaits_bucket(&downtime_ms, self.pipeline.executor()),
+        }
     }
 
     /// Returns the client service, and the other components as far as it may use them.

@@ -177,10 +177,11 @@ impl Validator {
             self.mempool.push_due_tick(&self.consensus, self.commit_time, now);
         }
         let mut payload = Payload {
-            unconfirmed_times: self.consensus.get_remaining_downtime(now),
-            unconfirmed_hold_time_ms: self
-                .find_unconfirmed_hold_time_ms(now)
-                .filter(|_| self.can_read_state()),
+            expiries: if self.can_read_state() {
+                self.find_unconfirmed_expiries(now)
+            } else {
+                Default::default()
+            },
             mempool: &mut self.mempool,
             relay: &mut self.relay,
             verification: &mut self.pipeline.verification,
