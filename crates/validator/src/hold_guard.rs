@@ -282,8 +282,10 @@ mod tests {
         let (config, time_ms) = (create_config(), START / 1000);
         let store = MemoryDisk::new(genesis::plan_rows(&config.network, ShardId(0))).open().store;
         let mut executor = Executor::open(config.network.clone(), ShardId(0), store, CacheConfig::default());
-        let (mut guard, expiries) =
-            (HoldGuard::default(), UnconfirmedExpiries { times_ms: 0..1, has_hold: true });
+        let (mut guard, expiries) = (
+            HoldGuard::default(),
+            UnconfirmedExpiries { times_ms: 0..1, hold_time_ms: Some(0), awaits_bucket: false },
+        );
         for (sequence, body, is_allowed) in [(1, CREDIT, true), (2, create_capture(), false)] {
             let items = accept_item(Some(Item::Bundle(create_bundle(sequence, body, time_ms))));
             let items = Vec::from_iter(items.iter().map(|item| (config.id.index, item)));
