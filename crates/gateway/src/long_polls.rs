@@ -2,13 +2,15 @@
 
 use std::time::Duration;
 
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 pub struct LongPolls {
     /// They are separate, so that idle calls do not delay a reader that has entries to fetch.
     first_query_slots: Semaphore,
     repetition_slots: Semaphore,
+    /// A repetition has valid arguments, so its failure concerns the index. Every waiting call then queries it without a slot.
+    repetition_failure: Notify,
     interval: Duration,
 }
 
@@ -17,6 +19,7 @@ impl LongPolls {
         Self {
             first_query_slots: Semaphore::new(slot_count),
             repetition_slots: Semaphore::new(slot_count),
+            repetition_failure: Notify::new(),
             interval,
         }
     }
@@ -34,8 +37,13 @@ impl LongPolls {
         drop(slot);
         while is_empty(&result) && Instant::now() < deadline {
             sleep_until(deadline.min(Instant::now() + self.interval)).await;
-            let Ok(_slot) = timeout_at(deadline, self.repetition_slots.acquire()).await else { break };
-            result = query().await?;
+            let _slot = tokio::select! {
+                biased;
+                slot = self.repetition_slots.acquire() => Some(slot),
+                () = self.repetition_failure.notified() => None,
+                () = sleep_until(deadline) => break,
+            };
+            result = query().await.inspect_err(|_| self.repetition_failure.notify_waiters())?;
         }
         Ok(result)
     }
@@ -73,6 +81,20 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn queries_take_turns_within_their_slots() {
         assert_eq!(run_polls(1000 * INTERVAL).await, (vec![3; 100], 16));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn polls_without_a_slot_report_a_database_that_hangs() {
+        let (polls, start) = (LongPolls::new(2, INTERVAL), Instant::now());
+        let query = || async {
+            if start.elapsed().is_zero() {
+                return Ok(());
+            }
+            tokio::time::sleep(50 * INTERVAL).await;
+            Err(())
+        };
+        let results = join_all((0..100).map(|_| polls.repeat_query(start + 300 * INTERVAL, query, |_| true)));
+        assert_eq!(results.await, [Err(()); 100]);
     }
 
     #[tokio::test(start_paused = true)]

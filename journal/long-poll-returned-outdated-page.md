@@ -1,0 +1,13 @@
+# A long poll returned an outdated empty page while the database hung
+
+**Found by** the tester of the gateway's fixes.
+
+**Symptom.** With PostgreSQL paused, 64 of 100 waiting calls got an empty page up to 28 s after their payment had settled, instead of `unavailable`.
+
+**Cause.** Hung queries held the [slots of waiting calls](long-polls-blocked-history.md), and a call without a slot returned its last page at the deadline.
+
+**Fix.** When a repeated query fails, all waiting calls repeat theirs without a slot.
+
+**Cost.** One transient failure can end many waiting calls as `unavailable`.
+
+**Test.** `polls_without_a_slot_report_a_database_that_hangs`
