@@ -9,4 +9,7 @@ and a run then paid its premium with the face prices of another event.
 
 **Cost.** A free ticket that comes back during a run needs a second run for its premium.
 
+**Open.** A free ticket is `returned` until it is back, because the entry of its claim is the same whether it succeeds or fails.
+`free_ticket_of_a_failed_refund_claim_is_in_flight_until_it_returns` is expected to fail.
+
 **Tests.** `ticket_of_a_failed_refund_claim_is_in_flight_until_it_returns` and `free_ticket_that_returns_from_a_failed_claim_gets_no_premium_without_a_check_of_funds`.

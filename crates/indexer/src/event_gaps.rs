@@ -115,7 +115,7 @@ pub(crate) fn has_complete_history(
 }
 
 /// Returns the number of seats in the indexed issues of `event`, or 0 if a gap may have changed one of their holdings.
-/// Unlike [`has_complete_history`], it reads all entries of the event only on a network that has had no move.
+/// Unlike [`has_complete_history`], it does not read all entries of the event, so it can run for each page.
 pub(crate) fn count_tracked_seats(
     connection: &mut Connection,
     progress: &Progress,
@@ -132,10 +132,7 @@ pub(crate) fn count_tracked_seats(
     // `issues` is newest first, so each shard keeps its first one.
     for issue in BTreeMap::from_iter(issues.iter().map(|issue| (issue.shard, issue))).into_values() {
         if !is_after_gaps(connection, progress, issue, &cut.gaps)? {
-            let is_complete = !cut.may_have_moves()
-                && cut.gaps.iter().all(|gap| gap.shard != issue.shard || gap.last_height < issue.height)
-                && has_complete_history(connection, progress, event, seat_count)?;
-            return Ok(if is_complete { seat_count } else { 0 });
+            return Ok(0);
         }
     }
     Ok(seat_count)

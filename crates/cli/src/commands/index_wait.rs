@@ -25,7 +25,7 @@ pub fn wait_for_block(client: &Client, index: &IndexReader, shard: ShardId, heig
     let timeout = Duration::from_micros(client.get_timeout());
     ensure!(
         poll_until(timeout, || Ok(index.get_status()?.shards[shard.index()].height >= height))?,
-        "the index lacks block {height} of shard {shard} after {timeout:?}; check the indexer"
+        "the index lacks block {height} of shard {shard} after {timeout:?}; check the indexer, and that every shard answers"
     );
     Ok(())
 }

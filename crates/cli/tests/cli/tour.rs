@@ -597,6 +597,97 @@ fn ticket_without_an_indexed_entry_is_refunded() {
     assert_listed_ticket_is_refunded(true, 2);
 }
 
+/// Event 1 sells 5 tickets at 100. The gap starts after `indexed_sale_count` sales, and with `is_refund_skipped` it has
+/// all refunds. The ticket of event 2 has a face price of 100 and a premium of 500.
+fn assert_premium_leaves_face_prices_after_a_gap(indexed_sale_count: u32, is_refund_skipped: bool) {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = Background::start_localnet(shell.0, &["--shards", "1", "--no-planner", "--no-indexer"]);
+    let network = mojave_node::load_network(shell.0.join("mojave-network/genesis.json")).unwrap();
+    let client = Client::connect(network.clone(), ClientConfig::default(), None).unwrap();
+    let read_next_height = || client.fetch_newest_header(ShardId(0)).unwrap().height + 1;
+    for (name, amount) in [("promoter", 0), ("alice", 1000), ("bob", 1000), ("carol", 1000)] {
+        shell.run(&format!("account open {name}"));
+        shell.run(&format!("transfer --from treasury --to {name} --amount {amount}"));
+    }
+    let fund_promoter = |balance| {
+        let amount = balance - shell.get_balance("promoter");
+        shell.run(&format!("transfer --from treasury --to promoter --amount {amount}"));
+    };
+    let buy_ticket = |_| _ = shell.run("ticket buy promoter/1 --from carol --max-total 100");
+    shell.run("ticket issue --from promoter --event 1 --count 5 --price 100");
+    (0..indexed_sale_count).for_each(buy_ticket);
+    let first_missing_height = read_next_height();
+    (indexed_sale_count..5).for_each(buy_ticket);
+    shell.run("ticket cancel-event --from promoter --event 1");
+    if is_refund_skipped {
+        fund_promoter(500);
+        (1..=5).for_each(|seat| _ = shell.run(&format!("ticket refund promoter/1/{seat} --from carol")));
+    }
+    let missing_heights = first_missing_height..read_next_height();
+    shell.run("ticket issue --from promoter --event 2 --count 1 --price 100");
+    shell.run("ticket set-rules --from promoter --event 2 --refund-policy resale-price");
+    shell.run("ticket buy promoter/2 --from alice --max-total 100");
+    shell.run("ticket list promoter/2/1 --from alice --price 600");
+    shell.run("ticket buy promoter/2 --from bob --seller alice --seats 1 --max-total 600");
+    shell.run("ticket cancel-event --from promoter --event 2");
+    fund_promoter(if is_refund_skipped { 600 } else { 1099 });
+
+    let location = DatabaseLocation::Sqlite(shell.0.join("mojave-network/index.sqlite"));
+    let (source, writer) =
+        (PrunedSource { client, missing_heights }, IndexWriter::open(&location, &network).unwrap());
+    let _indexer = Indexer::start(Arc::new(source), writer, FollowerOptions { skip_gaps: true });
+    let refunds = [1, 2].map(|event| format!("ticket refund-event --from promoter --event {event}"));
+    if !is_refund_skipped {
+        let output = create_command(shell.0, &split_words(&refunds[1])).output().unwrap();
+        assert_eq!(shell.get_balance("bob"), 400, "the premium has used the face prices of event 1");
+        let error = String::from_utf8_lossy(&output.stderr);
+        assert!(error.contains("5 unpaid tickets of the cancelled event 1"), "{error}");
+        shell.run(&refunds[0]);
+        fund_promoter(600);
+    }
+    shell.run(&refunds[1]);
+    assert_eq!(["bob", "carol", "promoter"].map(|name| shell.get_balance(name)), [1000, 1000, 0]);
+}
+
+#[test]
+fn premium_leaves_the_face_prices_of_skipped_sales() {
+    assert_premium_leaves_face_prices_after_a_gap(1, false);
+}
+
+#[test]
+fn premium_needs_no_funds_for_skipped_refunds() {
+    assert_premium_leaves_face_prices_after_a_gap(5, true);
+}
+
+/// The bug is open: `journal/gap-misled-check-of-funds.md`.
+#[test]
+#[should_panic(expected = "the premium has used the face prices of event 1")]
+fn premium_leaves_the_face_prices_of_an_event_with_only_skipped_sales() {
+    assert_premium_leaves_face_prices_after_a_gap(0, false);
+}
+
+/// The bug is open: `journal/unrelated-shard-blocks-refund.md`.
+#[test]
+#[should_panic(expected = "check the indexer, and that every shard answers")]
+fn refund_needs_no_shard_without_the_issuer_or_a_holder() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let localnet = Background::start_localnet(shell.0, &["--shards", "2", "--no-planner", "--no-indexer"]);
+    let [promoter, payer] = [0, 1].map(|shard| open_account_on_shard(&shell, shard));
+    shell.run(&format!("transfer --from treasury --to {payer} --amount 1000"));
+    shell.run(&format!("transfer --from {payer} --to {promoter} --amount 1000"));
+    shell.run(&format!("ticket issue --from {promoter} --event 1 --count 1 --price 100"));
+    shell.run(&format!("ticket buy {promoter}/1 --from {promoter} --max-total 100"));
+    shell.run(&format!("ticket cancel-event --from {promoter} --event 1"));
+    let paused_shard = PausedShard::pause_validators(&localnet, 1);
+    let _indexer = start_filtered_indexer(&shell, "mojave-network/index.sqlite", |_| false);
+    let refund = format!("ticket refund-event --from {promoter} --event 1 --timeout 10");
+    let output = create_command(shell.0, &split_words(&refund)).output().unwrap();
+    drop(paused_shard);
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+}
+
 /// A source without the entries whose step `is_omitted` selects.
 struct FilteredSource {
     client: Client,

@@ -2,6 +2,7 @@
 
 use axum::Json;
 use mojave_indexer::{FeedFilter, IndexReader};
+use mojave_types::{self as types, Answer};
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -10,7 +11,7 @@ use super::parameters::WaitQuery;
 use super::tickets::EventId;
 use crate::error::{ApiError, Code, ErrorResponses};
 use crate::extract::{Path, Query};
-use crate::services::{ApiResult, State};
+use crate::services::{ApiResult, INDEX_POLL_INTERVAL, State};
 use crate::text::{AccountId, Decimal, LedgerTimeMs};
 
 #[derive(Deserialize, IntoParams)]
@@ -73,16 +74,23 @@ pub async fn get_past_balance(
     Path(AccountId(id)): Path<AccountId>,
     Query(BalanceQuery { time_ms }): Query<BalanceQuery>,
 ) -> ApiResult<PastBalance> {
-    let shards = services.query_index(IndexReader::get_status).await?.shards;
-    let account = services.client.get_account(id).await?;
-    let account =
-        account.ok_or_else(|| ApiError::new(Code::NotFound, format!("account {id} does not exist")))?;
+    let mut shards = services.query_index(IndexReader::get_status).await?.shards;
+    let read = services.client.read(types::Query::Account(id)).await?;
+    let Answer::Account(Some(account)) = read.answer else {
+        return Err(ApiError::new(Code::NotFound, format!("account {id} does not exist")));
+    };
     // The index must be as new as that read, which has the balance of an account without entries.
-    if !services.wait_for_account_entries(id, &shards).await {
-        return Err(ApiError::new(
-            Code::Unavailable,
-            format!("the index is behind the shard of account {id}"),
-        ));
+    while shards[read.shard.index()].height < read.height {
+        if services.require_current_index(&shards).await.is_err()
+            && !services.wait_for_account_entries(id, &shards).await
+        {
+            return Err(ApiError::new(
+                Code::Unavailable,
+                format!("the index is behind the shard of account {id}"),
+            ));
+        }
+        tokio::time::sleep(INDEX_POLL_INTERVAL).await;
+        shards = services.query_index(IndexReader::get_status).await?.shards;
     }
     let balance = services.query_index(move |index| index.find_balance(id, time_ms.0)).await?;
     Ok(Json(PastBalance { balance: balance.unwrap_or(account.balance).into() }))

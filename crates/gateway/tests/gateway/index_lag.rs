@@ -177,3 +177,13 @@ fn past_balance_waits_for_an_index_within_the_allowed_lag() {
     indexer.join().unwrap();
     assert_eq!(response.body["balance"], "7", "{}", response.body);
 }
+
+#[test]
+fn past_balance_is_served_if_a_read_of_the_account_takes_3_s() {
+    let (network, state) = start_committee();
+    state.lock().unwrap().account = Some(Account::new(7, network.genesis.accounts[0].key, None));
+    state.lock().unwrap().account_delay = Duration::from_secs(3);
+    let (fixture, _directory) = start_gateway(network, 0, 600);
+    let response = fixture.get_path(&format!("/v1/accounts/{}/balance?time_ms=1", AccountId([1; 16])));
+    assert_eq!(response.body["balance"], "7", "{}", response.body);
+}

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::net::TcpListener;
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mojave_crypto::{MerkleTree, hash_leaf};
 use mojave_network::{Endpoint, EndpointConfig, Event, Identity, Limits, Peer};
@@ -19,6 +19,8 @@ pub struct ShardState {
     pub status: ValidatorStatus,
     pub inherited_times: Answer,
     pub account: Option<Account>,
+    /// The delay of each reply that has an account.
+    pub account_delay: Duration,
     pub event: Option<mojave_types::Event>,
     /// It answers with another header.
     pub liar: Option<ValidatorIndex>,
@@ -31,6 +33,15 @@ pub struct ShardState {
 }
 
 impl ShardState {
+    fn get_delay(&self, reply: &ServerMessage) -> Duration {
+        match reply {
+            ServerMessage::Answers { answers, .. } if answers.contains(&Answer::Account(self.account)) => {
+                self.account_delay
+            }
+            _ => Duration::ZERO,
+        }
+    }
+
     fn certify_saved_entry(&mut self, network: &Network, request: Request) -> ServerMessage {
         let entry = Entry {
             key: request.key,
@@ -137,6 +148,7 @@ pub fn start_committees(shard_count: u16, shards: &[ShardId]) -> (Arc<Network>, 
         inherited_times: Answer::InheritedTimes { times_ms: Vec::new(), certificate: None },
         event: None,
         account: None,
+        account_delay: Duration::ZERO,
         liar: None,
         is_saving: false,
         submitted_keys: BTreeSet::new(),
@@ -154,17 +166,19 @@ pub fn start_committees(shard_count: u16, shards: &[ShardId]) -> (Arc<Network>, 
         let (mut endpoint, weak_state) = (Endpoint::new(config).unwrap(), Arc::downgrade(&state));
         let network = network.clone();
         std::thread::spawn(move || {
+            let mut replies = Vec::new();
             while weak_state.strong_count() > 0 {
-                let mut replies = Vec::new();
                 let result = endpoint.poll(Some(Duration::from_millis(100)), &mut |event| {
                     if let (Event::Frame { from, bytes }, Some(state)) = (event, weak_state.upgrade()) {
-                        let reply =
-                            state.lock().unwrap().build_reply(&network, id, from, decode(bytes).unwrap());
-                        replies.extend(reply.map(|reply| (from, reply)));
+                        let mut state = state.lock().unwrap();
+                        let reply = state.build_reply(&network, id, from, decode(bytes).unwrap());
+                        replies.extend(
+                            reply.map(|reply| (Instant::now() + state.get_delay(&reply), from, reply)),
+                        );
                     }
                 });
                 result.unwrap();
-                for (client, reply) in replies {
+                for (_, client, reply) in replies.extract_if(.., |(due_at, ..)| *due_at <= Instant::now()) {
                     endpoint.send(client, Lane::Data, &encode(&reply));
                 }
                 endpoint.flush();

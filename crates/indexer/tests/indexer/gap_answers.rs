@@ -60,8 +60,7 @@ fn event_that_is_issued_after_the_gap_was_found_is_tracked_without_a_receipt_fro
     harness.append_block(1, vec![], vec![build_issue(1, 0)]);
     harness.prune_blocks(0, 1);
     let indexer = harness.start_indexer(SKIP_GAPS);
-    let sql = "SELECT count(*) FROM progress WHERE id = 2";
-    wait_until(|| harness.open_sqlite().query_row(sql, [], |row| row.get(0)) == Ok(1));
+    wait_for_gap_bounds(&harness);
     drop(indexer);
     harness.append_block(1, vec![], vec![build_issue(2, 0)]);
     let indexer = harness.start_indexer(SKIP_GAPS);
@@ -86,6 +85,75 @@ fn event_with_reordered_hops_is_not_tracked() {
     harness.prune_blocks(0, 1);
     let _indexer = harness.start_indexer(SKIP_GAPS);
     harness.wait_for_heights(&[2]);
+    assert_eq!(count_tracked_seats(&harness, 1), 0);
+}
+
+/// The bug is open: `journal/gap-changed-holdings-and-balances.md`.
+#[test]
+#[should_panic(expected = "the holding of reordered hops is served")]
+fn event_with_hops_that_an_older_indexer_has_reordered_is_not_tracked() {
+    let harness = Harness::new(1);
+    harness.append_block(0, vec![], vec![]);
+    harness.append_block(
+        0,
+        vec![],
+        [vec![build_issue(1, 0)], build_sale(1, build_ticket(1, 0), ISSUER, 1)].concat(),
+    );
+    harness.prune_blocks(0, 1);
+    let indexer = harness.start_indexer(SKIP_GAPS);
+    harness.wait_for_heights(&[2]);
+    drop(indexer);
+    // The delivery precedes the order and has no posting of an unmatched arrival, and the ticket stays in flight.
+    let sql = "CREATE TEMP TABLE hops AS SELECT sequence, entry FROM entries; \
+               UPDATE entries SET entry = (SELECT entry FROM hops WHERE hops.sequence = 5 - entries.sequence) \
+               WHERE sequence >= 2; \
+               UPDATE tickets SET state = 3, holder = issuer; DELETE FROM books_progress WHERE id > 0";
+    harness.open_sqlite().execute_batch(sql).unwrap();
+    let _indexer = harness.start_indexer(SKIP_GAPS);
+    wait_until(|| harness.open_reader().count_tracked_seats(build_ticket(1, 0).event).is_ok());
+    assert_eq!(count_tracked_seats(&harness, 1), 0, "the holding of reordered hops is served");
+}
+
+fn wait_for_gap_bounds(harness: &Harness) {
+    let sql = "SELECT count(*) FROM progress WHERE id = 2";
+    wait_until(|| harness.open_sqlite().query_row(sql, [], |row| row.get(0)) == Ok(1));
+}
+
+/// The bug is open: `journal/upgrade-refuses-event-after-gap.md`.
+#[test]
+#[should_panic(expected = "the event is refused after the upgrade")]
+fn event_that_is_issued_after_an_older_indexer_has_caught_up_is_tracked() {
+    let harness = Harness::new(2);
+    start_epoch(&harness);
+    harness.append_block(0, vec![], vec![]);
+    harness.prune_blocks(0, 1);
+    let indexer = harness.start_indexer(SKIP_GAPS);
+    wait_for_gap_bounds(&harness);
+    harness.append_block(1, vec![], vec![build_issue(1, 0)]);
+    harness.wait_for_heights(&[2, 2]);
+    drop(indexer);
+    // The release with protocol 3 did not write this row.
+    harness.open_sqlite().execute_batch("DELETE FROM progress WHERE id = 2").unwrap();
+    let _indexer = harness.start_indexer(SKIP_GAPS);
+    wait_for_gap_bounds(&harness);
+    assert_eq!(count_tracked_seats(&harness, 1), 1, "the event is refused after the upgrade");
+}
+
+#[test]
+fn count_of_tracked_seats_reads_no_sale_of_the_event() {
+    let harness = Harness::new(2);
+    harness.append_block(
+        1,
+        vec![],
+        [vec![build_issue(1, 0)], build_sale(1, build_ticket(1, 0), ISSUER, 1)].concat(),
+    );
+    (0..2).for_each(|_| harness.append_block(0, vec![], vec![]));
+    harness.prune_blocks(0, 1);
+    let indexer = harness.start_indexer(SKIP_GAPS);
+    harness.wait_for_heights(&[2, 1]);
+    drop(indexer);
+    // A read of any entry after the issue now fails.
+    harness.open_sqlite().execute_batch("UPDATE entries SET entry = x'' WHERE sequence > 0").unwrap();
     assert_eq!(count_tracked_seats(&harness, 1), 0);
 }
 

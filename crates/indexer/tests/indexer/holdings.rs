@@ -266,8 +266,20 @@ fn event_that_was_cancelled_under_protocol_1_keeps_its_listings() {
 
 #[test]
 fn ticket_of_a_failed_refund_claim_is_in_flight_until_it_returns() {
+    assert_ticket_of_a_failed_claim_is_in_flight(DERIVED_TICKET_TERMS.face_price);
+}
+
+/// The bug is open: `journal/failed-claim-counted-as-refunded.md`.
+#[test]
+#[should_panic(expected = "Returned)")]
+fn free_ticket_of_a_failed_refund_claim_is_in_flight_until_it_returns() {
+    assert_ticket_of_a_failed_claim_is_in_flight(0);
+}
+
+fn assert_ticket_of_a_failed_claim_is_in_flight(face_price: Amount) {
     let (harness, ticket) = (Harness::new(1), build_ticket(1, 0));
-    let seat = Seat { number: 0, terms: DERIVED_TICKET_TERMS };
+    let mut seat = Seat { number: 0, terms: DERIVED_TICKET_TERMS };
+    seat.terms.face_price = face_price;
     let mut entries = build_sale(0, ticket, ISSUER, 1);
     entries.extend([
         build_request(1, 1, Operation::RefundTicket { ticket }, Saved),

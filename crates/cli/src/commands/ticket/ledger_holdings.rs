@@ -5,10 +5,14 @@ use std::collections::{BTreeMap, VecDeque};
 use mojave_client::{Client, ClientError, Pending};
 use mojave_indexer::{Holding, HoldingState};
 use mojave_types::{
-    AccountId, Answer, BUCKET_COUNT, BucketId, EventId, MAX_PAGE_SIZE, Query, Ticket, TicketId, TicketState,
+    AccountId, Answer, BUCKET_COUNT, BucketId, Event, EventId, MAX_PAGE_SIZE, Query, Ticket, TicketId,
+    TicketState,
 };
 
-const MAX_READS_IN_FLIGHT: usize = 1024;
+use super::final_prices::count_seats;
+
+/// The reads of all buckets start together, so that a stopped shard costs one timeout and hides no other bucket.
+const MAX_READS_IN_FLIGHT: usize = BUCKET_COUNT;
 
 /// Reads the next page of the tickets of `holder`, from the first one of `event`. It may have those of later events.
 pub fn read_ticket_page(
@@ -33,19 +37,38 @@ pub fn find_next_page(page: &[Ticket], event: EventId) -> Option<TicketId> {
     page.get(usize::from(MAX_PAGE_SIZE) - 1).map(|last| last.id).filter(|last| last.event == event)
 }
 
+/// Returns the number of tickets of `event` that are sold and not void. `state` is its row in the ledger.
+pub fn count_unpaid_tickets(client: &Client, event: EventId, state: &Event) -> Result<u64, ClientError> {
+    let mut unpaid_count = count_seats(&state.ranges) - state.unsold_count;
+    let mut after = None;
+    loop {
+        let page = read_ticket_page(client, event.issuer, event, after).wait()?;
+        let void_tickets =
+            page.iter().filter(|ticket| ticket.id.event == event && ticket.state == TicketState::Void);
+        unpaid_count = unpaid_count.saturating_sub(void_tickets.count() as u64);
+        after = find_next_page(&page, event);
+        if after.is_none() {
+            return Ok(unpaid_count);
+        }
+    }
+}
+
 /// Reads every page of each of `keys`. `accept_page` returns the `after` of the next one. Returns the errors of failed
-/// reads, so that a stopped shard does not hide the other keys.
-fn read_all_pages<Key: Copy, After, Page: Send + 'static>(
+/// reads. After the first, it finishes only the started keys, since each further window could take a whole timeout.
+fn read_all_pages<Key: Copy, After, Page, Read>(
     keys: impl IntoIterator<Item = Key>,
-    start_read: impl Fn(Key, Option<After>) -> Pending<Page>,
+    start_read: impl Fn(Key, Option<After>) -> Read,
+    wait_for_page: impl Fn(Read) -> Result<Page, ClientError>,
     mut accept_page: impl FnMut(Key, Page) -> Option<After>,
 ) -> Vec<ClientError> {
     let mut first_reads = keys.into_iter().map(|key| (key, start_read(key, None)));
     let (mut reads, mut errors) = (VecDeque::new(), Vec::new());
     loop {
-        reads.extend(first_reads.by_ref().take(MAX_READS_IN_FLIGHT - reads.len()));
+        if errors.is_empty() {
+            reads.extend(first_reads.by_ref().take(MAX_READS_IN_FLIGHT - reads.len()));
+        }
         let Some((key, read)) = reads.pop_front() else { return errors };
-        match read.wait() {
+        match wait_for_page(read) {
             Ok(page) => reads.extend(accept_page(key, page).map(|after| (key, start_read(key, Some(after))))),
             Err(error) => errors.push(error),
         }
@@ -62,14 +85,15 @@ pub fn read_ledger_holdings(client: &Client, event: EventId) -> (Vec<Holding>, V
         })
     };
     let mut accounts = Vec::new();
-    let mut errors = read_all_pages((0..BUCKET_COUNT as u16).map(BucketId), read_accounts, |_, page| {
-        accounts.extend_from_slice(&page);
-        page.get(usize::from(MAX_PAGE_SIZE) - 1).copied()
-    });
+    let mut errors =
+        read_all_pages((0..BUCKET_COUNT as u16).map(BucketId), read_accounts, Pending::wait, |_, page| {
+            accounts.extend_from_slice(&page);
+            page.get(usize::from(MAX_PAGE_SIZE) - 1).copied()
+        });
     // A ticket that moves between two reads may be in both.
     let mut holdings = BTreeMap::new();
     let read_tickets = |holder, after| read_ticket_page(client, holder, event, after);
-    errors.extend(read_all_pages(accounts, read_tickets, |holder, page| {
+    errors.extend(read_all_pages(accounts, read_tickets, Pending::wait, |holder, page| {
         for ticket in
             page.iter().filter(|ticket| ticket.id.event == event && ticket.state != TicketState::Void)
         {
@@ -80,4 +104,32 @@ pub fn read_ledger_holdings(client: &Client, event: EventId) -> (Vec<Holding>, V
         find_next_page(&page, event)
     }));
     (holdings.into_values().collect(), errors)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[test]
+    fn all_buckets_are_read_and_no_key_starts_after_a_timeout() {
+        let (has_timed_out, mut page_count) = (Cell::new(false), 0);
+        let start_read = |key: usize, _: Option<()>| {
+            assert!(!has_timed_out.get(), "the read of key {key} starts after a timeout");
+            key
+        };
+        let wait_for_page = |key: usize| {
+            if key.is_multiple_of(2) {
+                has_timed_out.set(true);
+                return Err(ClientError::Timeout { last_refusal: None });
+            }
+            Ok(())
+        };
+        let errors = read_all_pages(0..2 * BUCKET_COUNT, start_read, wait_for_page, |_, ()| {
+            page_count += 1;
+            None
+        });
+        assert_eq!([page_count, errors.len()], [BUCKET_COUNT / 2; 2]);
+    }
 }

@@ -10,6 +10,8 @@ use anyhow::{Context, Result};
 use mojave_indexer::{Holding, HoldingState, IndexReader};
 use mojave_types::{Amount, Answer, EventId, MAX_PAGE_SIZE, Query, RefundPolicy, SeatRange};
 
+use super::final_prices::count_seats;
+use super::ledger_holdings::count_unpaid_tickets;
 use super::open_recalls::OpenRecalls;
 use crate::commands::funds::read_funds;
 use crate::commands::index_wait::{poll_until, wait_for_block};
@@ -74,18 +76,35 @@ impl Premiums {
         if premium_count == 0 {
             return Ok(premiums);
         }
+        let mut cancelled_events = vec![event];
+        for other in index.list_sold_events(event.issuer)?.into_iter().filter(|other| *other != event) {
+            let select = |answer| if let Answer::Event(state) = answer { state } else { None };
+            let state = session.client.read_with(Query::Event(other), select).wait()?;
+            if !state.is_cancelled {
+                continue;
+            }
+            if index.has_complete_history(other, count_seats(&state.ranges))? {
+                cancelled_events.push(other);
+            } else if let unpaid_count @ 1.. = count_unpaid_tickets(&session.client, other, &state)? {
+                premiums.withhold_all(premium_count, format!(
+                    "The index has skipped blocks that may have changed the {unpaid_count} unpaid tickets of the cancelled \
+                         event {}, so the issuer's funds cannot be checked, and no premium was paid. Refund that event \
+                         first, or pass a --database without gaps.",
+                    other.number
+                ));
+                return Ok(premiums);
+            }
+        }
         let (timeout, mut amounts) = (Duration::from_micros(session.client.get_timeout()), None);
         poll_until(timeout, || {
-            amounts = premiums.read_needed_and_available(session, index, event)?;
+            amounts = premiums.read_needed_and_available(session, index, event, &cancelled_events)?;
             Ok(amounts.is_some())
         })?;
         let (needed_amount, available_balance) = amounts.with_context(|| {
             format!("the issuer moved during each read of its funds for {timeout:?}; nothing was refunded")
         })?;
         if needed_amount > available_balance.into() {
-            premiums.funded_seats.clear();
-            premiums.withheld_count += premium_count;
-            premiums.problems.push(format!(
+            premiums.withhold_all(premium_count, format!(
                 "These premiums, those of cancelled events with lower numbers, and the face prices of all cancelled events \
                  of the issuer needed an available balance of {needed_amount}, but it was {available_balance}, so no premium \
                  was paid. Fund the issuer, refund those events first, or lower the refunds with --max-refund."
@@ -94,8 +113,14 @@ impl Premiums {
         Ok(premiums)
     }
 
+    fn withhold_all(&mut self, premium_count: u64, problem: String) {
+        self.funded_seats.clear();
+        self.withheld_count += premium_count;
+        self.problems.push(problem);
+    }
+
     /// Returns what the issuer of `refunded` owes and its available balance, after one block. It owes the face prices of
-    /// all its cancelled events, without those that their escrows pay, and these premiums. The highest premiums of the
+    /// `cancelled_events`, without those that their escrows pay, and these premiums. The highest premiums of the
     /// events with lower numbers count too, so that of two concurrent runs one counts the premiums of both.
     /// Returns `None` if a move of the issuer's bucket requires another read.
     fn read_needed_and_available(
@@ -103,16 +128,10 @@ impl Premiums {
         session: &Session,
         index: &IndexReader,
         refunded: EventId,
+        cancelled_events: &[EventId],
     ) -> Result<Option<(u128, Amount)>> {
-        let mut cancelled_events = Vec::new();
-        for event in index.list_sold_events(refunded.issuer)? {
-            let select = |answer| if let Answer::Event(state) = answer { state } else { None };
-            if session.client.read_with(Query::Event(event), select).wait()?.is_cancelled {
-                cancelled_events.push(event);
-            }
-        }
         let (mut events, mut tickets) = (Vec::new(), Vec::new());
-        for event in cancelled_events {
+        for &event in cancelled_events {
             let mut recalls = OpenRecalls::default();
             recalls.read_seats(index, event)?;
             let holdings = list_outstanding_tickets(index, event)?;

@@ -10,14 +10,14 @@ use mojave_client::{ClientError, Outcome, Pending};
 use mojave_crypto::SecretKey;
 use mojave_indexer::{Holding, HoldingState, IndexReader};
 use mojave_types::{
-    Amount, Answer, EventId, Operation, Query, RefundPolicy, RejectCode, SeatRange, SignedRequest, Status,
-    TicketId, TicketState,
+    Amount, Answer, Event, EventId, Operation, Query, RefundPolicy, RejectCode, SignedRequest, Status,
+    TicketId,
 };
 use serde_json::json;
 
 use super::EventNumberArgument;
 use super::final_prices::{count_seats, wait_for_final_prices, wait_for_holdings};
-use super::ledger_holdings::{find_next_page, read_ledger_holdings, read_ticket_page};
+use super::ledger_holdings::{count_unpaid_tickets, read_ledger_holdings};
 use super::open_recalls::{OpenRecalls, lock_event};
 use super::premiums::{Premiums, list_outstanding_tickets};
 use super::sale::read_sale;
@@ -63,31 +63,15 @@ struct Refund<'a> {
 }
 
 impl Refund<'_> {
-    /// Returns the event's ranges, and the number of its unsold seats.
-    fn read_cancelled_event(&self) -> Result<(Vec<SeatRange>, u64)> {
+    fn read_cancelled_event(&self) -> Result<Event> {
         let select = |answer| if let Answer::Event(event) = answer { event } else { None };
         let event = self.session.client.read_with(Query::Event(self.event), select).wait()?;
         ensure!(event.is_cancelled, "the event is not cancelled; run `mojave ticket cancel-event` first");
-        Ok((event.ranges, event.unsold_count))
+        Ok(event)
     }
 
-    /// Returns the number of tickets that are sold and not void.
     fn count_unpaid_tickets(&self) -> Result<u64> {
-        let (client, issuer) = (&self.session.client, self.event.issuer);
-        let (ranges, unsold_count) = self.read_cancelled_event()?;
-        let mut unpaid_count = count_seats(&ranges) - unsold_count;
-        let mut after = None;
-        loop {
-            let page = read_ticket_page(client, issuer, self.event, after).wait()?;
-            let void_tickets = page
-                .iter()
-                .filter(|ticket| ticket.id.event == self.event && ticket.state == TicketState::Void);
-            unpaid_count = unpaid_count.saturating_sub(void_tickets.count() as u64);
-            after = find_next_page(&page, self.event);
-            if after.is_none() {
-                return Ok(unpaid_count);
-            }
-        }
+        Ok(count_unpaid_tickets(&self.session.client, self.event, &self.read_cancelled_event()?)?)
     }
 
     fn start_recall(&mut self, holding: &Holding, premium: Amount) -> StartedRecall {
@@ -150,7 +134,7 @@ impl Refund<'_> {
         // Premiums require a complete history.
         if self.premiums.is_some()
             || index.get_status()?.gaps.is_empty()
-            || index.count_tracked_seats(self.event)? == count_seats(&self.read_cancelled_event()?.0)
+            || index.has_complete_history(self.event, count_seats(&self.read_cancelled_event()?.ranges))?
         {
             return Ok(holdings);
         }
@@ -194,7 +178,7 @@ pub fn refund_event(network: NetworkArguments, arguments: RefundArguments) -> Re
     }
     // The event is cancelled now, so its policy is final.
     if unpaid_count > 0 && read_sale(session, event)?.rules.refund_policy == Some(RefundPolicy::ResalePrice) {
-        let (ranges, _) = refund.read_cancelled_event()?;
+        let ranges = refund.read_cancelled_event()?.ranges;
         wait_for_final_prices(&session.client, &index, event, &ranges)?;
         refund.premiums = Some(Premiums::read(session, &index, event, ranges, arguments.max_refund)?);
     }
