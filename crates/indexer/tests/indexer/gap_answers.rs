@@ -200,7 +200,11 @@ fn past_balance_does_not_depend_on_the_order_across_a_gap() {
     start_epoch(&harness);
     append_balance(&harness, 0, 60_000, 2);
     harness.prune_blocks(0, 1);
+    // The entries are reordered only if the gap is found before the block of shard 1 is fetched.
+    harness.set_hidden(1, true);
     let _indexer = harness.start_indexer(SKIP_GAPS);
+    wait_until(|| harness.get_requested_height(0) == Height(3));
+    harness.set_hidden(1, false);
     harness.wait_for_heights(&[2, 2]);
     assert_eq!([60_500, 62_000].map(|time_ms| read_balance(&harness, time_ms, 2)), [None, Some(2)]);
 }
