@@ -10,7 +10,8 @@ use std::ops::Range;
 use mojave_execution::{ChannelMessage, Executor, parse_segment};
 use mojave_types::storage::allow_blocking_reads;
 use mojave_types::{
-    Answer, Bundle, Item, MoveId, Operation, Query, Receipt, ReceiptBody, Request, ShardId, VerifiedItems,
+    Answer, BucketId, Bundle, Item, MoveId, Operation, Query, Receipt, ReceiptBody, Request, ShardId,
+    VerifiedItems,
 };
 
 use crate::cost::{Cost, estimate_message};
@@ -27,7 +28,8 @@ fn is_payment(operation: &Operation) -> bool {
 struct TimeDependencies {
     /// Whether a message reads a hold or moves a bucket.
     uses_holds: bool,
-    has_receipt_using_holds: bool,
+    /// The buckets whose holds a receipt reads.
+    hold_buckets: BTreeSet<BucketId>,
     token_expiries_ms: BTreeSet<u64>,
 }
 
@@ -42,11 +44,12 @@ impl TimeDependencies {
 
     fn add_message(&mut self, message: ChannelMessage) {
         self.uses_holds |= match message {
-            ChannelMessage::Receipt(Receipt { body, .. }) | ChannelMessage::FirstReceipt { body, .. } => {
+            ChannelMessage::Receipt(Receipt { account, body, .. })
+            | ChannelMessage::FirstReceipt { account, body, .. } => {
                 if let ReceiptBody::Scan { expires_at_ms, .. } = body {
                     self.token_expiries_ms.insert(expires_at_ms);
                 }
-                self.has_receipt_using_holds |= !matches!(
+                let uses_holds = !matches!(
                     body,
                     ReceiptBody::Open { .. }
                         | ReceiptBody::Credit { .. }
@@ -59,7 +62,8 @@ impl TimeDependencies {
                         | ReceiptBody::Fee { .. }
                         | ReceiptBody::Captured { .. }
                 );
-                self.has_receipt_using_holds
+                self.hold_buckets.extend(uses_holds.then(|| account.bucket()));
+                uses_holds
             }
             other => !matches!(
                 other,
@@ -79,15 +83,15 @@ pub(crate) struct UnconfirmedExpiries {
     pub times_ms: Range<u64>,
     /// See `Validator::find_unconfirmed_hold_time_ms`.
     pub hold_time_ms: Option<u64>,
-    /// Whether a bucket may arrive with a hold that has ended.
-    pub awaits_bucket: bool,
+    /// The buckets that may arrive with a hold that has ended.
+    pub awaited_buckets: BTreeSet<BucketId>,
 }
 
 impl UnconfirmedExpiries {
     fn is_independent_of(&self, dependencies: &TimeDependencies) -> bool {
         let next_expiry_ms = dependencies.token_expiries_ms.range(self.times_ms.start..).next();
-        !(self.hold_time_ms.is_some() && dependencies.uses_holds
-            || self.awaits_bucket && dependencies.has_receipt_using_holds)
+        !(self.hold_time_ms.is_some() && dependencies.uses_holds)
+            && self.awaited_buckets.is_disjoint(&dependencies.hold_buckets)
             && next_expiry_ms.is_none_or(|time_ms| *time_ms >= self.times_ms.end)
     }
 }
@@ -169,7 +173,7 @@ impl HoldGuard {
         self.item_time_ms > downtime_ms.start.saturating_add(STOP_TIME_MARGIN_MS)
     }
 
-    /// Takes the items of an executed commit. `downtime_ms` is the result of `Consensus::find_downtime`.
+    /// Takes the items of an executed commit. `downtime_ms` is `None` if they cannot end it.
     pub fn observe_commit(
         &mut self,
         batches: &[VerifiedItems],
@@ -215,9 +219,9 @@ impl HoldGuard {
         *uses_holds
     }
 
-    /// Returns whether it has not ended, and a bucket is moving to this shard.
-    pub fn awaits_bucket(&self, downtime_ms: &Range<u64>, executor: &Executor) -> bool {
-        !self.has_ended(downtime_ms) && executor.iter_pending_moves().next().is_some()
+    /// Returns the buckets that are moving to this shard, unless it has ended.
+    pub fn list_awaited_buckets(&self, downtime_ms: &Range<u64>, executor: &Executor) -> BTreeSet<BucketId> {
+        executor.iter_awaited_buckets().filter(|_| !self.has_ended(downtime_ms)).collect()
     }
 }
 
@@ -284,7 +288,7 @@ mod tests {
         let mut executor = Executor::open(config.network.clone(), ShardId(0), store, CacheConfig::default());
         let (mut guard, expiries) = (
             HoldGuard::default(),
-            UnconfirmedExpiries { times_ms: 0..1, hold_time_ms: Some(0), awaits_bucket: false },
+            UnconfirmedExpiries { times_ms: 0..1, hold_time_ms: Some(0), ..Default::default() },
         );
         for (sequence, body, is_allowed) in [(1, CREDIT, true), (2, create_capture(), false)] {
             let items = accept_item(Some(Item::Bundle(create_bundle(sequence, body, time_ms))));

@@ -127,6 +127,11 @@ impl Executor {
         self.destination.iter_pending_moves()
     }
 
+    /// Returns the buckets of `iter_pending_moves`.
+    pub fn iter_awaited_buckets(&self) -> impl Iterator<Item = BucketId> {
+        self.destination.iter_awaited_buckets()
+    }
+
     /// Returns the receipts that wait for a handoff. It may read the store.
     pub fn iter_parked_receipts(&self) -> impl Iterator<Item = Receipt> {
         let keys = self

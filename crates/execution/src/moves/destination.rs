@@ -263,6 +263,10 @@ impl MigrationDestination {
         moves.map(|(id, incoming)| (*id, incoming.parked_count))
     }
 
+    pub fn iter_awaited_buckets(&self) -> impl Iterator<Item = BucketId> {
+        self.iter_pending_moves().map(|(id, _)| self.moves[&id].route.bucket)
+    }
+
     /// Returns the next message that waited for the handoff of move `id`, once that is executed.
     pub fn take_parked_message(&mut self, state: &mut State, id: MoveId) -> Option<ParkedMessage> {
         let incoming = self.moves.get_mut(&id)?;

@@ -111,18 +111,12 @@ fn clock_that_is_corrected_before_any_peer_replies_counts_as_a_long_stop() -> Te
 
 #[test]
 fn capture_does_not_take_an_ended_hold_of_a_bucket_whose_handoff_was_in_transit() -> TestResult {
-    for is_parked in [true, false] {
+    for (is_parked, source_uptime) in [(true, 2 * SECOND), (false, 2 * SECOND), (false, 20 * SECOND)] {
         let mut script = Script::start_quiet(3)?;
         let until_ms = (script.get_time() + 5 * MINUTE) / 1000;
         let hold = script.sign(1, Operation::HoldFunds { to: get_account_id(0), amount: 7, until_ms });
         script.settle(&hold)?;
-        script.set_filter(|_, _, message| !has_handoff(message));
-        script.start_move(1, 1, 2);
-        script.run_until("the cut", |world| {
-            let mut events = world.get_blocks(ShardId(1)).iter().flat_map(|block| &block.events);
-            events.any(|event| matches!(event, ShardEvent::EpochStarted { .. }))
-        })?;
-        script.run_for(SECOND)?;
+        withhold_handoff(&mut script)?;
         if !is_parked {
             (8..12).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
         }
@@ -131,7 +125,11 @@ fn capture_does_not_take_an_ended_hold_of_a_bucket_whose_handoff_was_in_transit(
             Operation::CaptureFunds { payer: get_account_id(1), hold: hold.request.key.id, amount: 7 },
         );
         script.send_raw(0, get_validator_id(0, 0), &ClientMessage::Submit(capture.clone()));
-        script.run_for(2 * SECOND)?;
+        script.run_for(source_uptime)?;
+        // The handoff's bundle gets the time of this transfer's block.
+        let transfer = ClientMessage::Submit(script.sign_transfer(4, 2, 1));
+        script.send_raw(0, get_validator_id(1, 0), &transfer);
+        script.run_for(SECOND)?;
         assert_eq!(script.get_count(Counter::Moves), 0);
         (4..12).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
         stop_shard_for(&mut script, 15 * MINUTE)?;
@@ -149,6 +147,36 @@ fn capture_does_not_take_an_ended_hold_of_a_bucket_whose_handoff_was_in_transit(
         assert_eq!(status, Status::Rejected(RejectCode::HoldNotFound));
     }
     Ok(())
+}
+
+#[test]
+fn receipt_for_another_bucket_does_not_await_a_handoff() -> TestResult {
+    let mut script = Script::start_quiet(3)?;
+    withhold_handoff(&mut script)?;
+    (4..12).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
+    let hold = script.create_key(2).id;
+    let capture = script.sign(0, Operation::CaptureFunds { payer: get_account_id(2), hold, amount: 7 });
+    script.send_raw(0, get_validator_id(0, 0), &ClientMessage::Submit(capture.clone()));
+    script.run_for(2 * SECOND)?;
+    stop_shard_for(&mut script, 15 * MINUTE)?;
+    script.restart(8..12)?;
+    script.submit(capture.clone());
+    assert_eq!(
+        script.wait_for_outcome(capture.request.key)?.status(),
+        Status::Rejected(RejectCode::HoldNotFound)
+    );
+    Ok(())
+}
+
+/// Moves bucket 1 from shard 1 to shard 2, which does not receive the handoff.
+fn withhold_handoff(script: &mut Script) -> TestResult {
+    script.set_filter(|_, _, message| !has_handoff(message));
+    script.start_move(1, 1, 2);
+    script.run_until("the cut", |world| {
+        let mut events = world.get_blocks(ShardId(1)).iter().flat_map(|block| &block.events);
+        events.any(|event| matches!(event, ShardEvent::EpochStarted { .. }))
+    })?;
+    script.run_for(SECOND)
 }
 
 fn has_handoff(message: &PeerMessage) -> bool {

@@ -366,7 +366,7 @@ impl Validator {
         UnconfirmedExpiries {
             times_ms: self.consensus.get_remaining_downtime(now),
             hold_time_ms: self.find_unconfirmed_hold_time_ms(now),
-            awaits_bucket: self.hold_guard.awaits_bucket(&downtime_ms, self.pipeline.executor()),
+            awaited_buckets: self.hold_guard.list_awaited_buckets(&downtime_ms, self.pipeline.executor()),
         }
     }
 
