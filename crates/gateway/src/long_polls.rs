@@ -5,6 +5,8 @@ use std::time::Duration;
 use tokio::sync::{Notify, Semaphore};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
+const SLOT_TIMEOUT: Duration = Duration::from_secs(5);
+
 pub struct LongPolls {
     /// They are separate, so that idle calls do not delay a reader that has entries to fetch.
     first_query_slots: Semaphore,
@@ -24,15 +26,18 @@ impl LongPolls {
         }
     }
 
-    /// Runs `query` until its result is not empty or `deadline` has passed, and returns the last result. The first query
-    /// runs at `deadline` even without a slot.
+    /// Runs `query` until its result is not empty or `deadline` has passed, and returns the last result. It is `None`
+    /// if the first query has no slot by `deadline` or within `SLOT_TIMEOUT`, whichever is later.
     pub async fn repeat_query<T, E, F: Future<Output = Result<T, E>>>(
         &self,
         deadline: Instant,
         query: impl Fn() -> F,
         is_empty: impl Fn(&T) -> bool,
-    ) -> Result<T, E> {
-        let slot = timeout_at(deadline, self.first_query_slots.acquire()).await;
+    ) -> Result<Option<T>, E> {
+        let slot_deadline = deadline.max(Instant::now() + SLOT_TIMEOUT);
+        let Ok(slot) = timeout_at(slot_deadline, self.first_query_slots.acquire()).await else {
+            return Ok(None);
+        };
         let mut result = query().await?;
         drop(slot);
         while is_empty(&result) && Instant::now() < deadline {
@@ -45,7 +50,7 @@ impl LongPolls {
             };
             result = query().await.inspect_err(|_| self.repetition_failure.notify_waiters())?;
         }
-        Ok(result)
+        Ok(Some(result))
     }
 }
 
@@ -73,7 +78,7 @@ mod tests {
                 active_count.set(active_count.get() - 1);
                 Ok::<_, ()>(query_count.get())
             };
-            polls.repeat_query(deadline, query, |count| *count < 3).await.unwrap()
+            polls.repeat_query(deadline, query, |count| *count < 3).await.unwrap().unwrap_or(0)
         }));
         (results.await, max_active_count.get())
     }
@@ -94,13 +99,13 @@ mod tests {
             Err(())
         };
         let results = join_all((0..100).map(|_| polls.repeat_query(start + 300 * INTERVAL, query, |_| true)));
-        assert_eq!(results.await, [Err(()); 100]);
+        assert_eq!(results.await, [Err::<Option<()>, ()>(()); 100]);
     }
 
     #[tokio::test(start_paused = true)]
     async fn poll_without_a_slot_returns_its_first_result_at_the_deadline() {
         let (query_counts, _) = run_polls(INTERVAL * 5 / 2).await;
         assert_eq!(query_counts.iter().filter(|count| **count == 1).count(), 92);
-        assert_eq!(run_polls(Duration::ZERO).await, (vec![1; 100], 100));
+        assert_eq!(run_polls(Duration::ZERO).await, (vec![1; 100], 8));
     }
 }

@@ -45,7 +45,9 @@ pub struct Services {
     light_page_reads: LightPageReads,
     index: Option<IndexReader>,
     index_slots: Arc<Semaphore>,
-    pub long_polls: LongPolls,
+    /// For each caller's first waiting calls, and for its further ones.
+    pub long_polls: [LongPolls; 2],
+    pub light_long_polls: LightPageReads,
     max_index_lag: Duration,
 }
 
@@ -68,7 +70,8 @@ impl Services {
             light_page_reads: LightPageReads::default(),
             index,
             index_slots: Arc::new(Semaphore::new(MAX_INDEX_QUERIES)),
-            long_polls: LongPolls::new(MAX_INDEX_QUERIES * 3 / 8, INDEX_POLL_INTERVAL),
+            long_polls: [(); 2].map(|()| LongPolls::new(MAX_INDEX_QUERIES * 3 / 16, INDEX_POLL_INTERVAL)),
+            light_long_polls: LightPageReads::default(),
             max_index_lag,
         }
     }

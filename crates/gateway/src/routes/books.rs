@@ -1,6 +1,6 @@
 //! Past balances, the time range of a statement, and the change feeds of one account or event.
 
-use axum::Json;
+use axum::{Extension, Json};
 use mojave_indexer::{FeedFilter, IndexReader};
 use mojave_types::{self as types, Answer};
 use serde::{Deserialize, Serialize};
@@ -9,6 +9,7 @@ use utoipa::{IntoParams, ToSchema};
 use super::history::{EntryPage, EntryPageQuery, wait_for_changes};
 use super::parameters::WaitQuery;
 use super::tickets::EventId;
+use crate::access::CallerId;
 use crate::error::{ApiError, Code, ErrorResponses};
 use crate::extract::{Path, Query};
 use crate::services::{ApiResult, INDEX_POLL_INTERVAL, State};
@@ -31,11 +32,12 @@ pub struct TimeRangeQuery {
     responses((status = OK, description = "One page", body = EntryPage), ErrorResponses))]
 pub async fn list_account_changes(
     services: State,
+    Extension(caller): Extension<CallerId>,
     Path(account): Path<AccountId>,
     Query(page): Query<EntryPageQuery>,
     Query(wait): Query<WaitQuery>,
 ) -> ApiResult<EntryPage> {
-    wait_for_changes(services, Some(FeedFilter::Account(account.0)), page, wait).await
+    wait_for_changes(services, caller, Some(FeedFilter::Account(account.0)), page, wait).await
 }
 
 /// Follow the entries that name an event or carry its seats
@@ -46,11 +48,12 @@ pub async fn list_account_changes(
     responses((status = OK, description = "One page", body = EntryPage), ErrorResponses))]
 pub async fn list_event_changes(
     services: State,
+    Extension(caller): Extension<CallerId>,
     Path(event): Path<EventId>,
     Query(page): Query<EntryPageQuery>,
     Query(wait): Query<WaitQuery>,
 ) -> ApiResult<EntryPage> {
-    wait_for_changes(services, Some(FeedFilter::Event(event.into())), page, wait).await
+    wait_for_changes(services, caller, Some(FeedFilter::Event(event.into())), page, wait).await
 }
 
 #[derive(Deserialize, IntoParams)]

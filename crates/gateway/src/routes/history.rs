@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use axum::Json;
+use axum::{Extension, Json};
 use mojave_indexer::{Cursor, FeedFilter, IndexReader, IndexedEntry, TimeRange, list_entry_tickets};
 use mojave_types::{Operation, ReceiptBody, Step};
 use serde::{Deserialize, Serialize};
@@ -13,7 +13,8 @@ use super::books::TimeRangeQuery;
 use super::parameters::WaitQuery;
 use super::requests::RequestState;
 use super::tickets::{TicketId, TicketPath};
-use crate::error::{ApiError, ErrorResponses};
+use crate::access::CallerId;
+use crate::error::{ApiError, Code, ErrorResponses};
 use crate::extract::{Path, Query};
 use crate::services::{ApiResult, State};
 use crate::text::{AccountId, Decimal, OpaqueCursor, PageLimit, RequestId};
@@ -252,19 +253,21 @@ pub async fn get_ticket_history(
     responses((status = OK, description = "One page", body = EntryPage), ErrorResponses))]
 pub async fn list_changes(
     services: State,
+    Extension(caller): Extension<CallerId>,
     Query(page): Query<EntryPageQuery>,
     Query(wait): Query<WaitQuery>,
 ) -> ApiResult<EntryPage> {
-    wait_for_changes(services, None, page, wait).await
+    wait_for_changes(services, caller, None, page, wait).await
 }
 
 pub async fn wait_for_changes(
     services: State,
+    caller: CallerId,
     filter: Option<FeedFilter>,
     page: EntryPageQuery,
     wait: WaitQuery,
 ) -> ApiResult<EntryPage> {
-    let deadline = Instant::now() + wait.get_duration()?;
+    let duration = wait.get_duration()?;
     let (cursor, limit) = page.into_parts();
     let read_page = || async {
         let page = services
@@ -278,7 +281,16 @@ pub async fn wait_for_changes(
         }
         Ok::<_, ApiError>(page)
     };
-    let page = services.long_polls.repeat_query(deadline, read_page, |page| page.entries.is_empty()).await?;
+    if duration.is_zero() {
+        return Ok(Json(read_page().await?.into()));
+    }
+    let light_slot = services.light_long_polls.try_acquire_slot(caller);
+    let page = services.long_polls[usize::from(light_slot.is_none())]
+        .repeat_query(Instant::now() + duration, read_page, |page| page.entries.is_empty())
+        .await?
+        .ok_or_else(|| {
+            ApiError::new(Code::Unavailable, "the index has no connection left for calls with wait_ms")
+        })?;
     Ok(Json(page.into()))
 }
 

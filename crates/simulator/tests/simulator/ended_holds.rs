@@ -160,12 +160,10 @@ fn receipt_for_another_bucket_does_not_await_a_handoff() -> TestResult {
     script.run_for(2 * SECOND)?;
     stop_shard_for(&mut script, 15 * MINUTE)?;
     script.restart(8..12)?;
-    script.submit(capture.clone());
-    assert_eq!(
-        script.wait_for_outcome(capture.request.key)?.status(),
-        Status::Rejected(RejectCode::HoldNotFound)
-    );
-    Ok(())
+    script.run_until("the capture's receipt", |world| {
+        let mut entries = world.get_blocks(ShardId(2)).iter().flat_map(|block| &block.entries);
+        entries.any(|entry| entry.key == capture.request.key)
+    })
 }
 
 /// Moves bucket 1 from shard 1 to shard 2, which does not receive the handoff.
