@@ -128,6 +128,9 @@ pub(crate) fn can_order_item(item: &Item, expiries: &UnconfirmedExpiries, execut
 pub(crate) struct HoldGuard {
     /// The latest time that both such an item and its block have reached.
     item_time_ms: u64,
+    /// The time of the last commit before which a bucket was moving here. Items that were admitted until then may have
+    /// passed only because its holds had not arrived.
+    move_time_ms: u64,
     /// The sequence numbers in each channel's early window, and their dependencies. Bundles are not verified yet, so without
     /// it a peer could have those segments read at will.
     early_dependencies: BTreeMap<ShardId, (Vec<Range<u64>>, TimeDependencies)>,
@@ -170,18 +173,22 @@ impl HoldGuard {
     }
 
     fn has_ended(&self, downtime_ms: &Range<u64>) -> bool {
-        self.item_time_ms > downtime_ms.start.saturating_add(STOP_TIME_MARGIN_MS)
+        self.item_time_ms > downtime_ms.start.max(self.move_time_ms).saturating_add(STOP_TIME_MARGIN_MS)
     }
 
-    /// Takes the items of an executed commit. `downtime_ms` is `None` if they cannot end it.
+    /// Takes the items of an executed commit. `downtime_ms` is the result of `Consensus::find_downtime`.
     pub fn observe_commit(
         &mut self,
         batches: &[VerifiedItems],
         commit_time_ms: u64,
+        had_pending_move: bool,
         downtime_ms: Option<Range<u64>>,
     ) {
         if downtime_ms.is_none_or(|downtime_ms| self.has_ended(&downtime_ms)) {
             return;
+        }
+        if had_pending_move {
+            self.move_time_ms = self.move_time_ms.max(commit_time_ms);
         }
         for item in batches.iter().flat_map(|items| items.iter()) {
             let time_ms = match item.item() {
@@ -276,7 +283,7 @@ mod tests {
         ] {
             let items = accept_item(Some(Item::Bundle(create_bundle(0, body.clone(), block_time_ms))));
             let (mut guard, downtime_ms) = (HoldGuard::default(), stop_time_ms..u64::MAX);
-            guard.observe_commit(&[items], commit_time_ms, Some(downtime_ms.clone()));
+            guard.observe_commit(&[items], commit_time_ms, false, Some(downtime_ms.clone()));
             assert_eq!(guard.has_ended(&downtime_ms), has_ended, "{body:?} at {commit_time_ms}");
         }
     }
@@ -304,6 +311,21 @@ mod tests {
     }
 
     #[test]
+    fn item_does_not_end_the_guard_just_after_a_handoff() {
+        let (config, id_time_ms) = (create_config(), START / 1000);
+        let (size, mut request) = (config.network.committee_size, sign_transfer(&config, 1));
+        request.request.operation = Operation::CancelEvent { event_number: 1 };
+        let batches = [UnverifiedItems::new(vec![Item::Request(request)])
+            .accept(VerifierQuorum::new(size.members(), size).unwrap())];
+        for (handoff_age_ms, has_ended) in [(1000, false), (20_000, true)] {
+            let (mut guard, downtime_ms) = (HoldGuard::default(), id_time_ms - 30_000..u64::MAX);
+            guard.observe_commit(&[], id_time_ms - handoff_age_ms, true, Some(downtime_ms.clone()));
+            guard.observe_commit(&batches, id_time_ms, false, Some(downtime_ms.clone()));
+            assert_eq!(guard.has_ended(&downtime_ms), has_ended);
+        }
+    }
+
+    #[test]
     fn only_a_refusable_request_from_after_the_stop_ends_the_guard() {
         let (config, id_time_ms) = (create_config(), START / 1000);
         let payment = sign_transfer(&config, 1);
@@ -320,7 +342,7 @@ mod tests {
         ] {
             let items = accept_item(request.cloned().map(Item::Request));
             let (mut guard, downtime_ms) = (HoldGuard::default(), stop_time_ms..u64::MAX);
-            guard.observe_commit(&[items], commit_time_ms, Some(downtime_ms.clone()));
+            guard.observe_commit(&[items], commit_time_ms, false, Some(downtime_ms.clone()));
             assert_eq!(guard.has_ended(&downtime_ms), has_ended, "{request:?} at {commit_time_ms}");
         }
     }

@@ -1,7 +1,5 @@
 //! Feeds commits to the pipeline, and tells the other components what it has decoded, executed and certified.
 
-use std::ops::Range;
-
 use mojave_consensus::Commit;
 use mojave_execution::ExecutedBlock;
 use mojave_sync::FlushRequest;
@@ -86,33 +84,36 @@ impl Validator {
         self.roll_back_if_refuted(now);
         while self.pipeline.can_execute(&self.sync, is_stalled)
             && (self.pipeline.has_commit() || self.pull_commit(now))
-            && let downtime_ms = self.find_downtime_without_moves(now)
+            && let had_pending_move = self.pipeline.executor().iter_pending_moves().count() > 0
             && let Some(batches) = self.pipeline.execute_commit(is_replaying, &mut self.outbox, now)
         {
             self.relay.observe_executed(batches.iter().flat_map(|items| items.iter()));
             let time_ms = self.pipeline.executor().get_header().ledger_time_ms;
-            self.hold_guard.observe_commit(&batches, time_ms, downtime_ms);
+            self.hold_guard.observe_commit(
+                &batches,
+                time_ms,
+                had_pending_move,
+                self.consensus.find_downtime(now),
+            );
             self.follow_execution(now);
         }
         if self.pipeline.can_execute(&self.sync, is_stalled)
             && !self.pipeline.has_commit()
             && let Some((commit, is_signable)) = self.peek_next_commit(is_replaying)
             && let time_ms = commit.timestamp_ms
-            && let downtime_ms = self.find_downtime_without_moves(now)
+            && let had_pending_move = self.pipeline.executor().iter_pending_moves().count() > 0
             && let Some(batches) =
                 self.pipeline.execute_tentative_commit(commit, is_signable, &mut self.outbox, now)
         {
             self.relay.observe_executed(batches.iter().flat_map(|items| items.iter()));
-            self.hold_guard.observe_commit(batches, time_ms, downtime_ms);
+            self.hold_guard.observe_commit(
+                batches,
+                time_ms,
+                had_pending_move,
+                self.consensus.find_downtime(now),
+            );
         }
         self.roll_back_if_refuted(now);
-    }
-
-    /// While a bucket is moving here, the guard passes items that it would refuse beside that bucket's holds. Those must not end it.
-    fn find_downtime_without_moves(&self, now: Micros) -> Option<Range<u64>> {
-        self.consensus
-            .find_downtime(now)
-            .filter(|_| self.pipeline.executor().iter_pending_moves().next().is_none())
     }
 
     /// Returns the commit to execute before its decision, and whether this validator may sign its blocks.
