@@ -14,6 +14,6 @@ A peer below the first snapshot now counts as lagging.
 The first fix had two gaps, which a review found. Its timeout doubled from 5 s, so after three stalls it outlasted the 30 s of the restore's step 1. It also applied only while `has_quorum` was 0,
 which an idle validator never reports if its lost peers are connected.
 
-**Cost.** While an archiver runs, a download starts again after each such stall, and keeps only the chunks that it has stored. It cannot finish on a link that delivers no chunk of 256 KiB in that time.
+**Cost.** While an archiver runs, a download starts again after each such stall, and keeps only the chunks that it has stored. See also [slow links](slow-download-was-abandoned.md).
 
 **Tests.** `certified_block_is_stored_although_one_of_two_survivors_has_started_a_state_sync`, `certified_block_is_stored_although_the_download_of_a_survivor_has_stalled_many_times`.

@@ -147,6 +147,11 @@ impl SyncService {
         }
     }
 
+    /// Counts the incomplete frames of sources as progress for [`Self::poll_snapshot_stall`].
+    pub fn observe_partial_frames(&mut self, get_read_time: impl Fn(ValidatorId) -> Option<Micros>) {
+        self.downloader.observe_partial_frames(get_read_time);
+    }
+
     /// Returns whether the download of a snapshot has made no progress for `timeout`, even if no source has refused it.
     pub fn poll_snapshot_stall(&mut self, timeout: Micros, now: Micros) -> bool {
         self.state_sync.poll_download_stall(&self.downloader, timeout, now)

@@ -240,7 +240,8 @@ impl StateSync {
         let is_stalled = self.target.is_some()
             && !self.is_installing()
             && !downloader.is_ingesting()
-            && downloader.get_stall_start().is_some_and(is_overdue);
+            && downloader.get_stall_start().is_some_and(is_overdue)
+            && is_overdue(downloader.get_partial_frame_time());
         // The next search replaces the one that `poll` would start.
         self.stall_count += u32::from(is_stalled && downloader.has_refusal());
         is_stalled

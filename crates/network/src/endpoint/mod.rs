@@ -211,6 +211,15 @@ impl Endpoint {
         }
     }
 
+    /// Returns when bytes last arrived from `validator` on `lane`, if its current frame is incomplete.
+    pub fn get_partial_frame_time(&self, validator: ValidatorId, lane: Lane) -> Option<Instant> {
+        (self.links.list_tokens(self.make_link_key(validator, lane)))
+            .filter_map(|token| self.sessions.get(token))
+            .filter(|session| !session.connection.received.is_empty())
+            .map(|session| session.last_read_at)
+            .max()
+    }
+
     /// Returns why `lane` to `validator` last failed, unless it has connected since.
     pub fn get_last_error(&self, validator: ValidatorId, lane: Lane) -> Option<&ConnectionError> {
         self.links.get_last_error(self.make_link_key(validator, lane))

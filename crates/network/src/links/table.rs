@@ -49,6 +49,11 @@ impl Links {
         self.links.get(&key)?.active
     }
 
+    /// Returns the sessions on which the link receives.
+    pub fn list_tokens(&self, key: LinkKey) -> impl Iterator<Item = Token> {
+        self.links.get(&key).into_iter().flat_map(|link| [link.active, link.standby]).flatten()
+    }
+
     pub fn get_last_error(&self, key: LinkKey) -> Option<&ConnectionError> {
         self.links.get(&key)?.last_error.as_ref()
     }

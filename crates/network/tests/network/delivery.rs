@@ -131,3 +131,25 @@ fn waker_ends_a_poll_without_timeout() {
     thread.join().unwrap();
     assert!(numbers.into_iter().eq(0..1000));
 }
+
+#[test]
+fn partial_frame_is_reported_until_it_is_complete() {
+    let mut fixture = Fixture::new();
+    fixture.limits.max_validator_read_bytes = 64 << 10;
+    let (mut sender, mut receiver) = (fixture.start_validator(0), fixture.start_validator(1));
+    let get_time = |receiver: &Recorder, lane| receiver.endpoint.get_partial_frame_time(make_id(0), lane);
+    sender.endpoint.send(make_peer(1), Lane::Bulk, b"first");
+    poll_until([&mut sender, &mut receiver], |[_, receiver]| receiver.frames.len() == 1);
+    let sent_at = Instant::now();
+    sender.endpoint.send(make_peer(1), Lane::Bulk, &vec![0; MAX_PEER_FRAME_BYTES]);
+    while get_time(&receiver, Lane::Bulk).is_none() {
+        assert!(sent_at.elapsed() < TEST_TIMEOUT, "no partial frame was reported");
+        sender.poll_once();
+        // A zero timeout runs one turn, which reads only a part of the frame.
+        receiver.endpoint.poll(Some(Duration::ZERO), &mut |_| {}).expect("poll");
+    }
+    assert!(get_time(&receiver, Lane::Bulk) >= Some(sent_at));
+    assert_eq!(get_time(&receiver, Lane::Data), None);
+    poll_until([&mut sender, &mut receiver], |[_, receiver]| receiver.frames.len() == 2);
+    assert_eq!(get_time(&receiver, Lane::Bulk), None);
+}

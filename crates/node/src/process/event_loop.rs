@@ -143,7 +143,7 @@ impl EventLoop {
     }
 
     fn receive_frames(&mut self) -> Result<()> {
-        let Self { endpoint, protocol, clock, start_gate, .. } = self;
+        let Self { endpoint, protocol, clock, start_gate, quorum_watch, .. } = self;
         let delay =
             protocol.get_deadline().map_or(Micros::MAX, |deadline| deadline.saturating_sub(clock.now()));
         let timeout = Some(Duration::from_micros(delay).min(MAX_POLL_INTERVAL));
@@ -203,6 +203,13 @@ impl EventLoop {
             protocol.get_validator().send_uncertified_block(client, height);
         }
         for &client in backlog_clients.iter().filter(|client| endpoint.is_archiver(**client)) {
+            // In step 1 of a restore, a slow download must end like a stalled one.
+            if quorum_watch.is_quorum_connected(endpoint) {
+                protocol.get_validator().observe_partial_frames(|source| {
+                    let age = endpoint.get_partial_frame_time(source, Lane::Bulk)?.elapsed();
+                    Some(clock.now().saturating_sub(age.as_micros() as Micros))
+                });
+            }
             protocol.get_validator().report_uncertified_blocks(client, clock.now());
         }
         if confirming_clients.into_iter().any(|client| endpoint.is_archiver(client)) {

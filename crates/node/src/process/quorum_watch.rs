@@ -68,8 +68,11 @@ impl QuorumWatch {
     }
 
     pub fn has_quorum(&mut self, validator: &Validator, endpoint: &Endpoint, now: Micros) -> bool {
-        let connected_count = self.committee_size.0 - self.list_disconnected(endpoint).len();
-        !self.is_progress_overdue(validator, now) && connected_count >= self.committee_size.quorum()
+        !self.is_progress_overdue(validator, now) && self.is_quorum_connected(endpoint)
+    }
+
+    pub fn is_quorum_connected(&self, endpoint: &Endpoint) -> bool {
+        self.committee_size.0 - self.list_disconnected(endpoint).len() >= self.committee_size.quorum()
     }
 }
 

@@ -22,6 +22,10 @@ impl ChunkTable {
         self.missing.contains(&index)
     }
 
+    pub fn has_missing(&self) -> bool {
+        !self.missing.is_empty()
+    }
+
     pub fn count_received_bytes(&self) -> usize {
         self.received_bytes
     }

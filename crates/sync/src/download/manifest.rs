@@ -37,6 +37,11 @@ impl ManifestAssembler {
         is_manifest_complete(&self.chunks)
     }
 
+    /// Returns whether `source` was asked for the next entry, and has not sent it.
+    pub fn awaits_entry(&self, source: ValidatorId) -> bool {
+        self.listings.get(&source).is_some_and(|listing| listing.unconfirmed.is_empty())
+    }
+
     /// Returns whether two sources differ on the next entry.
     pub fn has_conflict(&self) -> bool {
         let mut entries = self.listings.values().filter_map(|listing| listing.unconfirmed.front());

@@ -126,6 +126,17 @@ impl Downloader {
         waiting.map(|transfer| transfer.progressed_at).max()
     }
 
+    pub fn observe_partial_frames(&mut self, get_read_time: impl Fn(ValidatorId) -> Option<Micros>) {
+        for transfer in self.transfers.values_mut() {
+            let read_times = transfer.list_awaited_sources().filter_map(&get_read_time);
+            transfer.partial_frame_at = read_times.fold(transfer.partial_frame_at, Micros::max);
+        }
+    }
+
+    pub fn get_partial_frame_time(&self) -> Micros {
+        self.transfers.values().map(|transfer| transfer.partial_frame_at).max().unwrap_or(0)
+    }
+
     /// Returns whether a source has refused an urgent download since its last progress.
     pub fn has_refusal(&self) -> bool {
         self.transfers
@@ -197,6 +208,7 @@ impl Downloader {
         let Some(transfer) = self.transfers.get_mut(&subject) else { return };
         let retry_at = compute_deadline(now, self.config.tuning.retry_delay, 0);
         transfer.refused_at = now;
+        transfer.set_refusing(from, true);
         match index {
             None => transfer.handle_unavailable_manifest(from, retry_at),
             Some(index) if self.requests.remove_request(from, (subject, index)) => {

@@ -9,6 +9,8 @@ use crate::output::Outbox;
 pub struct Source {
     pub is_backup: bool,
     pub is_corrupt: bool,
+    /// Whether its last reply was a refusal.
+    pub is_refusing: bool,
     pub failed_at: Micros,
     pub retry_at: Micros,
 }

@@ -63,6 +63,8 @@ pub struct Transfer {
     /// Whether execution waits for it.
     pub is_urgent: bool,
     pub progressed_at: Micros,
+    /// When an awaited source last delivered part of a frame, which is its reply or precedes that.
+    pub partial_frame_at: Micros,
     /// When a source last refused a request or sent a corrupt chunk.
     pub refused_at: Micros,
 }
@@ -85,6 +87,7 @@ impl Transfer {
             chunks: ChunkTable::default(),
             is_urgent,
             progressed_at: now,
+            partial_frame_at: 0,
             refused_at: 0,
         };
         transfer.adopt_entries(0, now);
@@ -139,6 +142,7 @@ impl Transfer {
         weak_quorum: usize,
         now: Micros,
     ) {
+        self.set_refusing(from, false);
         let known_count = self.manifest.chunks.len();
         self.manifest.add_page(from, first_index as usize, page, weak_quorum);
         self.adopt_entries(known_count, now);
@@ -171,6 +175,16 @@ impl Transfer {
     fn find_source(&mut self, id: ValidatorId) -> Option<&mut Source> {
         let relay = self.relays.as_mut().and_then(|relays| relays.members.get_mut(&id));
         self.sources.get_mut(&id).or(relay)
+    }
+
+    pub fn set_refusing(&mut self, id: ValidatorId, is_refusing: bool) {
+        self.sources.entry(id).and_modify(|source| source.is_refusing = is_refusing);
+    }
+
+    /// Returns the sources that are expected to send a chunk or the next entry of the manifest.
+    pub fn list_awaited_sources(&self) -> impl Iterator<Item = ValidatorId> {
+        let usable = self.sources.iter().filter(|(_, source)| !source.is_corrupt && !source.is_refusing);
+        usable.map(|(id, _)| *id).filter(|id| self.chunks.has_missing() || self.manifest.awaits_entry(*id))
     }
 
     /// Notes that `from` has not delivered the chunk at `index`.
@@ -207,6 +221,7 @@ impl Transfer {
             (source.is_corrupt, self.refused_at) = (true, now);
             return ChunkVerdict::Corrupt;
         }
+        source.is_refusing = false;
         let relayed_copy = (self.relays.is_some() && index < MAX_RELAYED_CHUNK_COUNT).then(|| bytes.clone());
         self.chunks.insert_verified(index, bytes);
         self.progressed_at = now;

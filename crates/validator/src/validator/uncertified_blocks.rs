@@ -6,7 +6,9 @@
 
 use mojave_types::archive::{ArchiveReply, UncertifiedSignature};
 use mojave_types::storage::allow_blocking_reads;
-use mojave_types::{Certificate, CertifiedBlock, ClientId, Height, Micros, ServerMessage, encode};
+use mojave_types::{
+    Certificate, CertifiedBlock, ClientId, Height, Micros, ServerMessage, ValidatorId, encode,
+};
 
 use super::Validator;
 
@@ -40,6 +42,12 @@ impl CertificationStall {
 }
 
 impl Validator {
+    /// Tells a slow download from a stalled one. Call it before [`Self::report_uncertified_blocks`]. `get_read_time` returns
+    /// when bytes of a peer's incomplete frame last arrived on `Lane::Bulk`.
+    pub fn observe_partial_frames(&mut self, get_read_time: impl Fn(ValidatorId) -> Option<Micros>) {
+        self.sync.observe_partial_frames(get_read_time);
+    }
+
     /// Returns from a stalled state sync to the log. A download needs f+1 sources, which may be lost although they are
     /// connected, but the log of one survivor suffices.
     fn abandon_stalled_sync(&mut self, now: Micros) {

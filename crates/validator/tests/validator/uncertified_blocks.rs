@@ -521,3 +521,67 @@ fn blocks_that_a_chosen_snapshot_replaces_await_no_certificate() {
     assert!(status.executed_height > status.certified_height);
     assert_eq!(committee.members[1].validator.as_ref().unwrap().get_first_uncertified_height(), None);
 }
+
+/// Polls member 1 like an archiver for `duration_s`, while an incomplete frame arrives from member 0. Returns whether it has
+/// abandoned its download, after which it executes the log.
+fn poll_with_partial_frame(
+    committee: &mut Committee,
+    duration_s: u64,
+    rewrite_reply: impl Fn(&mojave_sync::Message) -> Option<mojave_sync::Message>,
+) -> bool {
+    let height = committee.get_status(1).executed_height;
+    for elapsed_ms in 0..duration_s * 1000 {
+        if elapsed_ms % 2000 == 0 {
+            let (validator, now) = (committee.members[1].validator.as_mut().unwrap(), committee.now);
+            validator.observe_partial_frames(|source| (source.index.0 == 0).then_some(now));
+            validator.report_uncertified_blocks(ClientId(9), now);
+        }
+        committee.run_for_ms(1);
+        committee.in_flight.retain_mut(|(_, to, message)| match message {
+            PeerMessage::Sync(reply) if *to == 1 => rewrite_reply(reply).map(|new| *reply = new).is_some(),
+            _ => true,
+        });
+    }
+    committee.get_status(1).executed_height > height
+}
+
+#[test]
+fn download_is_not_abandoned_while_a_reply_arrives_slowly() {
+    use mojave_sync::Message::{Chunk, Manifest};
+    for delays_manifest in [false, true] {
+        let mut committee = start_with_syncing_member(true, true);
+        let height = committee.get_status(1).executed_height;
+        let is_abandoned = poll_with_partial_frame(&mut committee, 25, |reply| match reply {
+            Chunk { .. } => None,
+            Manifest { .. } if delays_manifest => None,
+            _ => Some(reply.clone()),
+        });
+        assert!(!is_abandoned, "delays_manifest = {delays_manifest}");
+
+        // The timeout starts with the last bytes.
+        for _ in 0..15 {
+            let validator = committee.members[1].validator.as_mut().unwrap();
+            validator.report_uncertified_blocks(ClientId(9), committee.now);
+            collect_messages(&mut committee, 1000, |to, message| {
+                to == 1 && matches!(message, PeerMessage::Sync(_))
+            });
+        }
+        assert!(committee.get_status(1).executed_height > height, "delays_manifest = {delays_manifest}");
+    }
+}
+
+#[test]
+fn other_traffic_of_a_survivor_does_not_prolong_a_stalled_download() {
+    use mojave_sync::Message::{Chunk, Unavailable};
+    // The only survivor sends a manifest that no second source confirms.
+    let mut committee = start_with_syncing_member(true, true);
+    (2..4).for_each(|index| committee.members[index].validator = None);
+    assert!(poll_with_partial_frame(&mut committee, 25, |reply| Some(reply.clone())));
+
+    // The manifest is confirmed, but its chunks are refused.
+    let mut committee = start_with_syncing_member(false, true);
+    assert!(poll_with_partial_frame(&mut committee, 25, |reply| match *reply {
+        Chunk { subject, index, .. } => Some(Unavailable { subject, index: Some(index) }),
+        _ => Some(reply.clone()),
+    }));
+}
