@@ -9,7 +9,9 @@ use mojave_crypto::Digest;
 use mojave_network::Clock;
 use mojave_types::archive::{ArchiveError, ArchiveReader, ConfirmedBlocks, SegmentId};
 use mojave_types::volume::{ProvenPages, VolumeKey};
-use mojave_types::{AuthenticatedClient, BlockId, CertifiedBlock, Height, Network, RateLimiter, ShardId};
+use mojave_types::{
+    AuthenticatedClient, BlockHeader, BlockId, CertifiedBlock, Height, Network, RateLimiter, ShardId,
+};
 
 use crate::location::ArchiveLocation;
 use crate::objects::{DamagedObject, Objects, ignore_damage};
@@ -71,10 +73,11 @@ impl Archive {
     }
 
     /// Makes [`Self::read_verified_blocks`] and [`Self::find_last_height`] continue with the blocks that only f+1 validators
-    /// have signed. Those may not be final while a committee runs, so it serves only a restore.
-    pub fn with_uncertified_blocks(mut self) -> Result<Self, ArchiveError> {
+    /// have signed. Those may not be final while a committee runs, so it serves only a restore. `start_headers` are those
+    /// from which it replays, indexed by shard.
+    pub fn with_uncertified_blocks(mut self, start_headers: &[BlockHeader]) -> Result<Self, ArchiveError> {
         for shard in self.objects.network.clone().shards() {
-            let result = self.get_segments(shard).read_uncertified_chain();
+            let result = self.get_segments(shard).read_uncertified_chain(start_headers.get(shard.index()));
             for block in self.report_error(self.confirm_absence(result, |_| true))? {
                 self.uncertified_blocks.insert((shard, block.certificate.header.height), block);
             }

@@ -174,14 +174,23 @@ impl Scrubber {
         Ok(None)
     }
 
+    /// Returns the first readable blocks at or above `height`.
+    fn find_readable_blocks(&self, mut height: Height) -> Result<Option<ConfirmedBlocks>> {
+        loop {
+            if let Some(blocks) = self.read_blocks(height)? {
+                return Ok(Some(blocks));
+            }
+            match self.archive.get_segments(self.shard).find_next_start(height)? {
+                Some(next_height) => height = next_height,
+                None => return Ok(None),
+            }
+        }
+    }
+
     pub fn check_snapshot(&mut self) -> Result<()> {
         let snapshot = self.find_intact_snapshot()?;
         let height = snapshot.and_then(|snapshot| Some(snapshot.headers.get(self.shard.index())?.height));
-        let next_height = match height {
-            Some(height) => Some(height + 1),
-            None => self.archive.get_segments(self.shard).find_next_start(Height(0))?,
-        };
-        let next_blocks = next_height.map(|height| self.read_blocks(height)).transpose()?.flatten();
+        let next_blocks = self.find_readable_blocks(height.unwrap_or_default().saturating_add(1))?;
         let next_header =
             next_blocks.map(|segment| BlockHeader::deserialize(&mut segment.blocks[0].as_slice()));
         let now_ms = mojave_network::read_wall_clock() / 1000;

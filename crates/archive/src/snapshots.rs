@@ -165,7 +165,7 @@ impl Archive {
     }
 
     /// Returns the newest finished snapshot of any signer that no restore has discarded.
-    pub(crate) fn find_newest_snapshot(&self) -> Result<Option<Snapshot>> {
+    pub fn find_newest_snapshot(&self) -> Result<Option<Snapshot>> {
         self.search_snapshots(&[], &mut Vec::new())
     }
 

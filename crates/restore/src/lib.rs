@@ -107,7 +107,7 @@ pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -
     let own = mojave_node::load_network(directory.get_genesis_path())?;
     survivors::require_stopped_network(&own)?;
     let (lost, begun) = find_lost_network(location, own)?;
-    let archive = Archive::open(location, lost.clone())?.with_retries().with_uncertified_blocks()?;
+    let archive = Archive::open(location, lost.clone())?.with_retries();
     let generation = find_unused_generation(&archive, &lost)?;
     let extend_restores =
         |restore| replace_restores(&lost, append_restore(&lost.genesis.restores, restore, generation));
@@ -118,6 +118,8 @@ pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -
     let limits = begun.as_ref().map(|restore| &restore.heights[..]);
     let (mut replayed, start) =
         snapshots::start_replay(&archive, &lost, &workspace, snapshot_signer.as_slice(), limits)?;
+    let start_headers = Vec::from_iter(lost.shards().map(|shard| replayed.replay.get_header(shard).clone()));
+    let archive = archive.with_uncertified_blocks(&start_headers)?;
     blocks::replay_blocks(&archive, &lost, limits, &mut replayed, show_progress)?;
     let replay = replayed.finish()?;
     if limits.is_none() {
@@ -139,7 +141,8 @@ pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -
     let network = extend_restores(restore)?;
 
     let archived = find_archived_network(&archive, &lost, replay)?;
-    let archive = Archive::open(location, archived.clone())?.with_retries().with_uncertified_blocks()?;
+    let archive =
+        Archive::open(location, archived.clone())?.with_retries().with_uncertified_blocks(&start_headers)?;
     let archive = (&archive, archived.get_generation());
     let mut report = report::build_report(directory, archive, &network, (replay, start), &survivors)?;
     if report.discarded_block_count <= *max_discarded_block_count {

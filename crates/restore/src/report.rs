@@ -115,7 +115,12 @@ impl RequestList {
     }
 
     /// Adds the archived hops after `kept`. Returns the last height that the archive has had, and the first that is unreadable.
-    fn add_requests(&mut self, archive: &Archive, kept: &BlockHeader) -> Result<(Height, Option<Height>)> {
+    fn add_requests(
+        &mut self,
+        archive: &Archive,
+        kept: &BlockHeader,
+        snapshot_height: Height,
+    ) -> Result<(Height, Option<Height>)> {
         let (shard, mut height, mut unreadable_height) = (kept.shard, kept.height + 1, None);
         let mut last_height = archive.find_last_height(shard)?.max(kept.height);
         while height <= last_height {
@@ -134,7 +139,10 @@ impl RequestList {
             last_height = *height;
             block.iter().try_for_each(|block| self.add_block(block))?;
         }
-        Ok((last_height, unreadable_height))
+        if snapshot_height > last_height {
+            unreadable_height.get_or_insert(last_height + 1);
+        }
+        Ok((last_height.max(snapshot_height), unreadable_height))
     }
 }
 
@@ -153,9 +161,13 @@ pub fn build_report(
     };
     let mut list = RequestList { file: create_file("discarded"), request_count: 0, receipt_count: 0 };
     let (required_intact_count, mut shards) = (network.committee_size.weak_quorum(), Vec::new());
+    // A snapshot that the replay could not use still shows that its blocks have existed.
+    let snapshot_headers =
+        archive.find_newest_snapshot()?.map(|snapshot| snapshot.headers).unwrap_or_default();
     for shard in network.shards() {
         let kept = replay.get_header(shard);
-        let (archived_height, unreadable_height) = list.add_requests(archive, kept)?;
+        let snapshot_height = snapshot_headers.get(shard.index()).map_or(Height(0), |header| header.height);
+        let (archived_height, unreadable_height) = list.add_requests(archive, kept, snapshot_height)?;
         let intact_validators = survivors.list_intact_validators(shard);
         shards.push(ShardReport {
             shard,
@@ -180,7 +192,10 @@ pub fn build_report(
         receipt_count: receipts.len(),
         receipts_path: receipt_file.finish()?,
         required_intact_count,
-        discarded_block_count: shards.iter().map(|shard| shard.known_height - shard.height).sum(),
+        discarded_block_count: shards
+            .iter()
+            .map(|shard| shard.known_height - shard.height)
+            .fold(0, u64::saturating_add),
         shards,
         discarded_request_count: list.request_count,
         discarded_receipt_count: list.receipt_count,

@@ -10,7 +10,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use anyhow::Result;
 use mojave_crypto::Digest;
 use mojave_types::{
-    Certificate, CertifiedBlock, ClientCredential, Height, Network, PreparedCertificate, decode, encode,
+    BlockHeader, Certificate, CertifiedBlock, ClientCredential, Height, Network, PreparedCertificate, decode,
+    encode,
 };
 
 use super::layout::{Format, UncertifiedSuffix};
@@ -106,11 +107,23 @@ impl Segments<'_> {
         Ok(VecDeque::new())
     }
 
-    /// Returns the verified chain of uncertified blocks that continues the archived one.
-    pub fn read_uncertified_chain(&self) -> Result<VecDeque<CertifiedBlock>> {
+    /// Returns the verified chain of uncertified blocks that continues the archived one. If the segment of
+    /// `start_header` is lost, the chain must pass through that header, or else start after it.
+    pub fn read_uncertified_chain(
+        &self,
+        start_header: Option<&BlockHeader>,
+    ) -> Result<VecDeque<CertifiedBlock>> {
         let last_height = self.find_last_named_height()?;
-        let Some(parent_hash) = self.read_header_hash(last_height)? else { return Ok(VecDeque::new()) };
-        self.read_descendants(last_height + 1, parent_hash)
+        let chain = match self.read_header_hash(last_height)? {
+            Some(parent_hash) => self.read_descendants(last_height + 1, parent_hash)?,
+            None => VecDeque::new(),
+        };
+        match start_header.filter(|header| header.height >= last_height.max(Height(1))) {
+            Some(header) if !chain.iter().any(|block| block.certificate.header == *header) => {
+                self.read_descendants(header.height + 1, header.compute_hash())
+            }
+            _ => Ok(chain),
+        }
     }
 
     /// Returns the uncertified blocks above `last_height`, with `None` for a damaged one. It omits those of a branch that

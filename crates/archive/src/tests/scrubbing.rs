@@ -108,3 +108,17 @@ fn snapshots_of_one_ledger_time_are_ordered_by_height() {
         fixture.archive.list_snapshots(0, |signer| signer == credential.secret_key.public_key()).unwrap();
     assert!(snapshots.iter().map(|snapshot| snapshot.headers[0].height.0).eq((1..=8).rev()));
 }
+
+#[test]
+fn snapshot_lag_is_reported_although_the_next_blocks_are_lost() {
+    let (fixture, status) = (Fixture::new(), ServiceStatus::default());
+    let mut scrubber = create_scrubber(&fixture, &status);
+    let writer =
+        fixture.archive.create_snapshot(vec![BlockHeader { height: Height(1), ..Default::default() }]);
+    writer.finish(&create_credential(&fixture.network, "operator", true)).unwrap();
+    let blocks = fixture.build_blocks(1..5);
+    std::fs::write(fixture.get_segment_path(fixture.store_blocks(3, &blocks[2..3])), "damaged").unwrap();
+    fixture.store_blocks(4, &blocks[3..]);
+    scrubber.check_snapshot().unwrap();
+    assert!(read_metric(&status, "snapshot_lag_seconds") > 0);
+}

@@ -49,7 +49,7 @@ impl Fixture {
 
     fn list_uncertified_ids(&self) -> Vec<BlockId> {
         let archive = Archive::open(&self.archive.location, self.network.clone()).unwrap();
-        archive.with_uncertified_blocks().unwrap().iter_uncertified_ids().collect()
+        archive.with_uncertified_blocks(&[]).unwrap().iter_uncertified_ids().collect()
     }
 }
 
@@ -119,7 +119,7 @@ fn damaged_or_missing_block_ends_the_chain_and_leaves_its_branch_unlinked() {
     // Returns the length of the chain, and each unlinked height with whether its block is intact.
     let read_blocks = || {
         let archive = Archive::open(&fixture.archive.location, fixture.network.clone()).unwrap();
-        let unlinked = archive.with_uncertified_blocks().unwrap().read_unlinked_blocks(SHARD).unwrap();
+        let unlinked = archive.with_uncertified_blocks(&[]).unwrap().read_unlinked_blocks(SHARD).unwrap();
         let heights: Vec<_> = unlinked.iter().map(|(height, block)| (height.0, block.is_some())).collect();
         (fixture.list_uncertified_ids().len(), heights)
     };
@@ -140,4 +140,28 @@ fn damaged_or_missing_block_ends_the_chain_and_leaves_its_branch_unlinked() {
     fixture.store_uncertified_child(&second, 11, 2);
     std::fs::remove_file(find_path(&second)).unwrap();
     assert_eq!(read_blocks(), (1, vec![(4, true)]));
+}
+
+#[test]
+fn chain_continues_a_snapshot_whose_last_segment_is_lost() {
+    let fixture = Fixture::new();
+    fixture.archive.create_marker().unwrap();
+    let blocks = fixture.build_blocks(1..3);
+    let [first, second] =
+        [0, 1].map(|index| decode::<CertifiedBlock>(&blocks[index]).unwrap().certificate.header);
+    fixture.store_blocks(1, &blocks[..1]);
+    // The certified block 2 has replaced this one.
+    fixture.store_uncertified_child(&first, 10, 2);
+    let segment_path = fixture.get_segment_path(fixture.store_blocks(2, &blocks[1..]));
+    let expected = [fixture.store_uncertified_child(&second, 11, 2).compute_id()];
+    let list_ids = || {
+        let archive = Archive::open(&fixture.archive.location, fixture.network.clone()).unwrap();
+        let archive = archive.with_uncertified_blocks(std::slice::from_ref(&second)).unwrap();
+        Vec::from_iter(archive.iter_uncertified_ids())
+    };
+    assert_eq!(list_ids(), expected);
+    std::fs::write(&segment_path, "damaged").unwrap();
+    assert_eq!(list_ids(), expected);
+    std::fs::remove_file(&segment_path).unwrap();
+    assert_eq!(list_ids(), expected);
 }

@@ -148,7 +148,7 @@ fn damaged_uncertified_block_is_not_discarded_without_consent() {
     fixture.restart_archiver("");
     wait_until("the archiver has stored the survivors' blocks", || {
         let archive = fixture.open_archive(fixture.client.network().clone());
-        archive.with_uncertified_blocks().unwrap().find_last_height(ShardId(0)).unwrap() >= height
+        archive.with_uncertified_blocks(&[]).unwrap().find_last_height(ShardId(0)).unwrap() >= height
     });
     fixture.hosts.drain(..).for_each(HostProcess::stop_gracefully);
     fixture.archiver = None;
@@ -182,4 +182,26 @@ fn verification_names_a_damaged_or_missing_object_of_the_newest_snapshot() {
         fs::write(path, bytes).unwrap();
         fixture.deployment.run_command(VERIFY);
     }
+}
+
+#[test]
+fn blocks_that_only_an_unusable_snapshot_has_are_not_discarded_without_consent() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_with_wallets();
+    fixture.settle_transfer(0, 1);
+    fixture.wait_until_archived();
+    let report = Shell(&fixture.get_path("")).run(&format!("{SNAPSHOT} --archive storage/bucket/ledger"));
+    let signer_option = format!("--snapshot-signer {}", report["signer"].as_str().unwrap());
+    fixture.hosts.drain(..).for_each(HostProcess::stop_gracefully);
+    fixture.archiver = None;
+    (1..=2).for_each(|host| fixture.delete_data(host, ""));
+    (0..2).flat_map(|shard| fixture.list_segments(shard)).for_each(|path| fs::remove_file(path).unwrap());
+    fixture.restore_hosts(2..=2, &signer_option);
+
+    fixture.deployment.assert_command_fails(&format!("{RESTORE} h1"), "block 1 is missing");
+    let paths = list_files(&fixture.get_path("storage"));
+    fs::write(paths.iter().find(|path| path.parent().unwrap().ends_with("parts")).unwrap(), "damaged")
+        .unwrap();
+    fixture.deployment.assert_command_fails(&format!("{RESTORE} h1 {signer_option}"), "block 1 is missing");
+    fixture.restore_hosts(1..=1, &format!("{signer_option} --max-discarded-blocks 1000"));
 }

@@ -271,7 +271,7 @@ fn settled_transfers_whose_certificates_no_survivor_has_are_restored() {
     fixture.restart_archiver("");
     wait_until("the archiver has stored the survivors' blocks", || {
         let archive =
-            fixture.open_archive(fixture.client.network().clone()).with_uncertified_blocks().unwrap();
+            fixture.open_archive(fixture.client.network().clone()).with_uncertified_blocks(&[]).unwrap();
         (0..2).all(|shard| archive.find_last_height(ShardId(shard)).unwrap() >= heights[usize::from(shard)])
     });
     let archive = fixture.open_archive(fixture.client.network().clone());
@@ -325,7 +325,7 @@ fn settled_transfers_are_restored_from_one_survivor_if_the_other_is_behind_its_l
     fixture.restart_archiver("");
     wait_until("the archiver has stored the survivor's blocks", || {
         let archive =
-            fixture.open_archive(fixture.client.network().clone()).with_uncertified_blocks().unwrap();
+            fixture.open_archive(fixture.client.network().clone()).with_uncertified_blocks(&[]).unwrap();
         archive.find_last_height(ShardId(0)).unwrap() >= height
     });
     assert!(archive.find_last_height(ShardId(0)).unwrap() < height);
