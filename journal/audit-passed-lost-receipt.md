@@ -9,8 +9,8 @@
 - **Cost.** One more read per shard, and one per 16 stalled segments. A stall adds 3 s, and a loss takes three cuts.
 - **Open.** The comparison does not hold if a stall keeps a shard in an earlier epoch, or if an epoch starts or the parked value changes during the audit: forwarding and parking have no entry.
   It also needs the counts at the cut, which validators keep for about 5 s. With a confirmed stall the audit then passes, and prints the value as `Unverified`. A lost receipt can be part of it.
-  Before protocol 4 all value that does not arrive is unverified. Validators then report only the sum of their backlogs, which confirms a stall only if it exceeds what the shard can have sent in 3 s.
-  So old value in a small backlog of a shard that keeps paying a third one is `NOT BALANCED`.
-- **Tests.** `lost_receipt_fails_the_audit_while_a_channel_is_stalled`, `receipt_on_a_stalled_channel_is_verified_with_or_without_its_block`, `segment_value_is_readable_until_the_acknowledgement` and
-  `test_audit_balances_while_a_channel_is_stalled_for_longer_than_blocks_are_kept`.
-  `lost_receipt_fails_the_audit_while_an_epoch_marker_is_stalled` and `small_stalled_backlog_of_a_busy_shard_balances_before_protocol_4` are expected to fail.
+  Before protocol 4 all value that does not arrive is unverified. Validators then report only the sum of their backlogs, which is the same for a small stall and for a loss on a busy shard.
+  So any backlog counts as a stall: a threshold reported healthy ledgers as `NOT BALANCED`.
+- **Tests.** `lost_receipt_fails_the_audit_while_a_channel_is_stalled`, `receipt_on_a_stalled_channel_is_verified_with_or_without_its_block`, `segment_value_is_readable_until_the_acknowledgement`,
+  `value_that_a_backlog_can_hold_is_unverified_before_protocol_4` and `test_audit_balances_while_a_channel_is_stalled_for_longer_than_blocks_are_kept`.
+  `lost_receipt_fails_the_audit_while_an_epoch_marker_is_stalled` is expected to fail.

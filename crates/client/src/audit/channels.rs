@@ -1,19 +1,13 @@
 //! Finds out whether channels are stalled, and what value they hold.
 
-use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::Instant;
 
-use mojave_types::{SegmentCounts, ShardId, ValidatorId};
+use mojave_types::{SegmentCounts, ShardId};
 
 use super::AuditError;
 use super::in_flight::POLL_INTERVAL;
 use super::source::AuditSource;
-use super::window::BlockWindow;
-
-const BACKLOG_SAMPLE_COUNT: u32 = 10;
-/// The most unacknowledged segments that a validator reports for one channel.
-const MAX_CHANNEL_BACKLOG: u64 = 1024;
 
 /// Indexed by shard and peer.
 pub type SegmentCountTable = Vec<Vec<SegmentCounts>>;
@@ -58,33 +52,9 @@ pub fn wait_for_delivery<S: AuditSource>(source: &S) -> Result<bool, AuditError>
     Ok(true)
 }
 
-fn has_weak_quorum(source: &impl AuditSource, backlogs: &BTreeMap<ValidatorId, u64>) -> bool {
-    let network = source.get_network();
-    let count_validators = |shard| backlogs.keys().filter(|validator| validator.shard == shard).count();
-    network.shards().any(|shard| count_validators(shard) >= network.committee_size.weak_quorum())
-}
-
 /// Returns whether f+1 validators of some shard report segments that their destination has not acknowledged.
 pub fn has_channel_backlog(source: &impl AuditSource) -> bool {
-    has_weak_quorum(source, &source.read_backlogs(source.get_network().validators()))
-}
-
-/// Confirms a stall without segment counts: f+1 validators of a shard have a backlog throughout `ARRIVAL_TIMEOUT`, which
-/// in the end exceeds what the shard can have sent in that time.
-pub fn confirm_stall<S: AuditSource>(
-    source: &S,
-    window: &mut BlockWindow<'_, S>,
-) -> Result<bool, AuditError> {
-    let mut backlogs = source.read_backlogs(source.get_network().validators());
-    let start = source.read_headers()?;
-    for _ in 0..BACKLOG_SAMPLE_COUNT {
-        std::thread::sleep(S::ARRIVAL_TIMEOUT / BACKLOG_SAMPLE_COUNT);
-        backlogs = source.read_backlogs(backlogs.into_keys());
-    }
-    window.read_later_blocks()?;
-    backlogs.retain(|validator, segment_count| {
-        let block_count = window.count_sending_blocks(&start[validator.shard.index()]);
-        *segment_count > block_count * (start.len() as u64 - 1) || *segment_count >= MAX_CHANNEL_BACKLOG
-    });
-    Ok(has_weak_quorum(source, &backlogs))
+    let (network, validators) = (source.get_network(), source.list_backlogged_validators());
+    let count_validators = |shard| validators.iter().filter(|validator| validator.shard == shard).count();
+    network.shards().any(|shard| count_validators(shard) >= network.committee_size.weak_quorum())
 }

@@ -9,8 +9,7 @@ use mojave_types::{Height, MoveId, RequestKey, Value};
 
 use super::AuditError;
 use super::channels::{
-    SegmentCountTable, SegmentRange, confirm_stall, has_channel_backlog, list_unexecuted_ranges,
-    wait_for_delivery,
+    SegmentCountTable, SegmentRange, has_channel_backlog, list_unexecuted_ranges, wait_for_delivery,
 };
 use super::flows::UnmatchedValue;
 use super::handoffs::{has_later_activation, sum_departures, sum_handoffs};
@@ -95,8 +94,6 @@ fn find_stalled_value(
 struct ChannelStatus {
     has_backlog: bool,
     is_delivered: bool,
-    /// Before protocol 4, both this and `is_delivered` can be false.
-    is_stalled: bool,
     counts: Option<SegmentCountTable>,
 }
 
@@ -132,12 +129,7 @@ pub fn itemize_in_flight<S: AuditSource>(
         if previous_status.is_none() && progressed_at.elapsed() >= S::ARRIVAL_TIMEOUT {
             let (has_backlog, is_delivered) = (has_channel_backlog(source), wait_for_delivery(source)?);
             let counts = source.read_segment_counts(None)?;
-            let is_stalled = if counts.is_some() {
-                !is_delivered
-            } else {
-                has_backlog && confirm_stall(source, &mut window)?
-            };
-            channel_status = Some(ChannelStatus { has_backlog, is_delivered, is_stalled, counts });
+            channel_status = Some(ChannelStatus { has_backlog, is_delivered, counts });
         }
         let end = window.list_last_heights();
         window.read_later_blocks()?;
@@ -148,8 +140,9 @@ pub fn itemize_in_flight<S: AuditSource>(
         let next_remainder = parts.fold(expected, Value::wrapping_sub);
         if std::mem::replace(&mut remainder, next_remainder) != next_remainder {
             (progressed_at, channel_status) = (Instant::now(), None);
-        } else if let Some(ChannelStatus { has_backlog, is_delivered, is_stalled, counts }) = previous_status
-        {
+        } else if let Some(ChannelStatus { has_backlog, is_delivered, counts }) = previous_status {
+            // Before protocol 4 there are no `counts`, so any backlog may be older than the cut.
+            let may_be_stalled = if counts.is_some() { !is_delivered } else { has_backlog };
             // Equal ranges before and after the read of `end` are those at `end`.
             let ranges = list_ranges(counts);
             if ranges.is_some() && ranges != list_ranges(source.read_segment_counts(None)?) {
@@ -197,7 +190,7 @@ pub fn itemize_in_flight<S: AuditSource>(
             if has_unknown_handoff && has_later_activation(&window.handoffs, cut, switched_ids) {
                 return Err(AuditError::NoConsistentCut);
             }
-            accepts_earlier_value = (is_stalled || report.unverified == Value::default())
+            accepts_earlier_value = (may_be_stalled || report.unverified == Value::default())
                 && (has_unknown_handoff || window.find_start_time_ms().is_some());
             break;
         } else {

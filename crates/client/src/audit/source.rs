@@ -1,6 +1,6 @@
 //! What an audit reads from the network.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use mojave_types::{
@@ -26,8 +26,8 @@ pub trait AuditSource: Sync {
     /// Returns one or more verified blocks from `first_height`.
     fn read_blocks(&self, shard: ShardId, first_height: Height) -> Result<Vec<CertifiedBlock>, ClientError>;
 
-    /// Returns those of `validators` that report unacknowledged segments, each with their number.
-    fn read_backlogs(&self, validators: impl Iterator<Item = ValidatorId>) -> BTreeMap<ValidatorId, u64>;
+    /// Returns the validators that report unacknowledged segments.
+    fn list_backlogged_validators(&self) -> Vec<ValidatorId>;
 
     /// Returns the counts at `heights`, or else the current ones. They are `None` before protocol 4.
     fn read_segment_counts(
@@ -65,12 +65,13 @@ impl AuditSource for Client {
         self.get_blocks(shard, first_height).wait()
     }
 
-    fn read_backlogs(&self, validators: impl Iterator<Item = ValidatorId>) -> BTreeMap<ValidatorId, u64> {
-        let calls: Vec<_> = validators.map(|id| (id, self.get_validator_status(id))).collect();
+    fn list_backlogged_validators(&self) -> Vec<ValidatorId> {
+        let calls: Vec<_> =
+            self.network().validators().map(|id| (id, self.get_validator_status(id))).collect();
         let backlogs = calls
             .into_iter()
             .filter_map(|(id, call)| Some((id, call.wait().ok()?.unacknowledged_segment_count)));
-        backlogs.filter(|(_, segment_count)| *segment_count > 0).collect()
+        backlogs.filter(|(_, segment_count)| *segment_count > 0).map(|(id, _)| id).collect()
     }
 
     fn read_segment_counts(

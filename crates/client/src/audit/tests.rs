@@ -1,6 +1,5 @@
 //! Audits of scripted chains, in which the test decides what each read of the headers sees.
 
-use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -188,8 +187,11 @@ impl AuditSource for ScriptedLedger {
         Ok(self.chains[shard.index()][height.0 as usize..].iter().take(10).cloned().collect())
     }
 
-    fn read_backlogs(&self, validators: impl Iterator<Item = ValidatorId>) -> BTreeMap<ValidatorId, u64> {
-        validators.filter(|id| self.has_channel_backlog && id.shard == ShardId(0)).map(|id| (id, 1)).collect()
+    fn list_backlogged_validators(&self) -> Vec<ValidatorId> {
+        self.get_network()
+            .validators()
+            .filter(|id| self.has_channel_backlog && id.shard == ShardId(0))
+            .collect()
     }
 
     fn read_segment_value(&self, range: &SegmentRange) -> Result<Option<Value>, AuditError> {
@@ -424,18 +426,19 @@ fn audit_before_protocol_4(is_busy: bool) -> AuditReport {
 }
 
 #[test]
-fn only_the_backlog_of_an_idle_shard_confirms_a_stall_before_protocol_4() {
-    let [idle_report, busy_report] = [false, true].map(audit_before_protocol_4);
-    assert_balanced(&idle_report, &[]);
-    assert_eq!(idle_report.unverified, make_value(100, 0));
-    assert!(busy_report.to_string().contains("NOT BALANCED"), "{busy_report}");
+fn value_that_a_backlog_can_hold_is_unverified_before_protocol_4() {
+    for report in [false, true].map(audit_before_protocol_4) {
+        assert!(report.is_balanced() && report.to_string().contains("Unverified: money 100 "), "{report}");
+        assert_eq!(report.sent_before_window, make_value(100, 0));
+    }
 }
 
-/// The bug is open: `journal/audit-passed-lost-receipt.md`. A loss gives the same answers.
 #[test]
-#[should_panic(expected = "the stall is not confirmed")]
-fn small_stalled_backlog_of_a_busy_shard_balances_before_protocol_4() {
-    assert!(audit_before_protocol_4(true).is_balanced(), "the stall is not confirmed");
+fn old_value_without_a_backlog_fails_the_audit_before_protocol_4() {
+    let mut ledger = create_ledger_without_credit(2, &[]);
+    (ledger.stalled_channels, ledger.has_channel_backlog) = (None, false);
+    let report = ledger.audit_last_blocks();
+    assert!(report.to_string().contains("NOT BALANCED"), "{report}");
 }
 
 #[test]

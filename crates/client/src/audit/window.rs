@@ -190,15 +190,6 @@ impl<'a, S: AuditSource> BlockWindow<'a, S> {
         self.headers.iter().map(|headers| headers[0].epoch).max().unwrap_or_default()
     }
 
-    /// Returns how many blocks after `start` put value on a channel.
-    pub fn count_sending_blocks(&self, start: &BlockHeader) -> u64 {
-        let mut sent = start.totals.sent;
-        let headers = self.headers[start.shard.index()].iter().filter(|header| header.height > start.height);
-        headers
-            .filter(|header| std::mem::replace(&mut sent, header.totals.sent) != header.totals.sent)
-            .count() as u64
-    }
-
     pub fn has_earlier_blocks(&self) -> bool {
         self.unread_heights.iter().any(|height| height.0 > 0)
     }
