@@ -15,6 +15,11 @@ const MAX_PADDED_DIGITS: usize = 4;
 const MAX_PREFIX_LETTERS: usize = 3;
 /// A column with one of these names, or its plural, is expected to have text.
 const TEXT_COLUMN_NAMES: [&str; 7] = ["note", "memo", "comment", "remark", "description", "message", "name"];
+/// Currencies that precede their number, and have neither a symbol nor the form of a code.
+const CURRENCY_ABBREVIATIONS: [&str; 12] =
+    ["r", "rp", "rs", "rm", "kr", "fr", "sfr", "ksh", "tk", "php", "zł", "s/"];
+/// An integer with this many digits and no separators may be an identifier.
+const MIN_IDENTIFIER_DIGITS: usize = 4;
 
 fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
@@ -66,49 +71,94 @@ fn resembles_amount(cell: &str) -> bool {
     is_money_unit(cell[..start].trim_end()) && !cell.starts_with('#') && starts_with_amount(&cell[start..])
 }
 
-/// Returns the digit groups of the integer at the end of a cell such as `2`, `$1.200` or `seats 1`.
-fn find_trailing_integer(cell: &str) -> Option<Vec<&str>> {
-    let word = cell.rsplit(' ').next()?;
-    let (prefix, integer) = word.split_at(word.find(|character: char| character.is_ascii_digit())?);
+/// Returns `None` unless `integer` has only digits, with three after each separator.
+fn split_digit_groups(integer: &str) -> Option<Vec<&str>> {
     let groups: Vec<_> =
         integer.split(|character| character == '.' || GROUP_SEPARATORS.contains(&character)).collect();
     let is_integer =
         groups.iter().all(|group| is_digits(group)) && groups.iter().skip(1).all(|group| group.len() == 3);
+    is_integer.then_some(groups)
+}
+
+/// Returns the digit groups of the integer at the end of a cell such as `2`, `$1.200` or `seats 1`.
+fn find_trailing_integer(cell: &str) -> Option<Vec<&str>> {
+    let word = cell.rsplit(' ').next()?;
+    let (prefix, integer) = word.split_at(word.find(|character: char| character.is_ascii_digit())?);
     let is_code = prefix.ends_with('-') && prefix.contains(char::is_alphabetic);
     let letter_count = prefix.chars().filter(|character| character.is_alphabetic()).count();
-    (is_integer && !is_code && letter_count <= MAX_PREFIX_LETTERS).then_some(groups)
+    split_digit_groups(integer).filter(|_| !is_code && letter_count <= MAX_PREFIX_LETTERS)
+}
+
+/// Returns whether all of `cell` is one integer with an optional sign or currency, such as `2`, `1 250` or `US$2`.
+fn is_whole_amount(cell: &str) -> bool {
+    let Some(start) = cell.find(|character: char| character.is_ascii_digit()) else { return false };
+    let prefix = cell[..start].trim_end().trim_end_matches('.');
+    let is_currency = (is_money_unit(prefix) && !prefix.starts_with('#'))
+        || (prefix.ends_with(['$', '£', '¥']) && prefix.chars().count() <= MAX_PREFIX_LETTERS + 1)
+        || CURRENCY_ABBREVIATIONS.contains(&prefix.to_lowercase().as_str());
+    is_currency && split_digit_groups(&cell[start..]).is_some()
+}
+
+/// Accepts `4711`, `INV-7` and `555-123-4567`, but no date, and no text such as `Order 12`.
+fn is_identifier(cell: &str) -> bool {
+    let is_digit = |character: char| character.is_ascii_digit();
+    let has_short_group =
+        cell.split(|character| !is_digit(character)).any(|group| matches!(group.len(), 1 | 2));
+    let may_be_date = cell.starts_with(is_digit) && has_short_group;
+    cell.contains(is_digit) && !cell.contains(char::is_lowercase) && !may_be_date
 }
 
 /// The cells of one column in all records.
 #[derive(Default)]
 struct ColumnStatistics {
     has_text_name: bool,
+    /// Whether one word of the name is in `TEXT_COLUMN_NAMES`, as in `Payment note`. It counts as one text cell.
+    has_text_word: bool,
+    /// The numbers in records whose amount may be split. They are in no other count, since they may have shifted.
+    ambiguous_count: usize,
     number_count: usize,
     text_count: usize,
     empty_count: usize,
+    /// The part of `number_count` and `text_count` that are identifiers.
+    identifier_count: usize,
 }
 
 impl ColumnStatistics {
     fn new(name: &str) -> Self {
-        let has_text_name = TEXT_COLUMN_NAMES.contains(&name.to_lowercase().trim_end_matches('s'));
-        Self { has_text_name, ..Self::default() }
+        let is_text_name =
+            |name: &str| TEXT_COLUMN_NAMES.contains(&name.to_lowercase().trim_end_matches('s'));
+        let has_text_word = name.split(|character: char| !character.is_alphabetic()).any(is_text_name);
+        Self { has_text_name: is_text_name(name), has_text_word, ..Self::default() }
     }
 
-    fn count_cell(&mut self, cell: &str) {
+    fn count_cell(&mut self, cell: &str, may_be_shifted: bool) {
         match cell {
             "" => self.empty_count += 1,
-            _ if resembles_amount(cell) => self.number_count += 1,
-            _ => self.text_count += 1,
+            _ if !resembles_amount(cell) && !is_whole_amount(cell) => self.text_count += 1,
+            _ if may_be_shifted => {
+                self.ambiguous_count += 1;
+                return;
+            }
+            _ => self.number_count += 1,
         }
+        self.identifier_count += usize::from(is_identifier(cell));
     }
 
     /// Only the name describes a column that every record omits.
     fn may_have_numbers(&self) -> bool {
-        self.number_count > 0 || (self.text_count + self.empty_count == 0 && !self.has_text_name)
+        self.number_count + self.ambiguous_count > 0
+            || (self.text_count + self.empty_count == 0 && !self.has_text_name)
     }
 
-    fn is_text(&self) -> bool {
-        self.has_text_name || self.text_count >= self.number_count
+    /// Returns whether `cell` is a number in a text column, other than an identifier among identifiers.
+    fn is_unexpected_number(&self, cell: &str) -> bool {
+        let is_text = self.has_text_name
+            || self.text_count + usize::from(self.has_text_word) >= self.number_count.max(1);
+        let is_expected_identifier = is_digits(cell)
+            && cell.len() >= MIN_IDENTIFIER_DIGITS
+            && 2 * self.identifier_count > self.number_count + self.text_count;
+        let decimal = cell.rsplit_once('.').filter(|(_, fraction)| is_digits(fraction));
+        is_text && is_whole_amount(decimal.map_or(cell, |(integer, _)| integer)) && !is_expected_identifier
     }
 }
 
@@ -137,8 +187,9 @@ impl<'a> StructureCheck<'a> {
             );
             check.is_rectangular &=
                 *first_cell_count.get_or_insert(record.count_cells()) == record.count_cells();
+            let may_be_shifted = check.can_extend_amount(record);
             for (column, cell) in check.statistics.iter_mut().zip(record.list_cells()) {
-                column.count_cell(cell);
+                column.count_cell(cell, may_be_shifted);
             }
             Ok(())
         })?;
@@ -269,24 +320,42 @@ impl<'a> StructureCheck<'a> {
         Ok(())
     }
 
-    /// Fails if `record` may omit the cell before a split amount. It then has the expected length, but a number in a text
+    /// Returns whether the whole cell before the amount, a comma and the amount form one amount.
+    fn can_extend_amount(&self, record: &Record) -> bool {
+        let (_, amount_index) = self.table.split_indexes();
+        amount_index < record.count_cells()
+            && amount_index.checked_sub(1).is_some_and(|index| {
+                is_whole_amount(record.get_cell(index))
+                    && self.can_join(&record.list_unquoted_cells(), index, index, false)
+            })
+    }
+
+    /// Fails if `record` may omit a cell before a split amount. It then has the expected length, but a number in a text
     /// column, or an amount with a leading zero.
     fn check_omitted_cell(&self, record: &Record) -> Result<()> {
-        let (_, amount_index) = self.table.split_indexes();
-        let Some(index) = amount_index.checked_sub(1) else { return Ok(()) };
-        let [left, right] = [index, amount_index].map(|index| record.get_cell(index));
-        let Some(number) = LeadingNumber::parse(right) else { return Ok(()) };
-        let has_leading_zero = number.digits.len() > 1 && number.digits.starts_with('0');
-        ensure!(
-            !(resembles_amount(left)
-                && (has_leading_zero || self.statistics.get(index).is_some_and(ColumnStatistics::is_text))
-                && self.can_join(&record.list_unquoted_cells(), index, index, false)),
+        if !self.can_extend_amount(record) {
+            return Ok(());
+        }
+        let (account_indexes, amount_index) = self.table.split_indexes();
+        let [left, right] = [amount_index - 1, amount_index].map(|index| record.get_cell(index));
+        let has_leading_zero = LeadingNumber::parse(right)
+            .is_some_and(|number| number.digits.len() > 1 && number.digits.starts_with('0'));
+        // An omission before an account would shift that account too.
+        let omitted_index =
+            (0..amount_index).rev().take_while(|index| !account_indexes.contains(index)).find(|&index| {
+                has_leading_zero
+                    || self
+                        .statistics
+                        .get(index)
+                        .is_some_and(|column| column.is_unexpected_number(record.get_cell(index)))
+            });
+        let Some(index) = omitted_index else { return Ok(()) };
+        bail!(
             "{left},{right} may be one amount after an omitted {:?}, or two cells; if it is one, write it without the \
              comma, and a ',' for the empty cell; if they are two, put the amount in quotes, or separate the columns with \
              tabs or semicolons",
             self.table.header.get_cell(index)
-        );
-        Ok(())
+        )
     }
 
     pub fn check_record(&self, record: &Record) -> Result<()> {

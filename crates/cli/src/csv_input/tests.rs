@@ -265,10 +265,60 @@ fn row_that_may_omit_an_inner_cell_is_refused_without_a_numeric_row_to_compare()
         "to,note,amount\na,\"12\",2\nb,12,\"500\"\nc,Order 12,500\nd,1001,125",
         "to;note;amount\na;12;2\nb;2;500",
         "to,name,note,amount\na,Ann,,2",
-        "to,unit,amount\na,1,2\nb,2,500\nc,3B,500",
+        "to,unit,amount\na,1,2\nb,2,500\nc,3B,500\nd,4,1250\ne,5,80.50",
     ];
     for text in valid_files {
         assert_eq!(parse_payouts(text.as_bytes()).expect(text)[0], ("a".to_owned(), 200), "{text}");
+    }
+}
+
+#[test]
+fn split_amount_after_an_omitted_text_cell_is_refused() {
+    let amounts = [
+        "1 250,50",
+        "1\u{202f}250,50",
+        "1'250,50",
+        "1.250.000,50",
+        "1250,50",
+        "US$2,500",
+        "Rp2,500",
+        "Rs. 2,500",
+    ];
+    for amount in amounts {
+        for (name, cell) in [("note", "rent"), ("purpose", "Order 12"), ("date", "2027-03-01")] {
+            let text = format!("to,{name},amount\na,{cell},700\nb,{amount}");
+            assert_eq!(list_refused_lines(&text, 2), [3], "{text}");
+        }
+    }
+    let cases: [(_, &[u64]); 7] = [
+        ("to,note,gross,fee,amount\na,rent,9.50,1.50,8\nb,2601.50,101.50,2,500", &[3]),
+        ("to,note,invoice,amount\na,rent,1000,700\nb,1001,2,500", &[3]),
+        ("to,purpose,amount\na,rent,700\nb,1,200\nc,2,500", &[3, 4]),
+        ("to,Payment note,amount\na,,700\nb,2,500", &[3]),
+        ("to,reference,amount\na,INV-7,20\nb,2,500\nc,12,50\nd,4711,05", &[3, 4, 5]),
+        ("to,memo,amount\na,1250,50\nb,1300,75", &[2, 3]),
+        ("note,amount,to\n2,500,a", &[2]),
+    ];
+    for (text, expected) in cases {
+        assert_eq!(list_refused_lines(text, 2), expected, "{text}");
+    }
+}
+
+#[test]
+fn identifiers_and_text_with_digits_before_the_amount_are_read() {
+    let files = [
+        "to,memo,amount\na,1001,50\nb,1002,125.75\nc,1003,1200",
+        "to,reference,amount\na,4711,50\nb,INV-7,20",
+        "to,postcode,amount\na,10115,50\nb,SW1A 1AA,20",
+        "to,phone,amount\na,5551234567,50\nb,555-123-4567,20",
+        "to,phone,amount\na,555 123 456,50\nb,555 123 457,20.50",
+        "to,note,amount\na,15 JAN 2027,50\nb,3 @ 25,75\nc,12 - 15,250\nd,Q1,500\ne,Apt 4,500",
+        "to,Message count,amount\na,2,50\nb,3,7.50\nc,4,8.50",
+        "note,to,quantity,amount\n7,a,2,50",
+        "to,note,quantity,amount\na,rent,2,50\nb,,2,500\nc,3 @ 25,3,75",
+    ];
+    for text in files {
+        assert_eq!(parse_payouts(text.as_bytes()).expect(text)[0], ("a".to_owned(), 5000), "{text}");
     }
 }
 
