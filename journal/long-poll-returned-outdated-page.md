@@ -6,8 +6,8 @@
 
 **Cause.** Hung queries held the [slots of waiting calls](long-polls-blocked-history.md), and a call without a slot returned its last page at the deadline.
 
-**Fix.** When a repeated query fails, all waiting calls repeat theirs without a slot.
+**Fix.** When a query is `unavailable`, all waiting calls repeat theirs without a slot. Those without a first result fail at once; the tester of this fix showed that they had waited up to 30 s.
 
 **Cost.** One transient failure can end many waiting calls as `unavailable`.
 
-**Test.** `polls_without_a_slot_report_a_database_that_hangs`
+**Tests.** `only_an_outage_ends_the_wait_for_a_first_slot` and `polls_without_a_slot_report_a_database_that_hangs`

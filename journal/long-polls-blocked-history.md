@@ -10,6 +10,6 @@
 Limiting only the repetitions failed: the first queries timed out, and their callers repeated them without end.
 The tester of the gateway's fixes showed that a query without a slot at the deadline blocked history again for shorter waits, and that one queue for all callers delayed a reader with entries by 8 to 14 s.
 
-**Cost.** With thousands of waiting calls, each notices an entry only at its turn, or in its next call. One whose first query gets no turn is `unavailable`.
+**Cost.** With thousands of waiting calls, each notices an entry only at its turn, or in its next call. One whose first query gets no turn is `unavailable`: none of one caller's 400 polls with `wait_ms` 2,000, and 25% of 800, which all succeeded before.
 
 **Tests.** `queries_take_turns_within_their_slots` and `poll_without_a_slot_returns_its_first_result_at_the_deadline`

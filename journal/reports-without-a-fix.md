@@ -28,6 +28,8 @@ These ran on 32 cores at load averages of about 100 to 270. Each `bench` run had
 The tester of the clients' record saw committees of 10 stall for 8 to 13 s when f lagging validators returned just as f others were killed, against 2 to 3 s without moves.
 The logs show the [documented wait](../docs/storage.md#staging-a-moving-bucket) of up to 5 s for each missed move. No promise bounds that time, so it is unchanged.
 
+Behind 1 Mbit/s, an empty validator of a committee of 10 received 37 MB and was ready after 294 s, against 46 s in a committee of 4. It converges, and the cause of the further bytes was not traced.
+
 ## Leads on validators and restores
 
 The fixer of validators and restores examined these.

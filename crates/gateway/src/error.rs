@@ -108,6 +108,10 @@ fn shorten_message(message: String) -> String {
 }
 
 impl ApiError {
+    pub fn is_unavailable(&self) -> bool {
+        matches!(self.code, ErrorCode::Gateway(Code::Unavailable))
+    }
+
     pub fn new(code: Code, message: impl ToString) -> Self {
         let (_, retry_after_ms) = code.get_status_and_delay();
         let is_final = retry_after_ms.is_none();

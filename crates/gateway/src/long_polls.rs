@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::sync::{Notify, Semaphore};
-use tokio::time::{Instant, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until};
 
 const SLOT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -11,8 +11,8 @@ pub struct LongPolls {
     /// They are separate, so that idle calls do not delay a reader that has entries to fetch.
     first_query_slots: Semaphore,
     repetition_slots: Semaphore,
-    /// A repetition has valid arguments, so its failure concerns the index. Every waiting call then queries it without a slot.
-    repetition_failure: Notify,
+    /// Hung queries hold the slots, so an outage of the index ends every wait for one.
+    outage: Notify,
     interval: Duration,
 }
 
@@ -21,34 +21,43 @@ impl LongPolls {
         Self {
             first_query_slots: Semaphore::new(slot_count),
             repetition_slots: Semaphore::new(slot_count),
-            repetition_failure: Notify::new(),
+            outage: Notify::new(),
             interval,
         }
     }
 
     /// Runs `query` until its result is not empty or `deadline` has passed, and returns the last result. It is `None`
-    /// if the first query has no slot by `deadline` or within `SLOT_TIMEOUT`, whichever is later.
+    /// if the first query has no slot by `deadline` or within `SLOT_TIMEOUT`, whichever is later, or another call's error `is_outage`.
     pub async fn repeat_query<T, E, F: Future<Output = Result<T, E>>>(
         &self,
         deadline: Instant,
         query: impl Fn() -> F,
         is_empty: impl Fn(&T) -> bool,
+        is_outage: impl Fn(&E) -> bool,
     ) -> Result<Option<T>, E> {
         let slot_deadline = deadline.max(Instant::now() + SLOT_TIMEOUT);
-        let Ok(slot) = timeout_at(slot_deadline, self.first_query_slots.acquire()).await else {
-            return Ok(None);
+        let slot = tokio::select! {
+            biased;
+            () = self.outage.notified() => return Ok(None),
+            slot = self.first_query_slots.acquire() => slot,
+            () = sleep_until(slot_deadline) => return Ok(None),
         };
-        let mut result = query().await?;
+        let report_error = |error: &E| {
+            if is_outage(error) {
+                self.outage.notify_waiters()
+            }
+        };
+        let mut result = query().await.inspect_err(report_error)?;
         drop(slot);
         while is_empty(&result) && Instant::now() < deadline {
             sleep_until(deadline.min(Instant::now() + self.interval)).await;
             let _slot = tokio::select! {
                 biased;
                 slot = self.repetition_slots.acquire() => Some(slot),
-                () = self.repetition_failure.notified() => None,
+                () = self.outage.notified() => None,
                 () = sleep_until(deadline) => break,
             };
-            result = query().await.inspect_err(|_| self.repetition_failure.notify_waiters())?;
+            result = query().await.inspect_err(report_error)?;
         }
         Ok(Some(result))
     }
@@ -78,7 +87,7 @@ mod tests {
                 active_count.set(active_count.get() - 1);
                 Ok::<_, ()>(query_count.get())
             };
-            polls.repeat_query(deadline, query, |count| *count < 3).await.unwrap().unwrap_or(0)
+            polls.repeat_query(deadline, query, |count| *count < 3, |_| true).await.unwrap().unwrap_or(0)
         }));
         (results.await, max_active_count.get())
     }
@@ -98,8 +107,23 @@ mod tests {
             tokio::time::sleep(50 * INTERVAL).await;
             Err(())
         };
-        let results = join_all((0..100).map(|_| polls.repeat_query(start + 300 * INTERVAL, query, |_| true)));
+        let results =
+            join_all((0..100).map(|_| polls.repeat_query(start + 300 * INTERVAL, query, |_| true, |_| true)));
         assert_eq!(results.await, [Err::<Option<()>, ()>(()); 100]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn only_an_outage_ends_the_wait_for_a_first_slot() {
+        for (is_outage, expected_count) in [(true, 18), (false, 0)] {
+            let (polls, deadline) = (LongPolls::new(2, INTERVAL), Instant::now() + 300 * INTERVAL);
+            let query = || async {
+                tokio::time::sleep(INTERVAL).await;
+                Err::<(), ()>(())
+            };
+            let results =
+                join_all((0..20).map(|_| polls.repeat_query(deadline, query, |_| true, |_| is_outage))).await;
+            assert_eq!(results.iter().filter(|result| **result == Ok(None)).count(), expected_count);
+        }
     }
 
     #[tokio::test(start_paused = true)]

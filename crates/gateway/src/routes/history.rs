@@ -286,7 +286,12 @@ pub async fn wait_for_changes(
     }
     let light_slot = services.light_long_polls.try_acquire_slot(caller);
     let page = services.long_polls[usize::from(light_slot.is_none())]
-        .repeat_query(Instant::now() + duration, read_page, |page| page.entries.is_empty())
+        .repeat_query(
+            Instant::now() + duration,
+            read_page,
+            |page| page.entries.is_empty(),
+            ApiError::is_unavailable,
+        )
         .await?
         .ok_or_else(|| {
             ApiError::new(Code::Unavailable, "the index has no connection left for calls with wait_ms")
