@@ -20,6 +20,8 @@ const CURRENCY_ABBREVIATIONS: [&str; 12] =
     ["r", "rp", "rs", "rm", "kr", "fr", "sfr", "ksh", "tk", "php", "zł", "s/"];
 /// An integer with this many digits and no separators may be an identifier.
 const MIN_IDENTIFIER_DIGITS: usize = 4;
+/// A text column is expected to have at most this many shifted numbers for each text or empty cell.
+const MAX_SHIFTED_RATIO: usize = 4;
 
 fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
@@ -99,13 +101,14 @@ fn is_whole_amount(cell: &str) -> bool {
     is_currency && split_digit_groups(&cell[start..]).is_some()
 }
 
-/// Accepts `4711`, `INV-7` and `555-123-4567`, but no date, and no text such as `Order 12`.
+/// Accepts `4711`, `INV-7`, `SW1A 1AA` and `555-123-4567`, but no date, and no text such as `ORDER 12`.
 fn is_identifier(cell: &str) -> bool {
     let is_digit = |character: char| character.is_ascii_digit();
     let has_short_group =
         cell.split(|character| !is_digit(character)).any(|group| matches!(group.len(), 1 | 2));
     let may_be_date = cell.starts_with(is_digit) && has_short_group;
-    cell.contains(is_digit) && !cell.contains(char::is_lowercase) && !may_be_date
+    let has_digit_in_each_word = cell.split_whitespace().all(|word| word.contains(is_digit));
+    cell.is_ascii() && has_digit_in_each_word && !cell.contains(char::is_lowercase) && !may_be_date
 }
 
 /// The cells of one column in all records.
@@ -121,6 +124,8 @@ struct ColumnStatistics {
     empty_count: usize,
     /// The part of `number_count` and `text_count` that are identifiers.
     identifier_count: usize,
+    /// The part of `text_count` that are not a number with a suffix, such as `3B`.
+    nonnumeric_count: usize,
 }
 
 impl ColumnStatistics {
@@ -134,7 +139,12 @@ impl ColumnStatistics {
     fn count_cell(&mut self, cell: &str, may_be_shifted: bool) {
         match cell {
             "" => self.empty_count += 1,
-            _ if !resembles_amount(cell) && !is_whole_amount(cell) => self.text_count += 1,
+            _ if !resembles_amount(cell) && !is_whole_amount(cell) => {
+                self.text_count += 1;
+                self.nonnumeric_count += usize::from(!is_digits(
+                    cell.trim_end_matches(|character: char| character.is_ascii_alphabetic()),
+                ));
+            }
             _ if may_be_shifted => {
                 self.ambiguous_count += 1;
                 return;
@@ -152,8 +162,12 @@ impl ColumnStatistics {
 
     /// Returns whether `cell` is a number in a text column, other than an identifier among identifiers.
     fn is_unexpected_number(&self, cell: &str) -> bool {
+        let is_mostly_numeric = !self.has_text_word
+            && self.ambiguous_count
+                > self.text_count.max(MAX_SHIFTED_RATIO * (self.nonnumeric_count + self.empty_count));
         let is_text = self.has_text_name
-            || self.text_count + usize::from(self.has_text_word) >= self.number_count.max(1);
+            || (!is_mostly_numeric
+                && self.text_count + usize::from(self.has_text_word) >= self.number_count.max(1));
         let is_expected_identifier = is_digits(cell)
             && cell.len() >= MIN_IDENTIFIER_DIGITS
             && 2 * self.identifier_count > self.number_count + self.text_count;

@@ -265,7 +265,7 @@ fn row_that_may_omit_an_inner_cell_is_refused_without_a_numeric_row_to_compare()
         "to,note,amount\na,\"12\",2\nb,12,\"500\"\nc,Order 12,500\nd,1001,125",
         "to;note;amount\na;12;2\nb;2;500",
         "to,name,note,amount\na,Ann,,2",
-        "to,unit,amount\na,1,2\nb,2,500\nc,3B,500\nd,4,1250\ne,5,80.50",
+        "to,unit,amount\na,1,2\nb,2,500\nc,3B,500",
     ];
     for text in valid_files {
         assert_eq!(parse_payouts(text.as_bytes()).expect(text)[0], ("a".to_owned(), 200), "{text}");
@@ -319,6 +319,39 @@ fn identifiers_and_text_with_digits_before_the_amount_are_read() {
     ];
     for text in files {
         assert_eq!(parse_payouts(text.as_bytes()).expect(text)[0], ("a".to_owned(), 5000), "{text}");
+    }
+}
+
+#[test]
+fn column_with_few_text_cells_is_numeric() {
+    // The column's name, its other cell, the number of rows with that cell and with `2,500`, and whether the file is read.
+    let cases = [
+        ("hours", "n/a", 1, 200, true),
+        ("hours", "n/a", 1, 5, true),
+        ("purpose", "rent", 1, 4, false),
+        ("purpose", "4 chairs", 1, 4, false),
+        ("date", "2027-03-01", 1, 4, false),
+        ("seat", "3B", 2, 2, false),
+        ("Payment note", "rent", 1, 200, false),
+    ];
+    for (name, cell, text_count, number_count, is_valid) in cases {
+        let text_rows = format!("a,{cell},700\n").repeat(text_count);
+        let text = format!("to,{name},amount\n{text_rows}{}", "b,2,500\n".repeat(number_count));
+        match parse_payouts(text.as_bytes()) {
+            Ok(rows) => assert!(is_valid && rows[text_count] == ("b".to_owned(), 50_000), "{text}"),
+            Err(error) => assert!(!is_valid && error.to_string().contains("after an omitted"), "{error}"),
+        }
+    }
+    let sparse_file = format!("to,purpose,amount\n{}a,rent,700\nc,,700", "b,2,500\n".repeat(5));
+    assert_eq!(list_refused_lines(&sparse_file, 2), [2, 3, 4, 5, 6]);
+}
+
+#[test]
+fn text_without_lowercase_letters_is_not_an_identifier() {
+    for note in ["SALARY JAN 2027", "給与 2027年1月", "工资1月", "راتب يناير 2027", "Q1 BONUS"]
+    {
+        let text = format!("to,note,amount\na,{note},700\nb,1250,50");
+        assert_eq!(list_refused_lines(&text, 2), [3], "{text}");
     }
 }
 
