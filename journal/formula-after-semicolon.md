@@ -2,10 +2,11 @@
 
 **Found** by the fixer of the indexer, in a review of the CSV output. Statements have no text of users.
 
-**Cause.** `a;=1+1;` was written without quotes, so a spreadsheet whose delimiter is `;` would read `=1+1` as a cell.
+**Cause.** A spreadsheet whose delimiter is `;` reads `=1+1` in the name `a;=1+1;` as a cell.
+The last tester of the finance fixes showed that LibreOffice Calc does so within quotes too, since a comma follows the closing quote.
 
-**Fix.** If any name has a semicolon, all text cells are quoted.
+**Fix.** A formula after a semicolon or a newline gets an apostrophe, like one at the start of a name.
 
-**Cost.** None.
+**Cost.** Such a name differs from the input by its apostrophes.
 
-**Test.** `formula_after_a_semicolon_stays_in_its_cell`.
+**Test.** `formulas_and_control_sequences_become_text`.

@@ -5,9 +5,9 @@ If that event's refunds were in the gap, it demanded funds for them again.
 
 **Cause.** Only the refunded event was checked for gaps.
 
-**Fix.** Each other cancelled event needs a complete history too, unless the ledger shows that it has no unpaid ticket. Otherwise all premiums are withheld.
+**Fix.** The unpaid tickets of another cancelled event without a complete history are [read from the ledger](gap-withheld-funded-premiums.md).
 
-**Cost.** Such an event must be refunded first, even if the issuer can pay for both.
+**Cost.** A scan of all accounts for each such event.
 
 **Open.** An event whose tickets have entries only in a gap is not counted, since no read of the ledger lists an issuer's events.
 The alternative is to pay no premium from any index with a gap, which is permanent.

@@ -15,10 +15,18 @@ pub fn escape_controls(text: &str) -> String {
 }
 
 /// Also puts an apostrophe before text that a spreadsheet would evaluate as a formula.
+/// One whose delimiter is `;` can start a cell after each semicolon or newline, even within quotes.
 pub fn escape_cell(text: &str) -> String {
-    let is_formula =
-        text.starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠']) && text.parse::<i128>().is_err();
-    format!("{}{}", if is_formula { "'" } else { "" }, escape_controls(text))
+    let mut escaped = String::with_capacity(text.len());
+    for cell in text.split_inclusive([';', '\n']) {
+        if cell.trim_start_matches('"').starts_with(['=', '+', '-', '@', '＝', '＋', '－', '＠'])
+            && cell.parse::<i128>().is_err()
+        {
+            escaped.push('\'');
+        }
+        escaped += &escape_controls(cell);
+    }
+    escaped
 }
 
 #[cfg(test)]
@@ -32,6 +40,9 @@ mod tests {
             ("-2+3", "'-2+3"),
             ("@SUM(A1)", "'@SUM(A1)"),
             ("+15550100", "+15550100"),
+            ("a;=1+1;", "a;'=1+1;"),
+            ("a\n@b;\"=1", "a\n'@b;'\"=1"),
+            ("-1;b;-2", "'-1;b;-2"),
             ("Zoë", "Zoë"),
             ("\u{1b}[2Ja\u{9b}\r\u{202e}", "\\u001b[2Ja\\u009b\\u000d\\u202e"),
         ];

@@ -71,10 +71,7 @@ fn find_similar_names(names: &IndexSet<String>) -> Option<(&String, &String)> {
 }
 
 fn write_balances(path: &Path, names: &IndexSet<String>, balances: &[Amount], decimals: u8) -> Result<()> {
-    // A spreadsheet whose delimiter is `;` would evaluate a formula after it in an unquoted name.
-    let has_semicolon = names.iter().any(|name| name.contains(';'));
-    let quote_style = if has_semicolon { csv::QuoteStyle::NonNumeric } else { csv::QuoteStyle::Necessary };
-    let mut writer = csv::WriterBuilder::new().quote_style(quote_style).from_writer(Vec::new());
+    let mut writer = csv::Writer::from_writer(Vec::new());
     writer.write_record(["account", "balance"])?;
     for (name, balance) in names.iter().zip(balances) {
         writer.write_record([escape_cell(name), format_amount(*balance, decimals)])?;
@@ -121,17 +118,4 @@ pub fn run(arguments: Arguments) -> Result<()> {
         output_path.display()
     ))?;
     Ok(())
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn formula_after_a_semicolon_stays_in_its_cell() {
-        let directory = tempfile::tempdir().unwrap();
-        let path = directory.path().join("balances.csv");
-        write_balances(&path, &IndexSet::from(["a;=1+1;".to_owned()]), &[5], 0).unwrap();
-        assert_eq!(std::fs::read_to_string(path).unwrap().lines().nth(1), Some("\"a;=1+1;\",5"));
-    }
 }

@@ -599,7 +599,12 @@ fn ticket_without_an_indexed_entry_is_refunded() {
 
 /// Event 1 sells 5 tickets at 100. The gap starts after `indexed_sale_count` sales, and with `is_refund_skipped` it has
 /// all refunds. The ticket of event 2 has a face price of 100 and a premium of 500.
-fn assert_premium_leaves_face_prices_after_a_gap(indexed_sale_count: u32, is_refund_skipped: bool) {
+/// With `resale_cap`, event 1 has the policy `resale_price`, so the index cannot refund it.
+fn assert_premium_leaves_face_prices_after_a_gap(
+    indexed_sale_count: u32,
+    is_refund_skipped: bool,
+    resale_cap: Option<u64>,
+) {
     let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
     let shell = Shell(directory.path());
     let _localnet = Background::start_localnet(shell.0, &["--shards", "1", "--no-planner", "--no-indexer"]);
@@ -615,7 +620,13 @@ fn assert_premium_leaves_face_prices_after_a_gap(indexed_sale_count: u32, is_ref
         shell.run(&format!("transfer --from treasury --to promoter --amount {amount}"));
     };
     let buy_ticket = |_| _ = shell.run("ticket buy promoter/1 --from carol --max-total 100");
-    shell.run("ticket issue --from promoter --event 1 --count 5 --price 100");
+    let issue = "ticket issue --from promoter --event 1 --count 5 --price 100";
+    if let Some(resale_cap) = resale_cap {
+        shell.run(&format!("{issue} --resale-cap {resale_cap}"));
+        shell.run("ticket set-rules --from promoter --event 1 --refund-policy resale-price");
+    } else {
+        shell.run(issue);
+    }
     (0..indexed_sale_count).for_each(buy_ticket);
     let first_missing_height = read_next_height();
     (indexed_sale_count..5).for_each(buy_ticket);
@@ -631,7 +642,8 @@ fn assert_premium_leaves_face_prices_after_a_gap(indexed_sale_count: u32, is_ref
     shell.run("ticket list promoter/2/1 --from alice --price 600");
     shell.run("ticket buy promoter/2 --from bob --seller alice --seats 1 --max-total 600");
     shell.run("ticket cancel-event --from promoter --event 2");
-    fund_promoter(if is_refund_skipped { 600 } else { 1099 });
+    let needed_amount = 600 + 5 * resale_cap.unwrap_or(100);
+    fund_promoter(if is_refund_skipped { 600 } else { needed_amount - 1 });
 
     let location = DatabaseLocation::Sqlite(shell.0.join("mojave-network/index.sqlite"));
     let (source, writer) =
@@ -642,29 +654,37 @@ fn assert_premium_leaves_face_prices_after_a_gap(indexed_sale_count: u32, is_ref
         let output = create_command(shell.0, &split_words(&refunds[1])).output().unwrap();
         assert_eq!(shell.get_balance("bob"), 400, "the premium has used the face prices of event 1");
         let error = String::from_utf8_lossy(&output.stderr);
-        assert!(error.contains("5 unpaid tickets of the cancelled event 1"), "{error}");
-        shell.run(&refunds[0]);
-        fund_promoter(600);
+        assert!(error.contains(&format!("an available balance of {needed_amount},")), "{error}");
+        fund_promoter(needed_amount);
     }
     shell.run(&refunds[1]);
-    assert_eq!(["bob", "carol", "promoter"].map(|name| shell.get_balance(name)), [1000, 1000, 0]);
+    assert_eq!(shell.get_balance("bob"), 1000);
+    if resale_cap.is_none() {
+        shell.run(&refunds[0]);
+        assert_eq!(["carol", "promoter"].map(|name| shell.get_balance(name)), [1000, 0]);
+    }
+}
+
+#[test]
+fn premium_is_paid_if_funds_cover_the_resale_caps_of_skipped_sales() {
+    assert_premium_leaves_face_prices_after_a_gap(1, false, Some(300));
 }
 
 #[test]
 fn premium_leaves_the_face_prices_of_skipped_sales() {
-    assert_premium_leaves_face_prices_after_a_gap(1, false);
+    assert_premium_leaves_face_prices_after_a_gap(1, false, None);
 }
 
 #[test]
 fn premium_needs_no_funds_for_skipped_refunds() {
-    assert_premium_leaves_face_prices_after_a_gap(5, true);
+    assert_premium_leaves_face_prices_after_a_gap(5, true, None);
 }
 
 /// The bug is open: `journal/gap-misled-check-of-funds.md`.
 #[test]
 #[should_panic(expected = "the premium has used the face prices of event 1")]
 fn premium_leaves_the_face_prices_of_an_event_with_only_skipped_sales() {
-    assert_premium_leaves_face_prices_after_a_gap(0, false);
+    assert_premium_leaves_face_prices_after_a_gap(0, false, None);
 }
 
 /// The bug is open: `journal/unrelated-shard-blocks-refund.md`.

@@ -1,6 +1,6 @@
 //! Finds the holders of an event among all accounts of the ledger, for an index whose gaps may hide a holder or a face price.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use mojave_client::{Client, ClientError, Pending};
 use mojave_indexer::{Holding, HoldingState};
@@ -37,20 +37,40 @@ pub fn find_next_page(page: &[Ticket], event: EventId) -> Option<TicketId> {
     page.get(usize::from(MAX_PAGE_SIZE) - 1).map(|last| last.id).filter(|last| last.event == event)
 }
 
-/// Returns the number of tickets of `event` that are sold and not void. `state` is its row in the ledger.
-pub fn count_unpaid_tickets(client: &Client, event: EventId, state: &Event) -> Result<u64, ClientError> {
-    let mut unpaid_count = count_seats(&state.ranges) - state.unsold_count;
-    let mut after = None;
+fn read_void_seats(client: &Client, event: EventId) -> Result<BTreeSet<u32>, ClientError> {
+    let (mut seats, mut after) = (BTreeSet::new(), None);
     loop {
         let page = read_ticket_page(client, event.issuer, event, after).wait()?;
         let void_tickets =
             page.iter().filter(|ticket| ticket.id.event == event && ticket.state == TicketState::Void);
-        unpaid_count = unpaid_count.saturating_sub(void_tickets.count() as u64);
+        seats.extend(void_tickets.map(|ticket| ticket.id.seat));
         after = find_next_page(&page, event);
         if after.is_none() {
-            return Ok(unpaid_count);
+            return Ok(seats);
         }
     }
+}
+
+fn count_sold_seats(state: &Event) -> u64 {
+    count_seats(&state.ranges) - state.unsold_count
+}
+
+/// Returns the number of tickets of `event` that are sold and not void. `state` is its row in the ledger.
+pub fn count_unpaid_tickets(client: &Client, event: EventId, state: &Event) -> Result<u64, ClientError> {
+    Ok(count_sold_seats(state).saturating_sub(read_void_seats(client, event)?.len() as u64))
+}
+
+/// Returns every sold ticket of the cancelled `event` that is not void, or `None` if the scan has missed one because it
+/// was in transit or a read failed. `state` is its row in the ledger.
+pub fn read_unpaid_tickets(
+    client: &Client,
+    event: EventId,
+    state: &Event,
+) -> Result<Option<Vec<Holding>>, ClientError> {
+    let (mut holdings, _) = read_ledger_holdings(client, event);
+    let void_seats = read_void_seats(client, event)?;
+    holdings.retain(|holding| !void_seats.contains(&holding.seat));
+    Ok(((holdings.len() + void_seats.len()) as u64 >= count_sold_seats(state)).then_some(holdings))
 }
 
 /// Reads every page of each of `keys`. `accept_page` returns the `after` of the next one. Returns the errors of failed

@@ -3,7 +3,7 @@
 //! Two accounts can trade a ticket at any price up to its cap. So a premium needs a limit that the issuer has chosen, and
 //! must not use the money that other holders are owed.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -11,7 +11,7 @@ use mojave_indexer::{Holding, HoldingState, IndexReader};
 use mojave_types::{Amount, Answer, EventId, MAX_PAGE_SIZE, Query, RefundPolicy, SeatRange};
 
 use super::final_prices::count_seats;
-use super::ledger_holdings::count_unpaid_tickets;
+use super::ledger_holdings::{count_unpaid_tickets, read_unpaid_tickets};
 use super::open_recalls::OpenRecalls;
 use crate::commands::funds::read_funds;
 use crate::commands::index_wait::{poll_until, wait_for_block};
@@ -42,6 +42,12 @@ pub fn list_outstanding_tickets(index: &IndexReader, event: EventId) -> Result<V
         holdings.extend(page.holdings.iter().filter(|holding| holding.state != HoldingState::Returned));
     }
     Ok(holdings)
+}
+
+/// `ranges` are in ascending order of seats.
+fn find_resale_cap(ranges: &[SeatRange], seat: u32) -> Option<Amount> {
+    let range = ranges[..ranges.partition_point(|range| range.first_seat <= seat)].last()?;
+    (range.terms.resale_cap < Amount::MAX).then_some(range.terms.resale_cap)
 }
 
 impl Premiums {
@@ -76,7 +82,8 @@ impl Premiums {
         if premium_count == 0 {
             return Ok(premiums);
         }
-        let mut cancelled_events = vec![event];
+        let timeout = Duration::from_micros(session.client.get_timeout());
+        let (mut cancelled_events, mut ledger_holdings) = (vec![event], Vec::new());
         for other in index.list_sold_events(event.issuer)?.into_iter().filter(|other| *other != event) {
             let select = |answer| if let Answer::Event(state) = answer { state } else { None };
             let state = session.client.read_with(Query::Event(other), select).wait()?;
@@ -85,19 +92,38 @@ impl Premiums {
             }
             if index.has_complete_history(other, count_seats(&state.ranges))? {
                 cancelled_events.push(other);
-            } else if let unpaid_count @ 1.. = count_unpaid_tickets(&session.client, other, &state)? {
-                premiums.withhold_all(premium_count, format!(
-                    "The index has skipped blocks that may have changed the {unpaid_count} unpaid tickets of the cancelled \
-                         event {}, so the issuer's funds cannot be checked, and no premium was paid. Refund that event \
-                         first, or pass a --database without gaps.",
-                    other.number
-                ));
-                return Ok(premiums);
+            } else if count_unpaid_tickets(&session.client, other, &state)? > 0 {
+                // `state.ranges` give no upper bound, since `UpdateSeats` can lower a face price after a sale.
+                let mut holdings = None;
+                poll_until(timeout, || {
+                    holdings = read_unpaid_tickets(&session.client, other, &state)?;
+                    Ok(holdings.is_some())
+                })?;
+                let Some(mut holdings) = holdings else {
+                    premiums.withhold_all(premium_count, format!(
+                        "The index has skipped blocks, and no scan of the ledger found all unpaid tickets of the cancelled \
+                         event {} within {timeout:?}, so no premium was paid. Check that every shard answers.",
+                        other.number
+                    ));
+                    return Ok(premiums);
+                };
+                // The ledger has no resale prices, so each counts as the highest refund without `--max-refund`.
+                for holding in &mut holdings {
+                    holding.resale_price = find_resale_cap(&state.ranges, holding.seat)
+                        .unwrap_or(holding.face_price.saturating_mul(MAX_UNCONFIRMED_MULTIPLE));
+                }
+                ledger_holdings.push((other, holdings));
             }
         }
-        let (timeout, mut amounts) = (Duration::from_micros(session.client.get_timeout()), None);
+        let mut amounts = None;
         poll_until(timeout, || {
-            amounts = premiums.read_needed_and_available(session, index, event, &cancelled_events)?;
+            amounts = premiums.read_needed_and_available(
+                session,
+                index,
+                event,
+                &cancelled_events,
+                &ledger_holdings,
+            )?;
             Ok(amounts.is_some())
         })?;
         let (needed_amount, available_balance) = amounts.with_context(|| {
@@ -122,6 +148,7 @@ impl Premiums {
     /// Returns what the issuer of `refunded` owes and its available balance, after one block. It owes the face prices of
     /// `cancelled_events`, without those that their escrows pay, and these premiums. The highest premiums of the
     /// events with lower numbers count too, so that of two concurrent runs one counts the premiums of both.
+    /// The events of `ledger_holdings` count likewise, without credit for recalls, whose entries may be in a gap.
     /// Returns `None` if a move of the issuer's bucket requires another read.
     fn read_needed_and_available(
         &self,
@@ -129,6 +156,7 @@ impl Premiums {
         index: &IndexReader,
         refunded: EventId,
         cancelled_events: &[EventId],
+        ledger_holdings: &[(EventId, Vec<Holding>)],
     ) -> Result<Option<(u128, Amount)>> {
         let (mut events, mut tickets) = (Vec::new(), Vec::new());
         for &event in cancelled_events {
@@ -137,14 +165,22 @@ impl Premiums {
             let holdings = list_outstanding_tickets(index, event)?;
             if !holdings.is_empty() {
                 events.push(event);
-                tickets.push((holdings, recalls));
+                tickets.push((holdings, Some(recalls)));
             }
+        }
+        for (event, holdings) in ledger_holdings {
+            events.push(*event);
+            tickets.push((holdings.clone(), None));
         }
         let funds = read_funds(&session.client, refunded.issuer, &events)?;
         wait_for_block(&session.client, index, funds.shard, funds.height).context("nothing was refunded")?;
         let mut needed_amount = 0;
         for ((event, sale), (holdings, recalls)) in events.into_iter().zip(&funds.sales).zip(tickets) {
-            let Some(paid_seats) = recalls.read_paid_seats(index, event, &funds)? else { return Ok(None) };
+            let paid_seats = match recalls {
+                Some(recalls) => recalls.read_paid_seats(index, event, &funds)?,
+                None => Some(BTreeMap::new()),
+            };
+            let Some(paid_seats) = paid_seats else { return Ok(None) };
             let mut face_total = 0_u128;
             for holding in &holdings {
                 let premium = if event == refunded {
@@ -165,9 +201,8 @@ impl Premiums {
 
     /// Returns `None` if the ticket must not be recalled now, since no later run could add its premium.
     pub fn find_premium(&self, &Holding { seat, face_price, resale_price, .. }: &Holding) -> Option<Amount> {
-        let ranges = &self.ranges[..self.ranges.partition_point(|range| range.first_seat <= seat)];
         let is_confirmed = self.max_refund.is_some()
-            || ranges.last().is_some_and(|range| range.terms.resale_cap < Amount::MAX)
+            || find_resale_cap(&self.ranges, seat).is_some()
             || resale_price <= face_price.saturating_mul(MAX_UNCONFIRMED_MULTIPLE);
         let premium = resale_price.min(self.max_refund.unwrap_or(Amount::MAX)).saturating_sub(face_price);
         (premium == 0 || is_confirmed && self.funded_seats.contains(&seat)).then_some(premium)
