@@ -30,7 +30,7 @@ const IDLE_WAIT: Duration = Duration::from_secs(1);
 /// Each validator searches the archive for a block that it lacks, so the wait at a gap doubles up to this.
 const MAX_GAP_WAIT: Duration = Duration::from_secs(300);
 /// The client reports a gap only after 2f+1 replies. It is also one if no block arrives for this long, while f+1 validators
-/// report that their unarchived blocks start later, or a snapshot has it.
+/// report that their unarchived blocks start later, or while a snapshot has it and any validator is reachable.
 const GAP_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub struct BlockFollower {
@@ -115,6 +115,7 @@ impl BlockFollower {
         if self.get_snapshot_height() >= gap_height {
             // A restore reads uncertified blocks only after an archived one, so the snapshot's last block is tried first.
             self.set_resume_height(self.get_snapshot_height().max(gap_height.saturating_add(1)));
+            self.context.lock_skipped_heights().push(gap_height);
             return Ok(());
         }
         self.context.has_repaired.store(false, Ordering::Relaxed);
@@ -217,7 +218,8 @@ impl BlockFollower {
             };
             let is_waiting = is_idle && page.is_empty();
             let is_behind = self.context.unarchived_height.load(Ordering::Relaxed) > next_height.0
-                || self.get_snapshot_height() >= next_height;
+                || self.get_snapshot_height() >= next_height
+                    && self.context.has_reachable_validator.load(Ordering::Relaxed);
             if is_waiting && is_behind {
                 download_result = (gap_deadline <= Instant::now()).then_some(Ok(()));
                 continue;

@@ -90,6 +90,7 @@ fn prepare_backlog_round(
         heights.sort_unstable();
         let unarchived_height = heights.iter().nth_back(weak_quorum - 1).map_or(0, |height| height.0);
         context.unarchived_height.store(unarchived_height, Ordering::Relaxed);
+        context.has_reachable_validator.store(!backlogs.is_empty(), Ordering::Relaxed);
         committee.confirm_start(|| context.archive.record_start())?;
         // One failure must not block the other work.
         (uncertified.run_round(&mut committee))

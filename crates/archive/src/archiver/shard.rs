@@ -1,7 +1,7 @@
 //! What the threads of a shard share.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use anyhow::Result;
 use mojave_monitor::ServiceStatus;
@@ -25,6 +25,10 @@ pub struct ShardContext {
     pub next_height: AtomicU64,
     /// The unarchived blocks of f+1 validators start at this height or above, by their last backlogs.
     pub unarchived_height: AtomicU64,
+    /// Whether any validator has answered the last request for backlogs.
+    pub has_reachable_validator: AtomicBool,
+    /// The first height of each gap that the follower has skipped, until repairs take it over.
+    skipped_heights: Mutex<Vec<Height>>,
     /// Set by a repair. It ends the follower's wait at a gap.
     pub has_repaired: AtomicBool,
     /// Set before the process exits. The follower then stores its blocks at once.
@@ -51,6 +55,8 @@ impl ShardContext {
             repair_end_height: 0.into(),
             next_height: 0.into(),
             unarchived_height: 0.into(),
+            has_reachable_validator: false.into(),
+            skipped_heights: Mutex::default(),
             has_repaired: false.into(),
             is_stopping: false.into(),
             has_recorded_restores,
@@ -69,6 +75,10 @@ impl ShardContext {
     pub fn count_gaps(&self, gap_count: u64) {
         let help = "Times that no validator had the next block.";
         self.status.add_count("gaps", help, vec![("shard", self.shard.to_string())], gap_count);
+    }
+
+    pub fn lock_skipped_heights(&self) -> MutexGuard<'_, Vec<Height>> {
+        self.skipped_heights.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn get_network(&self) -> &Arc<Network> {

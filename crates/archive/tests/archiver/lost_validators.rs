@@ -121,3 +121,18 @@ fn confirmed_blocks_after_the_snapshot_are_stored_again_after_a_gap() {
         assert_eq!(first_height + blocks.len() as u64, LAST_HEIGHT + 1);
     }
 }
+
+#[test]
+fn skipped_blocks_are_stored_once_a_validator_has_them() {
+    let (directory, (mut committee, network)) = (TempDir::new().unwrap(), MockCommittee::start());
+    let (archive, _) = start_archiver(&directory, network);
+    committee.wait_for_follower();
+    let header = decode::<CertifiedBlock>(&committee.blocks[5]).unwrap().certificate.header;
+    let credential = ClientCredential { secret_key: derive_key("operator"), signed: None };
+    archive.create_snapshot(vec![header]).finish(&credential).unwrap();
+    committee.serve_until([5, 10], "the blocks after the gap are stored", || has_last_block(&archive));
+    // No backlog names a height in the gap.
+    committee.serve_until([1, 10], "the gap is filled", || {
+        archive.find_next_segment(SHARD, Height(0)).unwrap() == Some(Height(1))
+    });
+}
