@@ -165,8 +165,27 @@ impl Archive {
     }
 
     /// Returns the newest finished snapshot of any signer that no restore has discarded.
-    pub fn find_newest_snapshot(&self) -> Result<Option<Snapshot>> {
+    pub(crate) fn find_newest_snapshot(&self) -> Result<Option<Snapshot>> {
         self.search_snapshots(&[], &mut Vec::new())
+    }
+
+    /// Returns the headers of all snapshots from `min_time_ms` on that no restore has discarded, and the newest time from
+    /// then on that has a damaged manifest.
+    pub fn list_snapshot_headers(&self, min_time_ms: u64) -> Result<(Vec<BlockHeader>, Option<u64>)> {
+        let (mut headers, mut damaged_time_ms) = (Vec::new(), None);
+        for time_ms in self.list_snapshot_times()?.into_iter().filter(|time_ms| *time_ms >= min_time_ms) {
+            let mut damaged_manifests = Vec::new();
+            let snapshots = self.search_manifests(time_ms, &mut damaged_manifests, |confirmed| {
+                !self.is_snapshot_discarded(&confirmed.value)
+            })?;
+            headers.extend(snapshots.into_iter().flat_map(|snapshot| snapshot.headers));
+            damaged_time_ms = damaged_time_ms.max(damaged_manifests.first().map(|_| time_ms));
+        }
+        Ok((headers, damaged_time_ms))
+    }
+
+    fn is_snapshot_discarded(&self, snapshot: &Snapshot) -> bool {
+        snapshot.headers.iter().any(|header| self.objects.network.is_discarded(header))
     }
 
     /// Like [`Self::find_newest_snapshot`], but skips a snapshot with any of `lost_parts`.
@@ -177,7 +196,7 @@ impl Archive {
         damaged_manifests: &mut Vec<DamagedObject>,
     ) -> Result<Option<Snapshot>> {
         let is_kept = |confirmed: &Confirmed<Snapshot>| {
-            !confirmed.value.headers.iter().any(|header| self.objects.network.is_discarded(header))
+            !self.is_snapshot_discarded(&confirmed.value)
                 && !confirmed.value.list_parts().iter().any(|part| lost_parts.contains(part))
         };
         let find_newest =

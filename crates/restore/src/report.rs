@@ -151,7 +151,7 @@ pub fn build_report(
     directory: &HostDirectory,
     (archive, archived_generation): (&Archive, usize),
     network: &Network,
-    (replay, start): (&Replay, ReplayStart),
+    (replay, mut start): (&Replay, ReplayStart),
     survivors: &Survivors,
 ) -> Result<Report> {
     let generation = network.get_generation();
@@ -162,19 +162,35 @@ pub fn build_report(
     let mut list = RequestList { file: create_file("discarded"), request_count: 0, receipt_count: 0 };
     let (required_intact_count, mut shards) = (network.committee_size.weak_quorum(), Vec::new());
     // A snapshot that the replay could not use still shows that its blocks have existed.
-    let snapshot_headers =
-        archive.find_newest_snapshot()?.map(|snapshot| snapshot.headers).unwrap_or_default();
+    let min_time_ms = network.shards().map(|shard| replay.get_header(shard).ledger_time_ms).min();
+    let (snapshot_headers, damaged_time_ms) = archive.list_snapshot_headers(min_time_ms.unwrap_or(0))?;
+    let mut presumed_block_count = 0;
     for shard in network.shards() {
         let kept = replay.get_header(shard);
-        let snapshot_height = snapshot_headers.get(shard.index()).map_or(Height(0), |header| header.height);
+        let snapshot_height = snapshot_headers
+            .iter()
+            .filter(|header| header.shard == shard)
+            .map(|header| header.height)
+            .max()
+            .unwrap_or_default();
         let (archived_height, unreadable_height) = list.add_requests(archive, kept, snapshot_height)?;
         let intact_validators = survivors.list_intact_validators(shard);
+        let known_height = survivors.find_last_height(kept, archived_generation).max(archived_height);
+        if let Some(time_ms) = damaged_time_ms.filter(|time_ms| *time_ms > kept.ledger_time_ms)
+            && known_height == kept.height
+        {
+            presumed_block_count += 1;
+            start.snapshot_errors.push(format!(
+                "snapshot {time_ms} has a damaged manifest, and may have had blocks of shard {shard} after {known_height}; \
+                 they count as 1 discarded block"
+            ));
+        }
         shards.push(ShardReport {
             shard,
             height: kept.height,
             ledger_time_ms: kept.ledger_time_ms,
             archived_height,
-            known_height: survivors.find_last_height(kept, archived_generation).max(archived_height),
+            known_height,
             unreadable_height,
             may_have_later_blocks: intact_validators.len() < required_intact_count,
             intact_validators,
@@ -195,7 +211,7 @@ pub fn build_report(
         discarded_block_count: shards
             .iter()
             .map(|shard| shard.known_height - shard.height)
-            .fold(0, u64::saturating_add),
+            .fold(presumed_block_count, u64::saturating_add),
         shards,
         discarded_request_count: list.request_count,
         discarded_receipt_count: list.receipt_count,

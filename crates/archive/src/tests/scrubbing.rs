@@ -122,3 +122,16 @@ fn snapshot_lag_is_reported_although_the_next_blocks_are_lost() {
     scrubber.check_snapshot().unwrap();
     assert!(read_metric(&status, "snapshot_lag_seconds") > 0);
 }
+
+#[test]
+fn headers_of_older_snapshots_are_listed() {
+    let fixture = Fixture::new();
+    let credential = create_credential(&fixture.network, "operator", true);
+    for (ledger_time_ms, height) in [(1, 2), (2, 10), (3, 5)] {
+        let header = BlockHeader { height: Height(height), ledger_time_ms, ..Default::default() };
+        fixture.archive.create_snapshot(vec![header]).finish(&credential).unwrap();
+    }
+    let (headers, damaged_time_ms) = fixture.archive.list_snapshot_headers(2).unwrap();
+    assert_eq!(Vec::from_iter(headers.iter().map(|header| header.height.0)), [5, 10]);
+    assert_eq!(damaged_time_ms, None);
+}

@@ -205,3 +205,21 @@ fn blocks_that_only_an_unusable_snapshot_has_are_not_discarded_without_consent()
     fixture.deployment.assert_command_fails(&format!("{RESTORE} h1 {signer_option}"), "block 1 is missing");
     fixture.restore_hosts(1..=1, &format!("{signer_option} --max-discarded-blocks 1000"));
 }
+
+#[test]
+fn blocks_of_a_damaged_manifest_are_not_discarded_without_consent() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_with_wallets();
+    fixture.settle_transfer(0, 1);
+    fixture.wait_until_archived();
+    Shell(&fixture.get_path("")).run(&format!("{SNAPSHOT} --archive storage/bucket/ledger"));
+    fixture.hosts.drain(..).for_each(HostProcess::stop_gracefully);
+    fixture.archiver = None;
+    fixture.delete_data(1, "");
+    (0..2).flat_map(|shard| fixture.list_segments(shard)).for_each(|path| fs::remove_file(path).unwrap());
+    let paths = list_files(&fixture.get_path("storage"));
+    fs::write(paths.iter().find(|path| path.parent().unwrap().ends_with("manifest")).unwrap(), "damaged")
+        .unwrap();
+    fixture.deployment.assert_command_fails(&format!("{RESTORE} h1"), "has a damaged manifest");
+    fixture.restore_hosts(1..=1, "--max-discarded-blocks 1000");
+}
