@@ -122,17 +122,44 @@ fn confirmed_blocks_after_the_snapshot_are_stored_again_after_a_gap() {
     }
 }
 
-#[test]
-fn skipped_blocks_are_stored_once_a_validator_has_them() {
-    let (directory, (mut committee, network)) = (TempDir::new().unwrap(), MockCommittee::start());
-    let (archive, _) = start_archiver(&directory, network);
+/// Starts an archiver, and makes it skip blocks 1 to 5, which a snapshot covers and no backlog names.
+fn create_skipped_gap(directory: &TempDir, committee: &mut MockCommittee, network: Arc<Network>) -> Archive {
+    let (archive, _) = start_archiver(directory, network);
     committee.wait_for_follower();
     let header = decode::<CertifiedBlock>(&committee.blocks[5]).unwrap().certificate.header;
     let credential = ClientCredential { secret_key: derive_key("operator"), signed: None };
     archive.create_snapshot(vec![header]).finish(&credential).unwrap();
     committee.serve_until([5, 10], "the blocks after the gap are stored", || has_last_block(&archive));
-    // No backlog names a height in the gap.
-    committee.serve_until([1, 10], "the gap is filled", || {
-        archive.find_next_segment(SHARD, Height(0)).unwrap() == Some(Height(1))
-    });
+    archive
+}
+
+fn has_first_block(archive: &Archive) -> bool {
+    archive.find_next_segment(SHARD, Height(0)).is_ok_and(|height| height == Some(Height(1)))
+}
+
+#[test]
+fn skipped_blocks_are_stored_once_a_validator_has_them() {
+    let (directory, (mut committee, network)) = (TempDir::new().unwrap(), MockCommittee::start());
+    let archive = create_skipped_gap(&directory, &mut committee, network);
+    committee.serve_until([1, 10], "the gap is filled", || has_first_block(&archive));
+}
+
+/// The bug is open: `journal/restarted-archiver-does-not-retry-gap.md`.
+#[test]
+#[should_panic(expected = "the gap is not retried")]
+fn skipped_blocks_are_stored_after_a_restart_of_the_archiver() {
+    let (directory, (mut committee, network)) = (TempDir::new().unwrap(), MockCommittee::start());
+    create_skipped_gap(&directory, &mut committee, network.clone());
+    // The first archiver's threads cannot be stopped, so the second one gets its objects in another directory.
+    let (second_directory, network_id) = (TempDir::new().unwrap(), network.id.to_string());
+    let [source, destination] = [&directory, &second_directory].map(|parent| parent.path().join(&network_id));
+    fs::create_dir(&destination).unwrap();
+    for name in ["segments", "snapshots"] {
+        fs::rename(source.join(name), destination.join(name)).unwrap();
+    }
+    let (archive, _) = start_archiver(&second_directory, network);
+    committee.serve_until([1, 10], "the second archiver has started", || has_last_block(&archive));
+    let deadline = Instant::now() + Duration::from_secs(30);
+    committee.serve_until([1, 10], "the deadline", || has_first_block(&archive) || deadline < Instant::now());
+    assert!(has_first_block(&archive), "the gap is not retried");
 }
