@@ -107,7 +107,8 @@ fn is_identifier(cell: &str) -> bool {
     let has_short_group =
         cell.split(|character| !is_digit(character)).any(|group| matches!(group.len(), 1 | 2));
     let may_be_date = cell.starts_with(is_digit) && has_short_group;
-    let has_digit_in_each_word = cell.split_whitespace().all(|word| word.contains(is_digit));
+    let has_digit_in_each_word =
+        !cell.is_empty() && cell.split_whitespace().all(|word| word.contains(is_digit));
     cell.is_ascii() && has_digit_in_each_word && !cell.contains(char::is_lowercase) && !may_be_date
 }
 

@@ -266,6 +266,7 @@ fn row_that_may_omit_an_inner_cell_is_refused_without_a_numeric_row_to_compare()
         "to;note;amount\na;12;2\nb;2;500",
         "to,name,note,amount\na,Ann,,2",
         "to,unit,amount\na,1,2\nb,2,500\nc,3B,500",
+        "to,unit,amount\na,1,2\nb,2,500\nc,3B,500\nd,4,1250\ne,5,80.50",
     ];
     for text in valid_files {
         assert_eq!(parse_payouts(text.as_bytes()).expect(text)[0], ("a".to_owned(), 200), "{text}");
@@ -348,7 +349,7 @@ fn column_with_few_text_cells_is_numeric() {
 
 #[test]
 fn text_without_lowercase_letters_is_not_an_identifier() {
-    for note in ["SALARY JAN 2027", "給与 2027年1月", "工资1月", "راتب يناير 2027", "Q1 BONUS"]
+    for note in ["SALARY JAN 2027", "給与 2027年1月", "工资1月", "راتب يناير 2027", "Q1 BONUS", ""]
     {
         let text = format!("to,note,amount\na,{note},700\nb,1250,50");
         assert_eq!(list_refused_lines(&text, 2), [3], "{text}");

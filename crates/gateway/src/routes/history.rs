@@ -276,26 +276,27 @@ pub async fn wait_for_changes(
                 None => index.list_changes(cursor, limit),
             })
             .await?;
-        if page.entries.is_empty() {
-            services.require_current_index(&page.shards).await?;
-        }
-        Ok::<_, ApiError>(page)
+        // A lag is the inner error: it concerns only empty pages, so it must not end other calls.
+        Ok::<_, ApiError>(match page.entries.is_empty() {
+            true => services.require_current_index(&page.shards).await.map(|()| page),
+            false => Ok(page),
+        })
     };
     if duration.is_zero() {
-        return Ok(Json(read_page().await?.into()));
+        return Ok(Json(read_page().await??.into()));
     }
     let light_slot = services.light_long_polls.try_acquire_slot(caller);
     let page = services.long_polls[usize::from(light_slot.is_none())]
         .repeat_query(
             Instant::now() + duration,
             read_page,
-            |page| page.entries.is_empty(),
+            |page| page.as_ref().is_ok_and(|page| page.entries.is_empty()),
             ApiError::is_unavailable,
         )
         .await?
         .ok_or_else(|| {
             ApiError::new(Code::Unavailable, "the index has no connection left for calls with wait_ms")
-        })?;
+        })??;
     Ok(Json(page.into()))
 }
 
