@@ -7,6 +7,7 @@
 **Cause.** Hung queries held the [slots of waiting calls](long-polls-blocked-history.md), and a call without a slot returned its last page at the deadline.
 
 **Fix.** When a query is `unavailable`, all waiting calls repeat theirs without a slot. Those without a first result fail at once; the tester of this fix showed that they had waited up to 30 s.
+A lagging index does not count, because it then failed calls that had entries. No test in the project shows that.
 
 **Cost.** One transient failure can end many waiting calls as `unavailable`.
 

@@ -28,3 +28,5 @@ Four hours beside one `n/a` have the same shape as four split amounts beside one
 `split_amount_after_an_omitted_text_cell_is_refused` and `identifiers_and_text_with_digits_before_the_amount_are_read` cover the joined amount.
 `column_with_few_text_cells_is_numeric` and `text_without_lowercase_letters_is_not_an_identifier` cover the regressions.
 `row_that_omits_a_numeric_cell_and_splits_its_amount_is_refused` is expected to fail.
+
+**Further cost.** `4713,50` beside references such as `PO 4711` needs quotes.

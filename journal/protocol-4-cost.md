@@ -3,16 +3,16 @@
 `mojave bench workloads/on-sale.toml` ran three times per commit, alternating, on an AMD EPYC with 32 vCPUs, no AVX-512 IFMA, 128 GiB and one virtual disk, which all 160 validators share.
 Every check passed, and no request was unresolved. Each cell has the median and the range.
 
-| With `--rate-scale 0.5` | `b705c03` | `17db06a` |
+| With `--rate-scale 0.5` | `b705c03` | `d1d98c8` |
 |---|---|---|
-| Worst-window p99, ms | 706 (606 to 809) | 1,209 (961 to 1,302) |
-| Overall p99, ms | 598 (583 to 703) | 830 (813 to 863) |
-| p50 of a transfer, ms | 351 (345 to 369) | 455 (450 to 465) |
-| p50 of a purchase, ms | 509 (505 to 540) | 686 (680 to 687) |
-| Validator CPU time per request, µs | 669 (669 to 670) | 715 (710 to 721) |
-| Disk writes, GB | 43.8 (43.1 to 44.0) | 50.7 (50.1 to 50.8) |
+| Worst-window p99, ms | 887 (748 to 1,068) | 1,237 (1,226 to 1,362) |
+| Overall p99, ms | 630 (626 to 634) | 851 (849 to 921) |
+| p50 of a transfer, ms | 355 (354 to 368) | 456 (449 to 458) |
+| p50 of a purchase, ms | 517 (512 to 524) | 692 (671 to 692) |
+| Validator CPU time per request, µs | 683 (671 to 687) | 721 (720 to 726) |
+| Disk writes, GB | 43.6 (43.3 to 43.7) | 50.7 (50.6 to 51.0) |
 
-The latencies part about 20 s after two validators per committee start to withhold, when the [prepare phase](lagging-survivor-loses-blocks.md) is due. The worst windows of `17db06a` had an I/O pressure of about 60 to 70%.
+The latencies part about 20 s after two validators per committee start to withhold, when the [prepare phase](lagging-survivor-loses-blocks.md) is due. The worst windows of `d1d98c8` had an I/O pressure of 57 to 75%.
 
 | At the full rate, which saturates the machine | `b705c03` | `6e798aa`, before the prepare phase |
 |---|---|---|
@@ -24,3 +24,12 @@ The latencies part about 20 s after two validators per committee start to withho
 | Peak size on disk, GB | 45 (45 to 45) | 54 (51 to 57) |
 
 No fix was isolated. The further writes are those of [storing every block](restarted-survivor-loses-blocks.md).
+
+`d1d98c8` also ran these once each, with a passed check and nothing unresolved:
+
+| Workload | Worst-window p99 | Remark |
+|---|---|---|
+| The on-sale at the full rate | 35.2 s | The I/O pressure was 89 to 99% from 50 s on |
+| 60,000 credits/s to one shard | 382 ms | |
+| The same, with a loss of its quorum for 4 s | 6.5 s | Latency was normal 4 s after the pause |
+| `aged-on-sale` | 1.4 s | That window begins when disks are wiped |

@@ -29,6 +29,7 @@ The tester of the clients' record saw committees of 10 stall for 8 to 13 s when 
 The logs show the [documented wait](../docs/storage.md#staging-a-moving-bucket) of up to 5 s for each missed move. No promise bounds that time, so it is unchanged.
 
 Behind 1 Mbit/s, an empty validator of a committee of 10 received 37 MB and was ready after 294 s, against 46 s in a committee of 4. It converges, and the cause of the further bytes was not traced.
+At 100 to 200 kbit/s, a survivor's download outlasted step 1 of a restore in 5 of 6 runs. Nothing was lost, but the other survivor had every certificate.
 
 ## Leads on validators and restores
 

@@ -429,7 +429,8 @@ fn audit_before_protocol_4(is_busy: bool) -> AuditReport {
 fn value_that_a_backlog_can_hold_is_unverified_before_protocol_4() {
     for report in [false, true].map(audit_before_protocol_4) {
         assert!(report.is_balanced() && report.to_string().contains("Unverified: money 100 "), "{report}");
-        assert_eq!(report.sent_before_window, make_value(100, 0));
+        assert_balanced(&report, &[]);
+        assert_eq!([report.sent_before_window, report.unverified], [make_value(100, 0); 2]);
     }
 }
 

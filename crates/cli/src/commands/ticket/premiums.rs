@@ -133,7 +133,8 @@ impl Premiums {
             premiums.withhold_all(premium_count, format!(
                 "These premiums, those of cancelled events with lower numbers, and the face prices of all cancelled events \
                  of the issuer needed an available balance of {needed_amount}, but it was {available_balance}, so no premium \
-                 was paid. Fund the issuer, refund those events first, or lower the refunds with --max-refund."
+                 was paid. Fund the issuer, refund those events first, or lower the refunds with --max-refund. \
+                 If the index has gaps, a --database without them may need less."
             ));
         }
         Ok(premiums)
