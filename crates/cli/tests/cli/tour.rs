@@ -409,9 +409,12 @@ fn open_account_on_shard(shell: &Shell, shard: u16) -> String {
     (0..).map(|index| format!("user-{shard}-{index}")).find(is_on_shard).unwrap()
 }
 
-/// `run_refunds` gets a `refund-event` command for one ticket at 100, whose holder's shard is paused.
+/// `run_refunds` gets a `refund-event` and a `recall` command for one ticket at 100, whose holder's shard is paused.
 /// With `omits_recalls`, its index lacks their first hops.
-fn assert_one_recall_is_in_transit(omits_recalls: bool, run_refunds: impl FnOnce(&Shell, &Background, &str)) {
+fn assert_one_recall_is_in_transit(
+    omits_recalls: bool,
+    run_refunds: impl FnOnce(&Shell, &Background, &str, &str),
+) {
     let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
     let shell = Shell(directory.path());
     let localnet = Background::start_localnet(shell.0, &["--shards", "2", "--no-planner"]);
@@ -432,7 +435,9 @@ fn assert_one_recall_is_in_transit(omits_recalls: bool, run_refunds: impl FnOnce
         (shell.get_balance(&promoter), format!("ticket refund-event --from {promoter} --event 1"));
 
     let paused_shard = PausedShard::pause_validators(&localnet, 1);
-    run_refunds(&shell, &localnet, &format!("{refund} --timeout 10 --database {database}"));
+    let recall =
+        format!("ticket recall {promoter}/1/1 --from {promoter} --holder {fan} --refund 100 --timeout 10");
+    run_refunds(&shell, &localnet, &format!("{refund} --timeout 10 --database {database}"), &recall);
     let balance = shell.get_balance(&promoter);
     assert!(balance >= initial_balance - 100, "the issuer has paid for two recalls");
     assert_eq!(balance, initial_balance - 100);
@@ -443,14 +448,14 @@ fn assert_one_recall_is_in_transit(omits_recalls: bool, run_refunds: impl FnOnce
 
 #[test]
 fn repeated_refund_takes_the_money_of_a_recall_in_transit_once() {
-    assert_one_recall_is_in_transit(false, |shell, _, refund| {
+    assert_one_recall_is_in_transit(false, |shell, _, refund, _| {
         (0..2).for_each(|_| shell.expect_error(refund, "1 tickets are not refunded"));
     });
 }
 
 #[test]
 fn concurrent_refunds_of_one_event_send_one_recall() {
-    assert_one_recall_is_in_transit(false, |shell, _, refund| {
+    assert_one_recall_is_in_transit(false, |shell, _, refund, _| {
         let runs = [(); 2].map(|()| Background::start(shell.0, &split_words(refund)));
         runs.into_iter().for_each(|mut run| assert!(!run.wait().0));
     });
@@ -461,16 +466,18 @@ fn concurrent_refunds_of_one_event_send_one_recall() {
 #[test]
 #[should_panic(expected = "the issuer has paid for two recalls")]
 fn refund_does_not_repeat_a_concurrent_recall_of_another_machine() {
-    assert_one_recall_is_in_transit(true, |shell, _, refund| {
+    assert_one_recall_is_in_transit(true, |shell, _, refund, _| {
         (0..2).for_each(|_| shell.expect_error(refund, "1 tickets are not refunded"));
     });
 }
 
 #[test]
 fn refund_does_not_repeat_a_recall_that_is_not_indexed() {
-    assert_one_recall_is_in_transit(false, |shell, localnet, refund| {
+    assert_one_recall_is_in_transit(false, |shell, localnet, refund, recall| {
         // The indexer runs in this process, and the validators in its children.
         send_signal(localnet.child.id(), Signal::STOP);
+        // `refund-event` would send the first recall only if the indexer had stopped at the shard's newest block.
+        shell.expect_error(recall, "");
         let refund = refund.replace("--timeout 10", "--timeout 4");
         (0..2).for_each(|_| shell.expect_error(&refund, "1 tickets are not refunded"));
         send_signal(localnet.child.id(), Signal::CONT);
