@@ -95,12 +95,13 @@ class FaultInjector:
         self._cluster.start_processes(peers)
 
     def activate_protocol(self) -> None:
-        """One validator per committee is down during the activation, and every quorum needs it afterwards."""
+        """One validator per committee is down during both activations, and every quorum needs it afterwards."""
         self._wait_for_progress()
         names = self._pick_one_per_committee()
         self._cluster.kill_processes(names)
-        self._cluster.require_command("protocol", "activate", "4", "--timeout", str(HANG_TIMEOUT_S))
-        self._wait_for_progress()
+        for version in ("3", "4"):
+            self._cluster.require_command("protocol", "activate", version, "--timeout", str(HANG_TIMEOUT_S))
+            self._wait_for_progress()
         self._recorder.enable_payouts(protocol_version=4)
         self._cluster.start_processes(names)
         self._require_in_quorum(names)

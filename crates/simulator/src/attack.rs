@@ -252,7 +252,7 @@ impl Attack<'_> {
                 self.progress[node.index] = ProgressMonitor::default();
             }
         }
-        self.world.ledger_time.observe_outage(has_outage, now);
+        self.world.ledger_time.observe_outage(ShardId(0), has_outage, now);
         self.world.cluster.network.clone().shards().try_for_each(|shard| self.observe_new_blocks(shard))?;
         for (recipient, request) in self.latency.take_due_resends(now) {
             self.world.send_raw(FIRST_DISCARDING_CONNECTION, recipient, &ClientMessage::Submit(request));

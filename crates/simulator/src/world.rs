@@ -203,6 +203,7 @@ impl World {
         }
         if let PeerMessage::Consensus(Message::Batch(batch)) = &message {
             self.ledger_time.observe_batch(
+                from.shard,
                 batch,
                 self.cluster.nodes[node].is_honest(),
                 self.cluster.agenda.now,

@@ -32,7 +32,7 @@ pub struct FetchMonitor {
     /// The digests of those vertices.
     certified_digests: BTreeSet<Digest>,
     /// Which of an equivocating author's vertices each correct validator has voted for.
-    voted_digests: BTreeMap<(ValidatorIndex, VertexId), Digest>,
+    voted_digests: BTreeMap<(ValidatorIndex, VertexId), BTreeSet<Digest>>,
     open: BTreeMap<Fetch, Micros>,
     /// A repetition has a low weight, so only the first reply is due.
     answered: BTreeSet<Fetch>,
@@ -57,7 +57,7 @@ impl FetchMonitor {
         match message {
             Message::Votes(votes) => {
                 for reference in &votes.references {
-                    self.voted_digests.insert((from, reference.id), reference.digest);
+                    self.voted_digests.entry((from, reference.id)).or_default().insert(reference.digest);
                     let subjects = self.contents.get(&reference.digest).into_iter().flatten();
                     self.vote_rounds.extend(subjects.map(|subject| ((from, *subject), reference.id.round)));
                 }
@@ -124,7 +124,7 @@ impl FetchMonitor {
             Subject::Vertex(id) => self
                 .voted_digests
                 .get(&(server, id))
-                .is_some_and(|digest| self.certified_digests.contains(digest)),
+                .is_some_and(|digests| !digests.is_disjoint(&self.certified_digests)),
             Subject::Batch(_) => self.certified.contains(&subject),
         }
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use mojave_consensus::Batch;
-use mojave_types::{CertifiedBlock, Item, Micros, RequestKey, Step, decode};
+use mojave_types::{CertifiedBlock, Item, Micros, RequestKey, ShardId, Step, decode};
 
 /// A block's time comes from vertices of the rounds around its payload, on skewed clocks.
 const MAX_TIME_LAG: Micros = 1_000_000;
@@ -17,35 +17,37 @@ const MAX_OBSERVED_BATCH_BYTES: usize = 16 << 10;
 #[derive(Default)]
 pub struct LedgerTimeMonitor {
     proposal_times: BTreeMap<RequestKey, Micros>,
-    /// From the start of the newest outage to the recovery from it.
-    outage: Range<Micros>,
+    /// From the start of a shard's newest outage to the recovery from it.
+    outages: BTreeMap<ShardId, Range<Micros>>,
 }
 
 impl LedgerTimeMonitor {
-    pub fn observe_outage(&mut self, has_outage: bool, now: Micros) {
-        match (has_outage, self.outage.contains(&now)) {
-            (true, false) => self.outage = now..Micros::MAX,
-            (false, true) => self.outage.end = now,
+    pub fn observe_outage(&mut self, shard: ShardId, has_outage: bool, now: Micros) {
+        let outage = self.outages.entry(shard).or_default();
+        match (has_outage, outage.contains(&now)) {
+            (true, false) => *outage = now..Micros::MAX,
+            (false, true) => outage.end = now,
             _ => {}
         }
     }
 
     /// Returns the time at which a proposal counts. A request that joins a stalled round gets the time of that round.
-    fn compute_proposal_time(&self, now: Micros) -> Micros {
-        match now.checked_sub(self.outage.end) {
-            None => self.outage.start,
+    fn compute_proposal_time(&self, shard: ShardId, now: Micros) -> Micros {
+        let Some(outage) = self.outages.get(&shard) else { return now };
+        match now.checked_sub(outage.end) {
+            None => outage.start,
             Some(..RECOVERY_DURATION) => {
-                self.outage.start.max((now + MAX_TIME_LAG).saturating_sub(STALL_DURATION))
+                outage.start.max((now + MAX_TIME_LAG).saturating_sub(STALL_DURATION))
             }
             Some(_) => now,
         }
     }
 
-    pub fn observe_batch(&mut self, batch: &Batch, is_honest: bool, now: Micros) {
+    pub fn observe_batch(&mut self, shard: ShardId, batch: &Batch, is_honest: bool, now: Micros) {
         if !is_honest && batch.bytes().len() > MAX_OBSERVED_BATCH_BYTES {
             return;
         }
-        let time = self.compute_proposal_time(now);
+        let time = self.compute_proposal_time(shard, now);
         for item in decode::<Vec<Item>>(batch.bytes()).unwrap_or_default() {
             if let Item::Request(signed) = item {
                 self.proposal_times.entry(signed.request.key).or_insert(time);
