@@ -9,13 +9,11 @@ The fixer of the indexer found them without any reordering: an account with a sk
 
 - Holdings and listings need indexed issues for all seats that the ledger has, none of which can precede a gap, and no ticket whose arrival is indexed before its departure.
 - An entry cannot precede a gap if receipts lead from the gap's end to it, or if its block was certified after the indexer had found the gap. Row 2 of `progress` has those heights.
+- The migration of an older release's database finds such arrivals too, since a search for each page is [too slow](listings-scanned-event-after-gap.md).
+  It reads a ticket's history only if the departure is not in the same page of entries.
 - A balance after the gaps comes from the account's next entry, or from the ledger if there is none.
 
 **Cost.** Only an index with a gap is affected. It never serves holdings or listings of an older event, and after a move on the network no balance from before the gap's end.
 Each page of a later event takes a second query and a read of the ledger. Every index has one more posting per issue.
 
-**Open.** Hops that an older release has reordered are not found again, so the gateway can serve a wrong holder or state of such a ticket. That needs a request with an id from at most `max_id_lead_ms` after a gap's end, for an event that was issued after the gap.
-A search for each page is [too slow](listings-scanned-event-after-gap.md). The migration could read the history of each ticket instead, which has not been tried.
-
 **Tests.** Those in `gap_answers.rs`, and the gateway's `answers_that_a_gap_may_have_changed_are_refused`.
-`event_with_hops_that_an_older_indexer_has_reordered_is_not_tracked` is expected to fail.

@@ -150,10 +150,10 @@ impl Holding {
     }
 }
 
-/// Returns whether `entry` brings a ticket that `holding` does not show in transit. Only a gap causes that.
-fn is_unmatched_arrival(entry: &Entry, holding: Option<Holding>) -> bool {
+/// Returns whether `entry` brings a ticket that `previous_state` does not show in transit. Only a gap causes that.
+pub(crate) fn is_unmatched_arrival(entry: &Entry, previous_state: Option<HoldingState>) -> bool {
     let Step::Receipt(body) = &entry.step else { return false };
-    match (holding.map(|holding| holding.state), body) {
+    match (previous_state, body) {
         (Some(HoldingState::InFlight), _)
         | (Some(HoldingState::Returned), ReceiptBody::ReturnTicket { .. }) => false,
         _ => body.get_seats().is_some(),
@@ -215,7 +215,7 @@ fn rewrite_rows(
         let TicketId { event, seat } = *ticket;
         let (mut holding, unsold) = (old_rows.get(key).copied(), Holding::create_unsold(*ticket));
         for &(sequence, entry, state) in entries {
-            if is_unmatched_arrival(entry, holding) {
+            if is_unmatched_arrival(entry, holding.map(|holding| holding.state)) {
                 postings.insert(PostingKey::for_unmatched_arrival(event).build_posting(sequence));
             }
             holding.get_or_insert(unsold).apply_entry(entry, state);

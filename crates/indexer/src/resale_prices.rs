@@ -1,18 +1,18 @@
 //! Corrects `tickets.resale_price` where an older indexer stored the price of a purchase from oneself, and adds the
-//! postings of issues and cancellations.
+//! postings of issues, cancellations and unmatched arrivals.
 //!
 //! Row 1 of table `books_progress` has the number of entries that need neither correction.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use mojave_types::{ReceiptBody, Step};
+use mojave_types::{ReceiptBody, Step, TicketId};
 
 use crate::IndexError;
 use crate::books::find_lifecycle_key;
 use crate::database::{Connection, Parameter};
 use crate::entries::{IndexedEntry, read_entry_range};
-use crate::holdings::recompute_resale_price;
+use crate::holdings::{HoldingState, find_new_state, is_unmatched_arrival, recompute_resale_price};
 use crate::key_search::KeySearch;
 use crate::postings::{PostingKey, list_entry_tickets};
 use crate::progress::Progress;
@@ -47,21 +47,59 @@ pub(crate) fn require_correct_prices(
     }
 }
 
+/// Returns the state of `ticket` after the entries below `end_sequence`.
+fn read_ticket_state(
+    connection: &mut Connection,
+    progress: &Progress,
+    ticket: TicketId,
+    end_sequence: u64,
+) -> Result<Option<HoldingState>, IndexError> {
+    let mut search = KeySearch { connection, progress, key: PostingKey::for_ticket(ticket) };
+    let entries =
+        search.read_selected(0..end_sequence, 1, |indexed| find_new_state(&indexed.entry).is_some())?;
+    Ok(entries.first().and_then(|indexed| find_new_state(&indexed.entry)))
+}
+
+/// Returns the key and the sequence number of each event's first unmatched arrival in `page`, which is contiguous.
+fn find_unmatched_arrivals(
+    connection: &mut Connection,
+    progress: &Progress,
+    page: &[IndexedEntry],
+) -> Result<Vec<(PostingKey, u64)>, IndexError> {
+    let (mut states, mut sequences) = (BTreeMap::new(), BTreeMap::new());
+    for IndexedEntry { sequence, entry, .. } in page {
+        let Some(state) = find_new_state(entry) else { continue };
+        for ticket in list_entry_tickets(entry) {
+            let previous_state = states.insert(ticket, state);
+            // Most departures are in `page`, so few arrivals need the query.
+            if !sequences.contains_key(&ticket.event)
+                && is_unmatched_arrival(entry, previous_state)
+                && is_unmatched_arrival(entry, read_ticket_state(connection, progress, ticket, *sequence)?)
+            {
+                sequences.insert(ticket.event, *sequence);
+            }
+        }
+    }
+    Ok(sequences
+        .into_iter()
+        .map(|(event, sequence)| (PostingKey::for_unmatched_arrival(event), sequence))
+        .collect())
+}
+
 /// Recomputes the price of each ticket that its holder has bought in `sequences`, and adds the missing postings of
-/// issues and cancellations. The books must be current.
+/// issues, cancellations and unmatched arrivals. The books must be current.
 pub(crate) fn correct_prices(
     connection: &mut Connection,
     progress: &mut Progress,
     sequences: Range<u64>,
 ) -> Result<(), IndexError> {
-    let (mut tickets, mut postings) = (BTreeSet::new(), Vec::new());
-    for IndexedEntry { sequence, entry, .. } in read_entry_range(connection, sequences.clone())? {
-        // The entries after an older indexer's last one have their postings.
-        if let Some(key) = find_lifecycle_key(&entry)
-            && progress.postings.find_sequences(connection, key, sequence + 1, 1)? != [sequence]
-        {
-            postings.push(key.build_posting(sequence));
-        }
+    let page = read_entry_range(connection, sequences.clone())?;
+    let (mut tickets, mut keys, mut postings) = (BTreeSet::new(), Vec::new(), Vec::new());
+    if !progress.cut.gaps.is_empty() {
+        keys = find_unmatched_arrivals(connection, progress, &page)?;
+    }
+    for IndexedEntry { sequence, entry, .. } in page {
+        keys.extend(find_lifecycle_key(&entry).map(|key| (key, sequence)));
         if matches!(entry.step, Step::Receipt(ReceiptBody::Order { .. }))
             && entry.account == entry.key.account
         {
@@ -72,6 +110,12 @@ pub(crate) fn correct_prices(
         let mut search = KeySearch { connection, progress, key: PostingKey::for_ticket(ticket) };
         let history = search.read_selected(0..progress.cut.entry_count, usize::MAX, |_| true)?;
         recompute_resale_price(connection, ticket, history.iter().rev().map(|indexed| &indexed.entry))?;
+    }
+    for (key, sequence) in keys {
+        // The entries after an older indexer's last one have their postings.
+        if progress.postings.find_sequences(connection, key, sequence + 1, 1)? != [sequence] {
+            postings.push(key.build_posting(sequence));
+        }
     }
     progress.postings.insert_postings(connection, postings)?;
     mark_corrected(connection, sequences)

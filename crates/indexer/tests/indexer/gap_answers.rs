@@ -88,9 +88,7 @@ fn event_with_reordered_hops_is_not_tracked() {
     assert_eq!(count_tracked_seats(&harness, 1), 0);
 }
 
-/// The bug is open: `journal/gap-changed-holdings-and-balances.md`.
 #[test]
-#[should_panic(expected = "the holding of reordered hops is served")]
 fn event_with_hops_that_an_older_indexer_has_reordered_is_not_tracked() {
     let harness = Harness::new(1);
     harness.append_block(0, vec![], vec![]);
