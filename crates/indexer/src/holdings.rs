@@ -100,7 +100,7 @@ pub(crate) fn find_new_state(entry: &Entry) -> Option<HoldingState> {
             Scan { .. } => is_settled.then_some(State::Redeemed),
             Order { .. } | Recall { .. } => (!entry.seats.is_empty()).then_some(State::InFlight),
             RefundClaim { .. } if has_emitted_return(entry) == Some(true) => None,
-            // Only the `ReturnTicket` shows that the claim of a free ticket has failed.
+            // Before protocol 4, only the `ReturnTicket` shows that the claim of a free ticket has failed.
             RefundClaim { .. } | Recalled { .. } => Some(State::Returned),
             Open { .. }
             | Credit { .. }

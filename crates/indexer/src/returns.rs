@@ -15,13 +15,15 @@ pub(crate) fn encode_request_key(entry: &Entry) -> Vec<u8> {
     [entry.key.id.0, entry.key.account.0].concat()
 }
 
-/// Returns whether `entry` emitted a return, or `None` if it does not show that: a refund or a capture of 0.
+/// Returns whether `entry` emitted a return, or `None` if it does not show that: a capture of 0, or a refund of 0
+/// without `seats`, which a failure before protocol 4 lacks too.
 pub(crate) fn has_emitted_return(entry: &Entry) -> Option<bool> {
     use ReceiptBody::*;
     let Step::Receipt(body) = &entry.step else { return Some(false) };
     match body {
         Credit { .. } | Ticket { .. } => Some(entry.status == Status::Saved),
         Order { .. } | Recall { .. } => Some(entry.seats.is_empty()),
+        RefundClaim { .. } if !entry.seats.is_empty() => Some(true),
         RefundClaim { seat, .. } => (seat.terms.face_price > 0).then_some(entry.balance_change == 0),
         Capture { amount, .. } => (*amount > 0).then_some(entry.balance_change == 0),
         Open { .. }

@@ -115,7 +115,15 @@ pub fn apply_receipt<S: LedgerState>(
                         ..ReceiptEffects::reply(sender, ReceiptBody::Refund { amount })
                     }
                 }
-                Err(code) => ReceiptEffects::reply(sender, ReceiptBody::ReturnTicket { event, seat, code }),
+                Err(code) => {
+                    // With a face price, `balance_change` shows the result.
+                    let lists_seat =
+                        environment.protocol.lists_seats_of_failed_free_claims && seat.terms.face_price == 0;
+                    ReceiptEffects {
+                        seats: Vec::from_iter(lists_seat.then_some(seat.number)),
+                        ..ReceiptEffects::reply(sender, ReceiptBody::ReturnTicket { event, seat, code })
+                    }
+                }
             }
         }
         ReceiptBody::Scan { ticket, gate, expires_at_ms, ref public_key } => {

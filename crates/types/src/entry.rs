@@ -423,6 +423,6 @@ pub struct Entry {
     /// The balance of `account` after the step. It is 0 for an unknown account and for a replay.
     pub balance: Amount,
     /// The seats sold, in the seller's and the buyer's entry of a successful purchase and in its replays. Also the
-    /// seats of a successful `SeatHold` or `Recall`.
+    /// seats of a successful `SeatHold` or `Recall`, and from protocol 4 that of a free ticket's failed `RefundClaim`.
     pub seats: Vec<u32>,
 }

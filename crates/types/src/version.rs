@@ -160,6 +160,8 @@ pub struct ProtocolConfig {
     pub repays_escrow_advances: bool,
     /// Whether a hold of funds can be captured while its payer is frozen.
     pub captures_from_frozen_payers: bool,
+    /// Whether the entry of a free ticket's failed `RefundClaim` lists its seat. Otherwise it equals that of a successful one.
+    pub lists_seats_of_failed_free_claims: bool,
     /// Whether the control shard ignores the plans of a revoked planner key.
     pub ignores_revoked_planner: bool,
     /// Whether the issuer's bucket remembers a cancellation. Otherwise a shard that has not heard of it accepts another.
@@ -216,6 +218,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     charges_payout_pages: false,
     repays_escrow_advances: false,
     captures_from_frozen_payers: false,
+    lists_seats_of_failed_free_claims: false,
     ignores_revoked_planner: false,
     rejects_repeated_cancellations: false,
     keeps_expired_revocations: false,
@@ -265,6 +268,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     charges_payout_pages: false,
     repays_escrow_advances: false,
     captures_from_frozen_payers: false,
+    lists_seats_of_failed_free_claims: false,
     ignores_revoked_planner: false,
     rejects_repeated_cancellations: false,
     keeps_expired_revocations: false,
@@ -308,6 +312,7 @@ const PROTOCOL_4: ProtocolConfig = ProtocolConfig {
     charges_payout_pages: true,
     repays_escrow_advances: true,
     captures_from_frozen_payers: true,
+    lists_seats_of_failed_free_claims: true,
     ignores_revoked_planner: true,
     rejects_repeated_cancellations: true,
     keeps_expired_revocations: true,

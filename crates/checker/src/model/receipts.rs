@@ -77,6 +77,12 @@ impl Bucket<'_> {
             ReceiptBody::RefundClaim { event, seat } => {
                 match self.refund_seat(account, event, seat, conditions) {
                     Ok(()) => Effect::emit(sender, ReceiptBody::Refund { amount: seat.terms.face_price }),
+                    Err(code)
+                        if conditions.protocol.lists_seats_of_failed_free_claims
+                            && seat.terms.face_price == 0 =>
+                    {
+                        Effect { seats: vec![seat.number], ..return_ticket(event, seat, code) }
+                    }
                     Err(code) => return_ticket(event, seat, code),
                 }
             }

@@ -8,14 +8,15 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use mojave_client::{Client, ClientConfig, ClientError, KeyFile};
 use mojave_indexer::{BlockSource, DatabaseLocation, FollowerOptions, IndexWriter, Indexer};
 use mojave_types::{
-    BlockHeader, CertifiedBlock, EventId, Height, Operation, ReceiptBody, RejectCode, SeatChoice, ShardId,
-    Step, TicketId,
+    BlockHeader, CertifiedBlock, EventId, Height, Operation, ProtocolVersion, ReceiptBody, RejectCode,
+    SeatChoice, ShardId, Step, TicketId,
 };
 use rustix::process::Signal;
 use serde_json::json;
 
 use crate::support::{
-    Background, Shell, create_command, expect_success, lock_machine, send_signal, split_words, wait_until,
+    Background, Shell, create_command, create_network_from_spec, expect_success, lock_machine, send_signal,
+    split_words, wait_until,
 };
 
 #[test]
@@ -687,16 +688,12 @@ fn premium_needs_no_funds_for_skipped_refunds() {
     assert_premium_leaves_face_prices_after_a_gap(5, true, None);
 }
 
-/// The bug is open: `journal/gap-misled-check-of-funds.md`.
 #[test]
-#[should_panic(expected = "the premium has used the face prices of event 1")]
 fn premium_leaves_the_face_prices_of_an_event_with_only_skipped_sales() {
     assert_premium_leaves_face_prices_after_a_gap(0, false, None);
 }
 
-/// The bug is open: `journal/unrelated-shard-blocks-refund.md`.
 #[test]
-#[should_panic(expected = "check the indexer, and that every shard answers")]
 fn refund_needs_no_shard_without_the_issuer_or_a_holder() {
     let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
     let shell = Shell(directory.path());
@@ -773,8 +770,13 @@ fn cheaper_recall_in_transit_leaves_the_rest_of_the_premium_owed() {
 
 #[test]
 fn free_ticket_that_returns_from_a_failed_claim_gets_no_premium_without_a_check_of_funds() {
+    [ProtocolVersion::V3, ProtocolVersion::V4].into_iter().for_each(assert_failed_free_claim_gets_no_premium);
+}
+
+fn assert_failed_free_claim_gets_no_premium(version: ProtocolVersion) {
     let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
     let shell = Shell(directory.path());
+    create_network_from_spec(shell.0, |spec| spec.hosts.protocol_version = Some(version));
     let _localnet = Background::start_localnet(shell.0, &["--shards", "1", "--no-planner", "--no-indexer"]);
     let _indexer = start_indexer_without_returns(&shell);
     for (name, amount) in [("promoter", 100), ("alice", 1000), ("bob", 1000)] {

@@ -173,3 +173,28 @@ fn refund_needs_a_cancelled_event_and_a_solvent_issuer() {
     assert_eq!(test.get_ticket_state(issuer, ticket), Some(TicketState::Void));
     test.verify_history();
 }
+
+#[test]
+fn failed_claim_of_a_free_ticket_lists_its_seat_from_protocol_4() {
+    for (version, expected_seats) in [(ProtocolVersion::V3, vec![]), (ProtocolVersion::V4, vec![7])] {
+        let mut test = TestNetwork::with_protocol(2, version);
+        let [issuer, holder] = test.get_wallets();
+        let ticket = TicketId { event: EventId { issuer, number: 1 }, seat: 7 };
+        let terms = TicketTerms { face_price: 0, ..TERMS };
+        let range = SeatRange { first_seat: 7, seat_count: 1, terms, opens_at_ms: 0 };
+        assert_eq!(test.run(issuer, Operation::IssueTickets { event_number: 1, range }), Settled);
+        assert_eq!(buy_any(&mut test, holder, ticket.event, 1), Ok(vec![7]));
+        let claim_refund = |test: &mut TestNetwork| {
+            let signed = test.sign(holder, Operation::RefundTicket { ticket });
+            let outcome = test.settle(&signed);
+            assert!(outcome.seats.is_empty());
+            let is_claim =
+                |entry: &Entry| matches!(entry.step, Step::Receipt(ReceiptBody::RefundClaim { .. }));
+            (outcome.status, test.list_entries(signed.request.key).into_iter().find(is_claim).unwrap().seats)
+        };
+        assert_eq!(claim_refund(&mut test), (Rejected(EventNotCancelled), expected_seats));
+        assert_eq!(test.run(issuer, Operation::CancelEvent { event_number: 1 }), Settled);
+        assert_eq!(claim_refund(&mut test), (Settled, vec![]));
+        test.verify_history();
+    }
+}

@@ -269,9 +269,7 @@ fn ticket_of_a_failed_refund_claim_is_in_flight_until_it_returns() {
     assert_ticket_of_a_failed_claim_is_in_flight(DERIVED_TICKET_TERMS.face_price);
 }
 
-/// The bug is open: `journal/failed-claim-counted-as-refunded.md`.
 #[test]
-#[should_panic(expected = "Returned)")]
 fn free_ticket_of_a_failed_refund_claim_is_in_flight_until_it_returns() {
     assert_ticket_of_a_failed_claim_is_in_flight(0);
 }
@@ -283,7 +281,15 @@ fn assert_ticket_of_a_failed_claim_is_in_flight(face_price: Amount) {
     let mut entries = build_sale(0, ticket, ISSUER, 1);
     entries.extend([
         build_request(1, 1, Operation::RefundTicket { ticket }, Saved),
-        build_entry(1, ISSUER, Step::Receipt(ReceiptBody::RefundClaim { event: ticket.event, seat }), Saved),
+        Entry {
+            seats: Vec::from_iter((face_price == 0).then_some(seat.number)),
+            ..build_entry(
+                1,
+                ISSUER,
+                Step::Receipt(ReceiptBody::RefundClaim { event: ticket.event, seat }),
+                Saved,
+            )
+        },
     ]);
     harness.append_block(0, vec![], entries);
     let _indexer = harness.start_indexer(FollowerOptions::default());

@@ -24,8 +24,8 @@ pub struct Premiums {
     /// In ascending order of seats.
     ranges: Vec<SeatRange>,
     max_refund: Option<Amount>,
-    /// The seats whose premiums the check of funds has counted. A free ticket can be missing: the index shows it as returned
-    /// until the last hop of a failed claim.
+    /// The seats whose premiums the check of funds has counted. A free ticket can be missing: before protocol 4, the index
+    /// shows it as returned until the last hop of a failed claim.
     funded_seats: BTreeSet<u32>,
     /// The tickets whose premium cannot be paid now.
     pub withheld_count: u64,
