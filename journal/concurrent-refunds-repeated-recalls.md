@@ -1,8 +1,8 @@
 
 
-**Fix.** A run locks `refund-ISSUER-EVENT.lock` in the network directory before it reads the ledger and the index. It sends nothing unless the index reaches the newest block of the issuer's shard.
+**Fix.** A run locks `refund-ISSUER-EVENT.lock` in the network directory before it reads the ledger and the index. It sends nothing unless the index reaches the newest block of the issuer's shard, or [the ledger shows no recall in transit](unrelated-shard-blocks-refund.md).
 
-**Cost.** A second run waits for the first, and fails after `--timeout`. So does a run whose indexer has stopped.
+**Cost.** A second run waits for the first, and fails after `--timeout`. So does a run whose indexer has stopped, while a recall is in transit or before protocol 4.
 
 **Open.** Simultaneous runs from two network directories or a read-only one can still repeat a recall. No holder is paid twice, and the excess returns.
 

@@ -10,4 +10,11 @@ Where the event's premiums count, each resale price is taken as the resale cap, 
 
 **Cost.** A scan of all accounts for each such event. The required balance can exceed the debt.
 
-**Tests.** `premium_is_paid_if_funds_cover_the_resale_caps_of_skipped_sales` and `premium_leaves_the_face_prices_of_skipped_sales`.
+**Open.** A high resale cap of such an event still blocks the premiums of later ones. The error names the event and two remedies: an index without gaps, or `mojave ticket recall` for its tickets.
+
+- No smaller bound is safe. Within a gap, a resale at the cap leaves the same index and the same tickets as one at the face price.
+- Its premiums cannot be left out. A concurrent run for that event, on another machine with a complete index, counts no premium of a later event.
+  Both runs would spend the same surplus, and [with it face prices](concurrent-refunds-spent-face-prices.md).
+
+**Tests.** `premium_is_paid_if_funds_cover_the_resale_caps_of_skipped_sales`, `premium_leaves_the_face_prices_of_skipped_sales` and `recalls_unblock_a_premium_after_a_high_resale_cap`.
+`high_resale_cap_before_a_gap_does_not_block_a_funded_premium` is expected to fail.

@@ -7,6 +7,6 @@ event until the shard returned, and with it the excess.
 
 **Fix.** A run resends a recall that timed out, and skips the tickets for which the index has a recall without its last hop. It first waits for the index to reach the issuer's shard.
 
-**Cost.** Each run reads the event's entries. With a stopped indexer it [fails](concurrent-refunds-repeated-recalls.md) after `--timeout`.
+**Cost.** Each run reads the event's entries. With a stopped indexer it [can fail](concurrent-refunds-repeated-recalls.md) after `--timeout`.
 
 **Test.** `repeated_refund_takes_the_money_of_a_recall_in_transit_once`.

@@ -1,12 +1,12 @@
-# A stopped shard without the issuer or a holder can block `refund-event`
+# A stopped shard without the issuer or a holder blocked `refund-event`
 
-**Open. Found** by the tester of the finance fixes, in 6 of 37 pauses under cross-shard payments. The command refunds nothing until that shard returns.
+**Found** by the tester of the finance fixes, in 6 of 37 pauses under cross-shard payments. The command refunded no face price until that shard returned.
 
-**Cause.** The issuer's shard has applied a receipt from a block that the indexer has not fetched. So the index cannot reach the issuer's newest block, which the command waits for.
+**Cause.** The issuer's shard had applied a receipt from a block that the indexer had not fetched. So the index could not reach the issuer's newest block.
+The command needed that block, since only the index showed recalls in transit, and repeating one [debits the issuer twice](refund-repeated-recall-in-transit.md).
 
-**Why it is open.** Only the index shows recalls in transit, since no read of the ledger returns their count. Without it, a repeated run
-[debits the issuer twice](refund-repeated-recall-in-transit.md).
+**Fix.** From protocol 4, `Query::NextEvent` has the number of those recalls. If the index stays behind, the command finds the holders in the ledger, and starts a pass only while that number is 0.
 
-**Workaround.** Holders can claim the face price, and `mojave ticket recall` needs no index.
+**Cost.** Such a run scans all accounts, and takes one `--timeout` for the index and one for the stopped shard. Under `resale_price` it still needs every shard, since any may have a resale.
 
-**Test.** `refund_needs_no_shard_without_the_issuer_or_a_holder` is expected to fail.
+**Tests.** `refund_needs_no_shard_without_the_issuer_or_a_holder`, `scan_that_times_out_on_one_shard_refunds_the_holders_on_the_other` and `refund_does_not_repeat_a_recall_that_is_not_indexed`.

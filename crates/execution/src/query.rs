@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use mojave_control::ControlState;
 use mojave_ledger::{
-    TicketRow, list_unsold_seats, load_buyer, load_reserves, read_event, read_sale, read_seat_map,
+    EventRow, TicketRow, list_unsold_seats, load_buyer, load_reserves, read_event, read_event_summary,
+    read_sale, read_seat_map,
 };
 use mojave_state::keys::RowKey;
 use mojave_state::{FrozenRecord, State};
 use mojave_types::{
-    Account, AccountId, Answer, BUCKET_COUNT, BlockHeader, BucketId, CONTROL_SHARD, Certificate, Height,
-    MAX_PAGE_SIZE, MAX_SEGMENTS_PER_QUERY, Ownership, Parameters, ProtocolConfig, Query, Refusal,
+    Account, AccountId, Answer, BUCKET_COUNT, BlockHeader, BucketId, CONTROL_SHARD, Certificate, EventId,
+    Height, MAX_PAGE_SIZE, MAX_SEGMENTS_PER_QUERY, Ownership, Parameters, ProtocolConfig, Query, Refusal,
     SegmentCounts, ShardId, Ticket, TicketId,
 };
 
@@ -80,6 +81,7 @@ fn count_other_rows(answer: &Answer) -> usize {
         | Answer::Ticket(_)
         | Answer::Tickets(_)
         | Answer::Event(_)
+        | Answer::NextEvent(_)
         | Answer::UnsoldSeats(_)
         | Answer::PayoutBatch { .. }
         | Answer::Sale(_)
@@ -261,6 +263,7 @@ impl VersionHistory {
                 Answer::Reserves(load_reserves(reader, account, time_ms))
             }
             Query::Event(event) => Answer::Event(read_event(reader, event)),
+            Query::NextEvent(first_event) => read_next_event(reader, first_event)?,
             Query::UnsoldSeats { event, first_seat, limit } => {
                 Answer::UnsoldSeats(list_unsold_seats(reader, event, first_seat, get_page_size(limit)))
             }
@@ -292,6 +295,16 @@ fn list_inherited_times(
             .filter(|(_, time_ms)| *time_ms > header.ledger_time_ms)
             .collect()
     })
+}
+
+fn read_next_event(reader: &mut RowReader<'_>, first_event: EventId) -> Option<Answer> {
+    let State { buckets, rows, journal, .. } = reader.state;
+    let partition = buckets[first_event.issuer.bucket()].partition;
+    let start = RowKey::for_event(partition, first_event);
+    let end = RowKey::for_event(partition, EventId { number: u32::MAX, ..first_event }).get_successor();
+    let row = rows.list_at::<EventRow>(journal, reader.height, start..end, 1)?.pop();
+    let event = row.map(|(key, _)| EventId { number: key.parse_event_number(), ..first_event });
+    Some(Answer::NextEvent(event.map(|event| read_event_summary(reader, event))))
 }
 
 fn list_tickets(

@@ -32,7 +32,7 @@ pub use receipts::{ReceiptEffects, apply_receipt};
 pub use requests::{Sender, authenticate_sender};
 pub use reserves::load_reserves;
 pub use rows::{CancellationQuota, EventRow, RangeProgress, SaleKey, SeatPage, TicketRow};
-pub use sale_reads::{read_sale, read_seat_map};
+pub use sale_reads::{read_event_summary, read_sale, read_seat_map};
 pub use seat_blocks::SeatBlock;
 pub use seats::{list_unsold_seats, read_event};
 pub use state::{EventReader, LedgerState};

@@ -1,6 +1,6 @@
 //! Reads of a sale's rules and of its seat map.
 
-use mojave_types::{EventId, Sale, SeatState, SeatStatus};
+use mojave_types::{EventId, EventSummary, Sale, SeatState, SeatStatus};
 
 use crate::events::load_event;
 use crate::rows::{SaleKey, SaleRow, get_end_seat};
@@ -11,6 +11,12 @@ pub fn read_sale(state: &mut impl EventReader, event: EventId) -> Option<Sale> {
     state.load_event_page(event, 0)?;
     let SaleRow { rules, escrow, .. } = state.load_sale_row(SaleKey::Sale(event));
     Some(Sale { rules, escrow })
+}
+
+/// `event` exists.
+pub fn read_event_summary(state: &mut impl EventReader, event: EventId) -> EventSummary {
+    let SaleRow { pending_recall_count, .. } = state.load_sale_row(SaleKey::Sale(event));
+    EventSummary { number: event.number, pending_recall_count }
 }
 
 /// Returns the first `limit` issued seats from `first_seat`, at the issuer's time `time_ms`.

@@ -417,6 +417,11 @@ impl RowKey {
         TicketId { event, seat: u32::from_be_bytes(read_array(fields, 36)) }
     }
 
+    /// The key is from [`Self::for_event_page`].
+    pub fn parse_event_number(&self) -> u32 {
+        u32::from_be_bytes(read_array(self.get_fields(), 16))
+    }
+
     /// Returns the smallest key after this one.
     pub fn get_successor(self) -> Self {
         self.append(&[0])

@@ -78,6 +78,8 @@ pub enum Query {
         first_sequence: u64,
         segment_count: u16,
     },
+    /// The issuer's event with the lowest number from this one on. Send it only where [`Self::SegmentValue`] may be sent.
+    NextEvent(EventId),
 }
 
 impl Query {
@@ -101,6 +103,7 @@ impl Query {
             | Self::SeatMap { .. }
             | Self::Reserves(_)
             | Self::SegmentValue { .. }
+            | Self::NextEvent(_)
             | Self::Ownership
             | Self::Control => LARGE_QUERY_WEIGHT,
         }
@@ -118,6 +121,7 @@ impl Query {
             Self::Event(event)
             | Self::UnsoldSeats { event, .. }
             | Self::Sale(event)
+            | Self::NextEvent(event)
             | Self::Buyer { event, .. }
             | Self::SeatMap { event, .. } => Some(event.issuer.bucket()),
             &Self::INHERITED_TIMES | &Self::SEGMENT_COUNTS => None,
@@ -207,6 +211,13 @@ pub struct Event {
     pub is_cancelled: bool,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct EventSummary {
+    pub number: u32,
+    /// The recalls that have left the issuer and have not returned.
+    pub pending_recall_count: u64,
+}
+
 /// The answer to the [`Query`] variant of the same name.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -248,6 +259,7 @@ pub enum Answer {
         value: Option<Value>,
         message_count: u32,
     },
+    NextEvent(Option<EventSummary>),
 }
 
 /// The progress of a shard's two channels with one peer.

@@ -2,7 +2,7 @@
 
 use std::ops::Bound;
 
-use mojave_types::{Account, AccountId, Answer, EventId, MAX_PAGE_SIZE, Query, Sale, TicketId};
+use mojave_types::{Account, AccountId, Answer, EventId, EventSummary, MAX_PAGE_SIZE, Query, Sale, TicketId};
 
 use super::Bucket;
 
@@ -25,6 +25,14 @@ pub fn answer_query(bucket: &mut Bucket, query: &Query, account_time_ms: u64) ->
             Answer::Tickets(rows.map(|(_, ticket)| *ticket).take(get_page_size(limit)).collect())
         }
         Query::Event(event) => Answer::Event(bucket.events.get(&event).map(|event| event.build_view())),
+        Query::NextEvent(first_event) => {
+            let event = bucket.events.range(first_event..=EventId { number: u32::MAX, ..first_event }).next();
+            Answer::NextEvent(event.map(|(event, _)| EventSummary {
+                number: event.number,
+                pending_recall_count:
+                    bucket.sales.get(event).map_or(0, |sale| sale.pending_recall_count.cast_unsigned()),
+            }))
+        }
         Query::UnsoldSeats { event, first_seat, limit } => {
             let event = bucket.events.get(&event);
             let seats = event.into_iter().flat_map(|event| event.list_unsold_seats(first_seat));

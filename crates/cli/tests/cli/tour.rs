@@ -605,17 +605,21 @@ fn ticket_without_an_indexed_entry_is_refunded() {
     assert_listed_ticket_is_refunded(true, 2);
 }
 
+fn fund_promoter(shell: &Shell, balance: u64) {
+    let amount = balance - shell.get_balance("promoter");
+    shell.run(&format!("transfer --from treasury --to promoter --amount {amount}"));
+}
+
 /// Event 1 sells 5 tickets at 100. The gap starts after `indexed_sale_count` sales, and with `is_refund_skipped` it has
 /// all refunds. The ticket of event 2 has a face price of 100 and a premium of 500.
 /// With `resale_cap`, event 1 has the policy `resale_price`, so the index cannot refund it.
-fn assert_premium_leaves_face_prices_after_a_gap(
+fn cancel_events_around_a_gap(
+    shell: &Shell,
     indexed_sale_count: u32,
     is_refund_skipped: bool,
     resale_cap: Option<u64>,
-) {
-    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
-    let shell = Shell(directory.path());
-    let _localnet = Background::start_localnet(shell.0, &["--shards", "1", "--no-planner", "--no-indexer"]);
+) -> (Indexer, Background) {
+    let localnet = Background::start_localnet(shell.0, &["--shards", "1", "--no-planner", "--no-indexer"]);
     let network = mojave_node::load_network(shell.0.join("mojave-network/genesis.json")).unwrap();
     let client = Client::connect(network.clone(), ClientConfig::default(), None).unwrap();
     let read_next_height = || client.fetch_newest_header(ShardId(0)).unwrap().height + 1;
@@ -623,10 +627,6 @@ fn assert_premium_leaves_face_prices_after_a_gap(
         shell.run(&format!("account open {name}"));
         shell.run(&format!("transfer --from treasury --to {name} --amount {amount}"));
     }
-    let fund_promoter = |balance| {
-        let amount = balance - shell.get_balance("promoter");
-        shell.run(&format!("transfer --from treasury --to promoter --amount {amount}"));
-    };
     let buy_ticket = |_| _ = shell.run("ticket buy promoter/1 --from carol --max-total 100");
     let issue = "ticket issue --from promoter --event 1 --count 5 --price 100";
     if let Some(resale_cap) = resale_cap {
@@ -640,7 +640,7 @@ fn assert_premium_leaves_face_prices_after_a_gap(
     (indexed_sale_count..5).for_each(buy_ticket);
     shell.run("ticket cancel-event --from promoter --event 1");
     if is_refund_skipped {
-        fund_promoter(500);
+        fund_promoter(shell, 500);
         (1..=5).for_each(|seat| _ = shell.run(&format!("ticket refund promoter/1/{seat} --from carol")));
     }
     let missing_heights = first_missing_height..read_next_height();
@@ -650,20 +650,30 @@ fn assert_premium_leaves_face_prices_after_a_gap(
     shell.run("ticket list promoter/2/1 --from alice --price 600");
     shell.run("ticket buy promoter/2 --from bob --seller alice --seats 1 --max-total 600");
     shell.run("ticket cancel-event --from promoter --event 2");
-    let needed_amount = 600 + 5 * resale_cap.unwrap_or(100);
-    fund_promoter(if is_refund_skipped { 600 } else { needed_amount - 1 });
 
     let location = DatabaseLocation::Sqlite(shell.0.join("mojave-network/index.sqlite"));
     let (source, writer) =
         (PrunedSource { client, missing_heights }, IndexWriter::open(&location, &network).unwrap());
-    let _indexer = Indexer::start(Arc::new(source), writer, FollowerOptions { skip_gaps: true });
+    (Indexer::start(Arc::new(source), writer, FollowerOptions { skip_gaps: true }), localnet)
+}
+
+fn assert_premium_leaves_face_prices_after_a_gap(
+    indexed_sale_count: u32,
+    is_refund_skipped: bool,
+    resale_cap: Option<u64>,
+) {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _services = cancel_events_around_a_gap(&shell, indexed_sale_count, is_refund_skipped, resale_cap);
+    let needed_amount = 600 + 5 * resale_cap.unwrap_or(100);
+    fund_promoter(&shell, if is_refund_skipped { 600 } else { needed_amount - 1 });
     let refunds = [1, 2].map(|event| format!("ticket refund-event --from promoter --event {event}"));
     if !is_refund_skipped {
         let output = create_command(shell.0, &split_words(&refunds[1])).output().unwrap();
         assert_eq!(shell.get_balance("bob"), 400, "the premium has used the face prices of event 1");
         let error = String::from_utf8_lossy(&output.stderr);
         assert!(error.contains(&format!("an available balance of {needed_amount},")), "{error}");
-        fund_promoter(needed_amount);
+        fund_promoter(&shell, needed_amount);
     }
     shell.run(&refunds[1]);
     assert_eq!(shell.get_balance("bob"), 1000);
@@ -691,6 +701,77 @@ fn premium_needs_no_funds_for_skipped_refunds() {
 #[test]
 fn premium_leaves_the_face_prices_of_an_event_with_only_skipped_sales() {
     assert_premium_leaves_face_prices_after_a_gap(0, false, None);
+}
+
+#[test]
+fn premium_after_a_gap_is_withheld_until_protocol_4() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    create_network_from_spec(shell.0, |spec| spec.hosts.protocol_version = Some(ProtocolVersion::V3));
+    let _services = cancel_events_around_a_gap(&shell, 0, false, None);
+    fund_promoter(&shell, 1099);
+    let refund = "ticket refund-event --from promoter --event 2";
+    shell.expect_error(refund, "Activate protocol 4");
+    assert_eq!(shell.get_balance("bob"), 400);
+    shell.run("protocol activate 4");
+    fund_promoter(&shell, 1100);
+    shell.run(refund);
+    assert_eq!(["bob", "promoter"].map(|name| shell.get_balance(name)), [1000, 500]);
+}
+
+/// The promoter has exactly what it owes, since no ticket of event 1 was resold.
+fn assert_premium_is_paid_despite_a_high_resale_cap(apply_remedy: impl FnOnce(&Shell, &str)) {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _services = cancel_events_around_a_gap(&shell, 1, false, Some(1_000_000_000));
+    fund_promoter(&shell, 1100);
+    let refund = "ticket refund-event --from promoter --event 2 --max-refund 600";
+    apply_remedy(&shell, refund);
+    let output = create_command(shell.0, &split_words(refund)).output().unwrap();
+    assert_eq!(shell.get_balance("bob"), 1000, "{}", String::from_utf8_lossy(&output.stderr));
+}
+
+/// The bug is open: `journal/gap-withheld-funded-premiums.md`.
+#[test]
+#[should_panic(expected = "needed an available balance of 5000000600, but it was 1100")]
+fn high_resale_cap_before_a_gap_does_not_block_a_funded_premium() {
+    assert_premium_is_paid_despite_a_high_resale_cap(|_, _| {});
+}
+
+#[test]
+fn recalls_unblock_a_premium_after_a_high_resale_cap() {
+    assert_premium_is_paid_despite_a_high_resale_cap(|shell, refund| {
+        shell.expect_error(refund, "may hide resales of the events [1]");
+        for seat in 1..=5 {
+            shell
+                .run(&format!("ticket recall promoter/1/{seat} --from promoter --holder carol --refund 100"));
+        }
+    });
+}
+
+#[test]
+fn scan_that_times_out_on_one_shard_refunds_the_holders_on_the_other() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let localnet = Background::start_localnet(shell.0, &["--shards", "2", "--no-planner", "--no-indexer"]);
+    drop(start_filtered_indexer(&shell, "mojave-network/index.sqlite", |_| false));
+    let [promoter, fan] = [0, 1].map(|shard| open_account_on_shard(&shell, shard));
+    shell.run(&format!("ticket issue --from {promoter} --event 1 --count 2 --price 100"));
+    for name in [&promoter, &fan] {
+        shell.run(&format!("transfer --from treasury --to {name} --amount 1000"));
+        shell.run(&format!("ticket buy {promoter}/1 --from {name} --max-total 100"));
+    }
+    shell.run(&format!("ticket cancel-event --from {promoter} --event 1"));
+    let (initial_balance, refund) =
+        (shell.get_balance(&promoter), format!("ticket refund-event --from {promoter} --event 1"));
+    let paused_shard = PausedShard::pause_validators(&localnet, 1);
+    let expected = "1 tickets are not refunded; the failed recalls are {\"cannot read accounts";
+    shell.expect_error(&format!("{refund} --timeout 10"), expected);
+    assert_eq!(shell.get_balance(&promoter), initial_balance);
+    drop(paused_shard);
+    let _indexer = start_filtered_indexer(&shell, "mojave-network/index.sqlite", |_| false);
+    assert_eq!(shell.run(&refund)["refunded_count"], 1);
+    assert_eq!([&promoter, &fan].map(|name| shell.get_balance(name)), [initial_balance - 100, 1000]);
 }
 
 #[test]

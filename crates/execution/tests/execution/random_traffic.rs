@@ -324,6 +324,7 @@ fn finish_run(mut run: Run) -> Epoch {
     for holder in run.accounts {
         run.test.read(Query::Accounts { bucket: holder.bucket(), after: None, limit: 100 });
         run.test.read(Query::Tickets { holder, after: None, limit: 1000 });
+        (0..2).for_each(|number| _ = run.test.read(Query::NextEvent(EventId { issuer: holder, number })));
     }
     run.test.verify_history();
     view.ownership.epoch

@@ -165,3 +165,37 @@ fn ticket_list_behind_many_deletions_is_loaded_once_and_then_cheap() {
     assert_eq!(test.get_executor(0).take_read_row_count(), 2);
     test.verify_history();
 }
+
+#[test]
+fn next_event_skips_other_rows_and_counts_recalls_in_transit() {
+    let mut test =
+        TestNetwork::with_parameters(2, Parameters { snapshot_interval_entries: 1, ..Parameters::default() });
+    let issuer = test.get_genesis_event().issuer;
+    let shard = test.find_active_shard(issuer.bucket()).unwrap();
+    let wallets = test.get_wallets::<4>();
+    let is_remote = |wallet: &AccountId| test.find_active_shard(wallet.bucket()) != Some(shard);
+    let holder = wallets.into_iter().find(is_remote).unwrap();
+    let ticket = test.buy_ticket(holder, 0);
+    let build_query = |number| Query::NextEvent(EventId { issuer, number });
+    let build_answer =
+        |number, pending_recall_count| Answer::NextEvent(Some(EventSummary { number, pending_recall_count }));
+    let height = test.get_executor(shard).get_height();
+    // Event 5 has two pages, and its cancellation adds the issuer's quota to the table of events.
+    for (event_number, first_seat) in (0..20).map(|seat| (5, seat)).chain([(u32::MAX, 0)]) {
+        let range = SeatRange { first_seat, seat_count: 1, terms: DERIVED_TICKET_TERMS, opens_at_ms: 0 };
+        assert_eq!(test.run(issuer, Operation::IssueTickets { event_number, range }), Status::Settled);
+    }
+    assert_eq!(test.read_at(shard, height, build_query(1)), Some(Answer::NextEvent(None)));
+    assert_eq!(test.run(issuer, Operation::CancelEvent { event_number: 5 }), Status::Settled);
+
+    let recall = test.sign(issuer, Operation::RecallTicket { ticket, holder, refund: 0, premium: 0 });
+    assert_eq!(test.submit(&recall).unwrap().status, Status::Saved);
+    assert_eq!(test.read(build_query(0)), build_answer(0, 1));
+    test.drain();
+    test.move_bucket(issuer.bucket(), 1 - shard);
+    for (number, expected_number) in [(0, 0), (1, 5), (5, 5), (6, u32::MAX), (u32::MAX, u32::MAX)] {
+        assert_eq!(test.read(build_query(number)), build_answer(expected_number, 0));
+    }
+    assert_eq!(test.read(Query::NextEvent(EventId { issuer: holder, number: 0 })), Answer::NextEvent(None));
+    test.verify_history();
+}

@@ -2,6 +2,7 @@
 
 mod final_prices;
 mod gate;
+mod issuer_events;
 mod ledger_holdings;
 mod open_recalls;
 mod premiums;

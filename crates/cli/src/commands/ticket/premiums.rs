@@ -11,6 +11,7 @@ use mojave_indexer::{Holding, HoldingState, IndexReader};
 use mojave_types::{Amount, Answer, EventId, MAX_PAGE_SIZE, Query, RefundPolicy, SeatRange};
 
 use super::final_prices::count_seats;
+use super::issuer_events::{read_issuer_events, supports_next_event};
 use super::ledger_holdings::{count_unpaid_tickets, read_unpaid_tickets};
 use super::open_recalls::OpenRecalls;
 use crate::commands::funds::read_funds;
@@ -82,9 +83,19 @@ impl Premiums {
         if premium_count == 0 {
             return Ok(premiums);
         }
+        let issuer_events = if index.get_status()?.gaps.is_empty() {
+            index.list_sold_events(event.issuer)?
+        } else if supports_next_event(&session.client, event.issuer)? {
+            read_issuer_events(&session.client, event.issuer)?
+        } else {
+            let problem = "The index has skipped blocks, which may hide another cancelled event of the issuer, so no \
+                 premium was paid. Activate protocol 4, pass a --database without gaps, or use `mojave ticket recall`.";
+            premiums.withhold_all(premium_count, problem.to_owned());
+            return Ok(premiums);
+        };
         let timeout = Duration::from_micros(session.client.get_timeout());
         let (mut cancelled_events, mut ledger_holdings) = (vec![event], Vec::new());
-        for other in index.list_sold_events(event.issuer)?.into_iter().filter(|other| *other != event) {
+        for other in issuer_events.into_iter().filter(|other| *other != event) {
             let select = |answer| if let Answer::Event(state) = answer { state } else { None };
             let state = session.client.read_with(Query::Event(other), select).wait()?;
             if !state.is_cancelled {
@@ -133,9 +144,17 @@ impl Premiums {
             premiums.withhold_all(premium_count, format!(
                 "These premiums, those of cancelled events with lower numbers, and the face prices of all cancelled events \
                  of the issuer needed an available balance of {needed_amount}, but it was {available_balance}, so no premium \
-                 was paid. Fund the issuer, refund those events first, or lower the refunds with --max-refund. \
-                 If the index has gaps, a --database without them may need less."
+                 was paid. Fund the issuer, refund those events first, or lower the refunds with --max-refund."
             ));
+            let numbers = ledger_holdings.iter().map(|(other, _)| other.number);
+            let numbers: Vec<_> = numbers.filter(|number| *number < event.number).collect();
+            if !numbers.is_empty() {
+                premiums.problems.push(format!(
+                    "A gap in the index may hide resales of the events {numbers:?}. Under the policy resale-price, their \
+                     tickets count at the resale cap, or without one at {MAX_UNCONFIRMED_MULTIPLE} times the face price, \
+                     whatever --max-refund is. Pass a --database without gaps, or refund them with `mojave ticket recall`."
+                ));
+            }
         }
         Ok(premiums)
     }

@@ -17,6 +17,7 @@ use serde_json::json;
 
 use super::EventNumberArgument;
 use super::final_prices::{count_seats, wait_for_final_prices, wait_for_holdings};
+use super::issuer_events::{has_pending_recalls, supports_next_event};
 use super::ledger_holdings::{count_unpaid_tickets, read_ledger_holdings};
 use super::open_recalls::{OpenRecalls, lock_event};
 use super::premiums::{Premiums, list_outstanding_tickets};
@@ -55,7 +56,8 @@ struct Refund<'a> {
     refunded_count: u64,
     /// The seats that this run has recalled, which the index may still show with their holders.
     recalled_seats: BTreeSet<u32>,
-    open_recalls: OpenRecalls,
+    /// `None` if the index has not reached the issuer's newest block. The ledger then replaces the index.
+    open_recalls: Option<OpenRecalls>,
     /// By seat, the recalls of this run whose outcome is unknown. They are resent, and not signed again.
     timed_out_recalls: BTreeMap<u32, SignedRequest>,
     /// Why the last pass left tickets unpaid.
@@ -108,15 +110,10 @@ impl Refund<'_> {
     /// Recalls every ticket that has a holder and no recall in transit.
     fn run_pass(&mut self, index: &IndexReader) -> Result<()> {
         self.failure_counts.clear();
-        let open_seats = self.open_recalls.read_seats(index, self.event)?;
-        if !open_seats.is_empty() {
-            self.failure_counts.insert("still in transit".to_owned(), open_seats.len() as u64);
-        }
         let mut recalls = VecDeque::new();
-        for holding in self.list_holdings(index)? {
+        for holding in self.list_recallable_holdings(index)? {
             if holding.state != HoldingState::InFlight
                 && !self.recalled_seats.contains(&holding.seat)
-                && !open_seats.contains(&holding.seat)
                 && let Some(premium) =
                     self.premiums.as_ref().map_or(Some(0), |premiums| premiums.find_premium(&holding))
             {
@@ -126,6 +123,25 @@ impl Refund<'_> {
             recalls.drain(..excess_count).try_for_each(|recall| self.finish_recall(recall))?;
         }
         recalls.into_iter().try_for_each(|recall| self.finish_recall(recall))
+    }
+
+    /// Returns the tickets that are sold and not refunded, and known to have no recall in transit.
+    fn list_recallable_holdings(&mut self, index: &IndexReader) -> Result<Vec<Holding>> {
+        let (mut holdings, open_seats);
+        if let Some(open_recalls) = &mut self.open_recalls {
+            open_seats = open_recalls.read_seats(index, self.event)?;
+            holdings = self.list_holdings(index)?;
+        } else {
+            holdings = self.scan_ledger("the index is behind");
+            // The ledger has only the number of recalls, so one may be for any seat.
+            let has_recalls = has_pending_recalls(&self.session.client, self.event)?;
+            open_seats = holdings.iter().filter(|_| has_recalls).map(|holding| holding.seat).collect();
+        }
+        if !open_seats.is_empty() {
+            self.failure_counts.insert("still in transit".to_owned(), open_seats.len() as u64);
+        }
+        holdings.retain(|holding| !open_seats.contains(&holding.seat));
+        Ok(holdings)
     }
 
     /// Returns the tickets that are sold and not refunded.
@@ -138,12 +154,16 @@ impl Refund<'_> {
         {
             return Ok(holdings);
         }
-        print_notice(format_args!("the index has skipped blocks; searching all accounts for the holders"));
+        Ok(self.scan_ledger("the index has skipped blocks"))
+    }
+
+    fn scan_ledger(&mut self, reason: &str) -> Vec<Holding> {
+        print_notice(format_args!("{reason}; searching all accounts for the holders"));
         let (holdings, errors) = read_ledger_holdings(&self.session.client, self.event);
         for error in errors {
             *self.failure_counts.entry(format!("cannot read accounts: {error}")).or_default() += 1;
         }
-        Ok(holdings)
+        holdings
     }
 }
 
@@ -162,22 +182,32 @@ pub fn refund_event(network: NetworkArguments, arguments: RefundArguments) -> Re
         premiums: None,
         refunded_count: 0,
         recalled_seats: BTreeSet::new(),
-        open_recalls: OpenRecalls::default(),
+        open_recalls: Some(OpenRecalls::default()),
         timed_out_recalls: BTreeMap::new(),
         failure_counts: BTreeMap::new(),
     };
     let timeout = Duration::from_micros(session.client.get_timeout());
     let _lock = lock_event(session, event, timeout)?;
     let mut unpaid_count = refund.count_unpaid_tickets()?;
+    // The event is cancelled now, so its policy is final.
+    let has_premiums =
+        unpaid_count > 0 && read_sale(session, event)?.rules.refund_policy == Some(RefundPolicy::ResalePrice);
     if unpaid_count > 0 {
         wait_for_holdings(&session.client, &index, event)?;
         let read = session.client.read(Query::Account(issuer)).wait()?;
-        wait_for_block(&session.client, &index, read.shard, read.height).with_context(|| {
-            format!("{unpaid_count} tickets are not refunded, and recalls in transit are unknown, so nothing was refunded")
-        })?;
+        if let Err(error) = wait_for_block(&session.client, &index, read.shard, read.height) {
+            if has_premiums
+                || !supports_next_event(&session.client, issuer)?
+                || has_pending_recalls(&session.client, event)?
+            {
+                return Err(error.context(format!(
+                    "{unpaid_count} tickets are not refunded, and recalls in transit are unknown, so nothing was refunded"
+                )));
+            }
+            refund.open_recalls = None;
+        }
     }
-    // The event is cancelled now, so its policy is final.
-    if unpaid_count > 0 && read_sale(session, event)?.rules.refund_policy == Some(RefundPolicy::ResalePrice) {
+    if has_premiums {
         let ranges = refund.read_cancelled_event()?.ranges;
         wait_for_final_prices(&session.client, &index, event, &ranges)?;
         refund.premiums = Some(Premiums::read(session, &index, event, ranges, arguments.max_refund)?);

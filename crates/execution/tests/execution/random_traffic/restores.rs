@@ -36,6 +36,7 @@ impl Run {
             queries.extend([
                 Query::Event(event),
                 Query::Sale(event),
+                Query::NextEvent(event),
                 Query::UnsoldSeats { event, first_seat: 0, limit: 1000 },
             ]);
         }
