@@ -112,6 +112,26 @@ fn event_with_hops_that_an_older_indexer_has_reordered_is_not_tracked() {
     assert_eq!(count_tracked_seats(&harness, 1), 0, "the holding of reordered hops is served");
 }
 
+#[test]
+fn migration_finds_a_departure_in_an_earlier_page() {
+    let harness = Harness::new(1);
+    harness.append_block(0, vec![], vec![]);
+    harness.append_block(
+        0,
+        vec![],
+        [vec![build_issue(1, 0)], build_sale(1, build_ticket(1, 0), ISSUER, 1)].concat(),
+    );
+    harness.prune_blocks(0, 1);
+    let indexer = harness.start_indexer(SKIP_GAPS);
+    harness.wait_for_heights(&[2]);
+    drop(indexer);
+    // The next page starts with the delivery.
+    harness.open_sqlite().execute_batch("UPDATE books_progress SET entry_count = 3 WHERE id = 1").unwrap();
+    let _indexer = harness.start_indexer(SKIP_GAPS);
+    wait_until(|| harness.open_reader().count_tracked_seats(build_ticket(1, 0).event).is_ok());
+    assert_eq!(count_tracked_seats(&harness, 1), 1);
+}
+
 fn wait_for_gap_bounds(harness: &Harness) {
     let sql = "SELECT count(*) FROM progress WHERE id = 2";
     wait_until(|| harness.open_sqlite().query_row(sql, [], |row| row.get(0)) == Ok(1));

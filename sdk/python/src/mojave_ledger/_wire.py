@@ -454,7 +454,7 @@ class Entry:
     balance: Amount
     """The balance of `account` after the step. It is 0 for an unknown account and for a replay."""
     seats: list[U32]
-    """The seats sold, in the seller's and the buyer's entry of a successful purchase and in its replays. Also the seats of a successful `SeatHold` or `Recall`."""
+    """The seats sold, in the seller's and the buyer's entry of a successful purchase and in its replays. Also the seats of a successful `SeatHold` or `Recall`, and from protocol 4 that of a free ticket's failed `RefundClaim`."""
 
 
 @dataclass(frozen=True, slots=True)
