@@ -18,6 +18,8 @@ The tester of payouts found two regressions of that rule. One `n/a` among 200 ho
 if such numbers outnumber its text and empty cells by more than four to one. Against cells such as `3B`, a majority suffices.
 And `SALARY JAN 2027` counted as an identifier, so `b,1250,50` paid 50. An identifier is now ASCII, with a digit in each word.
 
+The tester of clients found that `a,2,500` paid 500 under `to,reason,amount` if every other reason was empty. A column whose only numbers join their amounts is now text also by its empty cells.
+
 **Open.** `a,2,500` under `to,quantity,amount` pays 500, although its author may have omitted the quantity. A spreadsheet saves the same bytes for 2 and 500, so no reader can refuse
 one and read the other. The same holds for `b,4711,50` beside `a,INV-7,20` or `a,JAN-2027,20`, for five split amounts beside one `rent` under `to,purpose,amount`, and for a short row whose last column is empty or text in the other rows, because Excel omits empty cells at the end.
 
@@ -26,7 +28,7 @@ Four hours beside one `n/a` have the same shape as four split amounts beside one
 
 **Tests.** `misaligned_row_is_refused_if_another_cell_may_be_its_amount` and `row_that_may_omit_an_inner_cell_is_refused_without_a_numeric_row_to_compare`.
 `split_amount_after_an_omitted_text_cell_is_refused` and `identifiers_and_text_with_digits_before_the_amount_are_read` cover the joined amount.
-`column_with_few_text_cells_is_numeric` and `text_without_lowercase_letters_is_not_an_identifier` cover the regressions.
+`column_with_few_text_cells_is_numeric` and `text_without_lowercase_letters_is_not_an_identifier` cover the regressions, and `split_amount_under_an_otherwise_empty_column_is_refused` the empty column.
 `row_that_omits_a_numeric_cell_and_splits_its_amount_is_refused` is expected to fail.
 
-**Further cost.** `4713,50` beside references such as `PO 4711` needs quotes.
+**Further cost.** `4713,50` beside references such as `PO 4711` needs quotes. So does a sparse numeric column whose numbers all join their amounts.

@@ -166,9 +166,9 @@ impl ColumnStatistics {
         let is_mostly_numeric = !self.has_text_word
             && self.ambiguous_count
                 > self.text_count.max(MAX_SHIFTED_RATIO * (self.nonnumeric_count + self.empty_count));
-        let is_text = self.has_text_name
-            || (!is_mostly_numeric
-                && self.text_count + usize::from(self.has_text_word) >= self.number_count.max(1));
+        let is_mostly_text = self.text_count + usize::from(self.has_text_word) >= self.number_count.max(1);
+        let is_otherwise_empty = self.number_count == 0 && self.empty_count > 0;
+        let is_text = self.has_text_name || (!is_mostly_numeric && (is_mostly_text || is_otherwise_empty));
         let is_expected_identifier = is_digits(cell)
             && cell.len() >= MIN_IDENTIFIER_DIGITS
             && 2 * self.identifier_count > self.number_count + self.text_count;

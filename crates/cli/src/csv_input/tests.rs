@@ -348,6 +348,18 @@ fn column_with_few_text_cells_is_numeric() {
 }
 
 #[test]
+fn split_amount_under_an_otherwise_empty_column_is_refused() {
+    for amount in ["2,500", "1,250.50", "1250,50"] {
+        let text = format!("to,reason,amount\na,,700\nb,{amount}");
+        assert_eq!(list_refused_lines(&text, 2), [3], "{text}");
+    }
+    for rows in ["b,2,500\nc,3,7.50".to_owned(), "b,2,500\n".repeat(5), "b,2,\"500\"".to_owned()] {
+        let text = format!("to,quantity,amount\na,,700\n{rows}");
+        assert_eq!(parse_payouts(text.as_bytes()).expect(&text)[1], ("b".to_owned(), 50_000));
+    }
+}
+
+#[test]
 fn text_without_lowercase_letters_is_not_an_identifier() {
     for note in ["SALARY JAN 2027", "給与 2027年1月", "工资1月", "راتب يناير 2027", "Q1 BONUS", ""]
     {
