@@ -749,19 +749,39 @@ fn recalls_unblock_a_premium_after_a_high_resale_cap() {
     });
 }
 
-#[test]
-fn scan_that_times_out_on_one_shard_refunds_the_holders_on_the_other() {
-    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
-    let shell = Shell(directory.path());
+/// Returns the promoter, which holds seat 1 on shard 0, and the holder of seat 2 on shard 1. The indexer is stopped.
+fn cancel_unindexed_event(shell: &Shell) -> (Background, [String; 2]) {
     let localnet = Background::start_localnet(shell.0, &["--shards", "2", "--no-planner", "--no-indexer"]);
-    drop(start_filtered_indexer(&shell, "mojave-network/index.sqlite", |_| false));
-    let [promoter, fan] = [0, 1].map(|shard| open_account_on_shard(&shell, shard));
+    drop(start_filtered_indexer(shell, "mojave-network/index.sqlite", |_| false));
+    let [promoter, fan] = [0, 1].map(|shard| open_account_on_shard(shell, shard));
     shell.run(&format!("ticket issue --from {promoter} --event 1 --count 2 --price 100"));
     for name in [&promoter, &fan] {
         shell.run(&format!("transfer --from treasury --to {name} --amount 1000"));
         shell.run(&format!("ticket buy {promoter}/1 --from {name} --max-total 100"));
     }
     shell.run(&format!("ticket cancel-event --from {promoter} --event 1"));
+    (localnet, [promoter, fan])
+}
+
+#[test]
+fn ledger_does_not_replace_the_index_while_a_recall_is_in_transit() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let (localnet, [promoter, fan]) = cancel_unindexed_event(&shell);
+    let _paused_shard = PausedShard::pause_validators(&localnet, 1);
+    let expected_balance = shell.get_balance(&promoter) - 100;
+    let recall = format!("ticket recall {promoter}/1/1 --from {promoter} --holder {fan} --refund 100");
+    let _recall = Background::start(shell.0, &split_words(&recall));
+    wait_until("the recall is saved", || shell.get_balance(&promoter) == expected_balance);
+    let refund = format!("ticket refund-event --from {promoter} --event 1 --timeout 10");
+    shell.expect_error(&refund, "2 tickets are not refunded, and recalls in transit are unknown");
+}
+
+#[test]
+fn scan_that_times_out_on_one_shard_refunds_the_holders_on_the_other() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let (localnet, [promoter, fan]) = cancel_unindexed_event(&shell);
     let (initial_balance, refund) =
         (shell.get_balance(&promoter), format!("ticket refund-event --from {promoter} --event 1"));
     let paused_shard = PausedShard::pause_validators(&localnet, 1);
