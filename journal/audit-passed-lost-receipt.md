@@ -7,10 +7,10 @@
 - **Fix.** From protocol 4, `Query::SegmentValue` returns the value in up to 16 stored segments. What has not arrived must equal the parked value plus that of the segments that were queued at the cut and are still unexecuted.
   A former owner can forward a receipt into a later segment, so only a difference at the third cut is reported. Cumulative totals per channel would need no stored segment, but would change the replicated state.
 - **Cost.** One more read per shard, and one per 16 stalled segments. A stall adds 3 s, and a loss takes three cuts.
-- **Open.** The comparison does not hold if a stall keeps a shard in an earlier epoch, or if an epoch starts or the parked value changes during the audit: forwarding and parking have no entry.
-  It also needs the counts at the cut, which validators keep for about 5 s. With a confirmed stall the audit then passes, and prints the value as `Unverified`. A lost receipt can be part of it.
-  Before protocol 4 all value that does not arrive is unverified. Validators then report only the sum of their backlogs, which is the same for a small stall and for a loss on a busy shard.
-  So any backlog counts as a stall: a threshold reported healthy ledgers as `NOT BALANCED`.
+- **Where the comparison does not hold.** Forwarding and parking have no entry, so a difference proves no loss if epochs differ or change, or the parked value changes. An exact match still proves that nothing is lost.
+  The comparison also needs the counts at the cut, which validators keep for about 5 s. Before protocol 4 they report only the sum of their backlogs, which is the same for a small stall and for a loss on a busy shard.
+  The audit used to pass in these cases, and printed the value as `Unverified`. It now takes new cuts until its timeout, and ends with `AuditError::Inconclusive`.
+- **Cost of that.** Before protocol 4, a healthy ledger whose stalled channel holds value gets no verdict, and the command exits with 1 after its timeout. The release of protocol 3 passed it, as it passed a lost receipt.
 - **Tests.** `lost_receipt_fails_the_audit_while_a_channel_is_stalled`, `receipt_on_a_stalled_channel_is_verified_with_or_without_its_block`, `segment_value_is_readable_until_the_acknowledgement`,
-  `value_that_a_backlog_can_hold_is_unverified_before_protocol_4` and `test_audit_balances_while_a_channel_is_stalled_for_longer_than_blocks_are_kept`.
-  `lost_receipt_fails_the_audit_while_an_epoch_marker_is_stalled` is expected to fail.
+  `test_audit_balances_while_a_channel_is_stalled_for_longer_than_blocks_are_kept`, `lost_receipt_fails_the_audit_while_an_epoch_marker_is_stalled`, `value_behind_a_stalled_epoch_marker_is_verified`,
+  `value_that_does_not_arrive_is_inconclusive_before_protocol_4` and `audit_takes_new_cuts_until_unverified_value_arrives`.

@@ -1,7 +1,7 @@
 //! `mojave audit`.
 
 use anyhow::{Result, ensure};
-use mojave_client::{AuditOptions, audit};
+use mojave_client::{AuditError, AuditOptions, AuditReport, audit};
 
 use crate::session::NetworkArguments;
 
@@ -20,8 +20,15 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let session = arguments.network.connect()?;
-    let report = audit(&session.client, &AuditOptions { sums_accounts: arguments.accounts })?;
-    session.options.print(if arguments.all { format!("{report:#}") } else { report.to_string() }, &report)?;
+    let print_report = |report: &AuditReport| {
+        session.options.print(if arguments.all { format!("{report:#}") } else { report.to_string() }, report)
+    };
+    let result = audit(&session.client, &AuditOptions { sums_accounts: arguments.accounts });
+    if let Err(AuditError::Inconclusive(report)) = &result {
+        print_report(report)?;
+    }
+    let report = result?;
+    print_report(&report)?;
     ensure!(report.is_balanced(), "the audit failed: {}", report.list_discrepancies().join("; "));
     Ok(())
 }

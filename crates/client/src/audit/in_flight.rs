@@ -75,7 +75,9 @@ fn find_stalled_value(
         let is_last_read = !window.has_earlier_blocks() || window.flows.count_requests() > MAX_REQUEST_COUNT;
         if is_last_read || prefix_length.is_some() {
             unmatched.truncate(prefix_length.unwrap_or(recent_count));
-            break unmatched;
+            // With a clock skew above `WINDOW_MARGIN_MS`, the list can include requests that have settled.
+            let rest = unmatched.iter().try_fold(remainder, |rest, item| subtract_value(rest, item.value));
+            break if rest.is_some() { unmatched } else { Vec::new() };
         }
         block_count = block_count.saturating_mul(2);
         window.read_earlier_blocks(block_count)?;
@@ -142,7 +144,8 @@ pub fn itemize_in_flight<S: AuditSource>(
             (progressed_at, channel_status) = (Instant::now(), None);
         } else if let Some(ChannelStatus { has_backlog, is_delivered, counts }) = previous_status {
             // Before protocol 4 there are no `counts`, so any backlog may be older than the cut.
-            let may_be_stalled = if counts.is_some() { !is_delivered } else { has_backlog };
+            let has_counts = counts.is_some();
+            let may_be_stalled = if has_counts { !is_delivered } else { has_backlog };
             // Equal ranges before and after the read of `end` are those at `end`.
             let ranges = list_ranges(counts);
             if ranges.is_some() && ranges != list_ranges(source.read_segment_counts(None)?) {
@@ -159,13 +162,22 @@ pub fn itemize_in_flight<S: AuditSource>(
                 .iter()
                 .map(|header| header.totals.parked)
                 .fold(Value::default(), Value::wrapping_add);
+            let has_activation = has_later_activation(&window.handoffs, cut, &stalled_ids);
             // Otherwise a receipt or a bucket can have left `ranges` without reducing `remainder`.
             let is_comparable = headers.iter().flatten().all(|header| header.epoch == report.epoch)
                 && parked == report.parked
-                && !has_later_activation(&window.handoffs, cut, &stalled_ids);
-            if let Some(ranges) = ranges.filter(|_| is_comparable) {
-                report.missing =
-                    remainder.wrapping_sub(parked).wrapping_sub(sum_segment_values(source, &ranges)?);
+                && !has_activation;
+            // Only receipts that still wait for their handoff are certain to be in `remainder`.
+            let is_still_parked = stalled_ids.len() == switched_ids.len()
+                && !has_activation
+                && subtract_value(parked, report.parked).is_some();
+            let stored = ranges.map(|ranges| sum_segment_values(source, &ranges)).transpose()?;
+            let difference = stored.map(|stored| remainder.wrapping_sub(report.parked).wrapping_sub(stored));
+            // Value that has left `ranges` only increases the difference, so it cannot hide a loss.
+            let is_exact = difference == Some(Value::default())
+                && (is_still_parked || report.parked == Value::default());
+            if let Some(difference) = difference.filter(|_| is_comparable || is_exact) {
+                report.missing = difference;
             } else if is_delivered && parked == Value::default() && !has_stalled_move {
                 // Any backlog is newer than the cut.
                 report.missing = remainder;
@@ -173,6 +185,13 @@ pub fn itemize_in_flight<S: AuditSource>(
                 return Err(AuditError::NoConsistentCut);
             } else {
                 report.unverified = remainder;
+                report.unverified_reason = Some(match (has_counts, stored) {
+                    (false, _) => "validators report the value on a channel only from protocol 4",
+                    (true, None) => "validators no longer have the segment counts at the cut",
+                    (true, Some(_)) => {
+                        "a channel is stalled, and a move may have forwarded or parked receipts"
+                    }
+                });
             }
             if report.missing != Value::default() {
                 break;
@@ -190,8 +209,9 @@ pub fn itemize_in_flight<S: AuditSource>(
             if has_unknown_handoff && has_later_activation(&window.handoffs, cut, switched_ids) {
                 return Err(AuditError::NoConsistentCut);
             }
-            accepts_earlier_value = (may_be_stalled || report.unverified == Value::default())
-                && (has_unknown_handoff || window.find_start_time_ms().is_some());
+            accepts_earlier_value =
+                (may_be_stalled || parked != Value::default() || report.unverified == Value::default())
+                    && (has_unknown_handoff || window.find_start_time_ms().is_some());
             break;
         } else {
             std::thread::sleep(POLL_INTERVAL);

@@ -41,13 +41,17 @@ pub enum AuditError {
     #[error(transparent)]
     Client(#[from] ClientError),
     #[error(
-        "found no consistent cut before the timeout: a switched move neither arrives with a known value nor waits on a channel"
+        "the audit is inconclusive: found no consistent cut before the timeout; a switched move neither arrives with a known value nor waits on a channel"
     )]
     NoConsistentCut,
+    /// The report of the last cut, which has `unverified` value and no discrepancy.
+    #[error("the audit is inconclusive: {}", .0.describe_unverified_value())]
+    Inconclusive(Box<AuditReport>),
     #[error("shard {shard} certified or answered conflicting data at height {height}")]
     Conflict { shard: ShardId, height: Height },
 }
 
+/// Returns a report that is balanced or has a discrepancy, or else an error.
 pub fn audit(client: &Client, options: &AuditOptions) -> Result<AuditReport, AuditError> {
     retry_with_new_cuts(Duration::from_micros(client.get_timeout()), || {
         let start = client.read_headers()?;
@@ -61,8 +65,8 @@ pub fn audit(client: &Client, options: &AuditOptions) -> Result<AuditReport, Aud
     })
 }
 
-/// Repeats `audit_cut` after the errors that a later cut can avoid. Validators drop the state of a cut during any delay
-/// of a few seconds.
+/// Repeats `audit_cut` after unverified value, and after the errors that a later cut can avoid. Validators drop the state
+/// of a cut during any delay of a few seconds.
 fn retry_with_new_cuts(
     timeout: Duration,
     mut audit_cut: impl FnMut() -> Result<AuditReport, AuditError>,
@@ -70,10 +74,12 @@ fn retry_with_new_cuts(
     let (started_at, mut attempt_count, mut mismatch_count) = (Instant::now(), 0, 0);
     loop {
         attempt_count += 1;
-        match audit_cut() {
-            Err(AuditError::NoConsistentCut | AuditError::Client(ClientError::HeightUnavailable { .. }))
-                if attempt_count < MIN_ATTEMPTS || started_at.elapsed() < timeout =>
-            {
+        match audit_cut().and_then(require_verdict) {
+            Err(
+                AuditError::NoConsistentCut
+                | AuditError::Inconclusive(_)
+                | AuditError::Client(ClientError::HeightUnavailable { .. }),
+            ) if attempt_count < MIN_ATTEMPTS || started_at.elapsed() < timeout => {
                 std::thread::sleep(RETRY_DELAY)
             }
             // A channel that resumes can deliver a receipt to a former owner, which forwards it in a segment after the cut.
@@ -82,6 +88,14 @@ fn retry_with_new_cuts(
             }
             result => return result,
         }
+    }
+}
+
+fn require_verdict(report: AuditReport) -> Result<AuditReport, AuditError> {
+    if report.is_balanced() || !report.list_discrepancies().is_empty() {
+        Ok(report)
+    } else {
+        Err(AuditError::Inconclusive(Box::new(report)))
     }
 }
 

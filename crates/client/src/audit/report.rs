@@ -50,9 +50,11 @@ pub struct AuditReport {
     pub moving: Value,
     /// The part of `in_flight` that a stalled channel has held since before the oldest blocks that could be read.
     pub sent_before_window: Value,
-    /// The part of `parked` and `in_flight` that neither arrived nor was compared with the stored segments. A lost receipt
-    /// in it is not detected.
+    /// The part of `parked` and `in_flight` that neither arrived nor was found in the stored segments. It may include
+    /// a lost receipt, so the report is balanced only if it is zero.
     pub unverified: Value,
+    /// Why `unverified` could not be compared with the stored segments.
+    pub unverified_reason: Option<&'static str>,
     /// The value that has not arrived, minus that of the unexecuted segments. Anything but zero is a discrepancy.
     pub missing: Value,
     /// The blocks whose header and entries disagree about the change in held money.
@@ -87,6 +89,7 @@ impl AuditReport {
             moving: Value::default(),
             sent_before_window: Value::default(),
             unverified: Value::default(),
+            unverified_reason: None,
             missing: Value::default(),
             mismatched_blocks: Vec::new(),
             verified_block_count: 0,
@@ -137,7 +140,13 @@ impl AuditReport {
     }
 
     pub fn is_balanced(&self) -> bool {
-        self.list_discrepancies().is_empty()
+        self.unverified == Value::default() && self.list_discrepancies().is_empty()
+    }
+
+    pub(super) fn describe_unverified_value(&self) -> String {
+        let (Value { money, tickets }, reason) =
+            (self.unverified, self.unverified_reason.unwrap_or_default());
+        format!("money {money} and {tickets} tickets have not arrived, and may be delayed or lost; {reason}")
     }
 }
 
@@ -195,15 +204,11 @@ impl fmt::Display for AuditReport {
                 "\nOn a stalled channel, and too old to list: money {money} and {tickets} tickets"
             )?;
         }
-        if self.unverified != Value::default() && self.is_balanced() {
-            let Value { money, tickets } = self.unverified;
-            writeln!(
-                formatter,
-                "\nUnverified: money {money} and {tickets} tickets have not arrived. Repeat the audit later."
-            )?;
-        }
         match self.list_discrepancies() {
-            discrepancies if discrepancies.is_empty() => write!(formatter, "\nBalanced."),
+            _ if self.is_balanced() => write!(formatter, "\nBalanced."),
+            discrepancies if discrepancies.is_empty() => {
+                write!(formatter, "\nINCONCLUSIVE: {}.", self.describe_unverified_value())
+            }
             discrepancies => write!(formatter, "\nNOT BALANCED: {}.", discrepancies.join("; ")),
         }
     }

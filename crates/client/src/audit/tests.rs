@@ -211,9 +211,14 @@ impl AuditSource for ScriptedLedger {
     }
 }
 
+fn has_discrepancy(report: &AuditReport) -> bool {
+    !report.list_discrepancies().is_empty()
+}
+
+/// Accepts `unverified` value, which every stall has without `stalled_channels`.
 #[track_caller]
 fn assert_balanced(report: &AuditReport, expected: &[(u128, Value)]) {
-    assert!(report.is_balanced(), "{report}");
+    assert!(!has_discrepancy(report), "{report}");
     let actual: Vec<_> = report.requests.iter().map(|request| (request.key, request.value)).collect();
     assert_eq!(
         actual,
@@ -276,7 +281,7 @@ fn settled_transfer_is_not_listed_for_a_stalled_one_of_the_same_amount() {
     ledger.push_last_hop(2, 2, ReceiptBody::Credit { amount: 100 });
     ledger.push_empty_blocks(2, 1);
     ledger.first_heights = [2, 1, 2];
-    assert!(!ledger.audit_last_blocks().is_balanced(), "no channel holds the value");
+    assert!(has_discrepancy(&ledger.audit_last_blocks()), "no channel holds the value");
     ledger.has_channel_backlog = true;
     let report = ledger.audit_last_blocks();
     assert_balanced(&report, &[]);
@@ -316,7 +321,7 @@ fn value_that_was_sent_in_a_deleted_block_balances_if_it_arrives_or_a_channel_is
     ledger.push_transfer(0, 1);
     ledger.push_empty_blocks(0, 2);
     ledger.first_heights[0] = 2;
-    assert!(!ledger.audit_last_blocks().is_balanced(), "no channel holds the value");
+    assert!(has_discrepancy(&ledger.audit_last_blocks()), "no channel holds the value");
 
     ledger.has_channel_backlog = true;
     let report = ledger.audit_last_blocks();
@@ -388,30 +393,108 @@ fn lost_receipt_fails_the_audit_while_a_handoff_is_stalled() {
         ledger.segment_values = vec![make_value(5100 - lost_amount, 0)];
         let report = ledger.audit_moves(1, &[1]).unwrap();
         assert_eq!((report.missing.money, report.unverified.money), (lost_amount, 0));
-        assert_eq!(report.is_balanced(), lost_amount == 0, "{report}");
+        assert_eq!(!has_discrepancy(&report), lost_amount == 0, "{report}");
     }
 }
 
-/// Audits a transfer of 100 that has not arrived, while the channel with `stored_amount` keeps shard 1 in epoch 0.
-fn audit_across_epochs(stored_amount: u64) -> AuditReport {
+/// Returns a ledger whose transfer of 100 has not arrived, while the channel with `stored_amount` keeps shard 1 in epoch 0.
+fn create_ledger_across_epochs(stored_amount: u64) -> ScriptedLedger {
     let mut ledger = create_ledger_without_credit(2, &[(0, 1)]);
     ledger.push_handoffs(0, 1, &[], &[]);
     ledger.segment_values = vec![make_value(stored_amount, 0)];
-    ledger.audit_moves(1, &[]).unwrap()
+    ledger
+}
+
+#[track_caller]
+fn assert_inconclusive(audit_cut: impl FnMut() -> Result<AuditReport, AuditError>, expected_reason: &str) {
+    let error = retry_with_new_cuts(Duration::ZERO, audit_cut).map(|report| report.to_string()).unwrap_err();
+    let AuditError::Inconclusive(report) = &error else { panic!("{error}") };
+    assert!(!report.is_balanced() && report.to_string().contains("\nINCONCLUSIVE: money "), "{report}");
+    assert!(error.to_string().contains(expected_reason), "{error}");
 }
 
 #[test]
-fn value_behind_a_stalled_epoch_marker_balances_as_unverified() {
-    let report = audit_across_epochs(100);
+fn value_behind_a_stalled_epoch_marker_is_verified() {
+    let report = create_ledger_across_epochs(100).audit_moves(1, &[]).unwrap();
     assert_balanced(&report, &[]);
-    assert!(report.to_string().contains("Unverified: money 100 "), "{report}");
+    assert_eq!(report.unverified, Value::default());
 }
 
-/// The bug is open: `journal/audit-passed-lost-receipt.md`.
 #[test]
-#[should_panic(expected = "the lost receipt passes as unverified")]
 fn lost_receipt_fails_the_audit_while_an_epoch_marker_is_stalled() {
-    assert!(!audit_across_epochs(0).is_balanced(), "the lost receipt passes as unverified");
+    let ledger = create_ledger_across_epochs(0);
+    assert_inconclusive(|| ledger.audit_moves(1, &[]), "a channel is stalled");
+}
+
+#[test]
+fn receipt_that_is_parked_after_the_cut_neither_prevents_a_verdict_nor_hides_a_loss() {
+    let audit_cut = |stored_amount| {
+        let mut ledger = create_ledger_without_credit(1, &[(0, 1)]);
+        ledger.segment_values = vec![make_value(stored_amount, 0)];
+        ledger.push_transfer(0, 2);
+        ledger.push_block(2, Vec::new(), |totals| (totals.received.money, totals.parked.money) = (100, 100));
+        *ledger.first_reads.lock().unwrap() = vec![[3, 0, 0]; 2];
+        ledger.audit_moves(0, &[])
+    };
+    assert_inconclusive(|| audit_cut(0), "a channel is stalled");
+    assert!(audit_cut(100).unwrap().is_balanced());
+}
+
+#[test]
+fn parked_receipt_that_is_applied_after_the_cut_hides_no_loss() {
+    let mut ledger = create_ledger_without_credit(1, &[(0, 1)]);
+    ledger.push_transfer(0, 2);
+    ledger.push_block(2, Vec::new(), |totals| (totals.received.money, totals.parked.money) = (100, 100));
+    ledger.push_last_hop(2, 2, ReceiptBody::Credit { amount: 100 });
+    let totals = &mut ledger.chains[2][2].certificate.header.totals;
+    (totals.received.money, totals.parked.money) = (100, 0);
+    assert_inconclusive(|| Ok(ledger.audit_at([4, 0, 1])), "a channel is stalled");
+}
+
+#[test]
+fn value_that_does_not_arrive_is_inconclusive_before_protocol_4() {
+    for (first_height, has_channel_backlog) in [(1, false), (1, true), (2, true)] {
+        let mut ledger = create_ledger_without_credit(first_height, &[]);
+        (ledger.stalled_channels, ledger.has_channel_backlog) = (None, has_channel_backlog);
+        assert_inconclusive(|| ledger.audit_moves(0, &[]), "protocol 4");
+    }
+}
+
+#[test]
+fn old_parked_receipt_is_no_discrepancy_before_protocol_4() {
+    let mut ledger = create_ledger_without_credit(2, &[]);
+    (ledger.stalled_channels, ledger.has_channel_backlog) = (None, false);
+    ledger.push_block(1, Vec::new(), |totals| (totals.received.money, totals.parked.money) = (100, 100));
+    assert_inconclusive(|| ledger.audit_moves(0, &[]), "protocol 4");
+}
+
+#[test]
+fn audit_takes_new_cuts_until_unverified_value_arrives() {
+    let mut ledger = ScriptedLedger { stalled_channels: None, ..create_ledger_without_credit(2, &[]) };
+    let mut attempt_count = 0;
+    let result = retry_with_new_cuts(Duration::MAX, || {
+        attempt_count += 1;
+        if attempt_count > MIN_ATTEMPTS {
+            ledger.push_last_hop(1, 1, ReceiptBody::Credit { amount: 100 });
+        }
+        ledger.audit_moves(0, &[])
+    });
+    let report = result.unwrap();
+    assert!(report.is_balanced() && report.held == report.supply, "{report}");
+}
+
+#[test]
+fn settled_transfer_to_a_shard_that_is_far_behind_is_no_discrepancy_during_a_stall() {
+    let mut ledger = create_ledger_without_credit(1, &[(0, 2)]);
+    ledger.segment_values = vec![make_value(100, 0)];
+    ledger.times_ms[1] = HOUR_MS / 2;
+    ledger.push_request(0, 2, Operation::Transfer { to: ACCOUNT, amount: 7 }, make_value(7, 0));
+    ledger.push_last_hop(1, 2, ReceiptBody::Credit { amount: 7 });
+    ledger.push_empty_blocks(1, 5);
+    ledger.first_heights[1] = 2;
+    let report = ledger.audit_last_blocks();
+    assert!(report.is_balanced() && report.requests.is_empty(), "{report}");
+    assert_eq!(report.sent_before_window, make_value(100, 0));
 }
 
 /// Audits a transfer from a deleted block that has not arrived. Its shard reports a backlog of one segment.
@@ -428,7 +511,7 @@ fn audit_before_protocol_4(is_busy: bool) -> AuditReport {
 #[test]
 fn value_that_a_backlog_can_hold_is_unverified_before_protocol_4() {
     for report in [false, true].map(audit_before_protocol_4) {
-        assert!(report.is_balanced() && report.to_string().contains("Unverified: money 100 "), "{report}");
+        assert!(report.to_string().contains("INCONCLUSIVE: money 100 "), "{report}");
         assert_balanced(&report, &[]);
         assert_eq!([report.sent_before_window, report.unverified], [make_value(100, 0); 2]);
     }
@@ -497,7 +580,7 @@ fn overlapping_handoffs_balance_only_if_each_value_arrives_whole() {
         ledger.push_handoffs(0, 3, &[(3, 70)], &[]);
         let report = ledger.audit_switched_move().unwrap();
         assert_eq!(report.moving.money, 5000 + first_excess + second_excess);
-        assert_eq!(report.is_balanced(), first_excess + second_excess == 0, "{report}");
+        assert_eq!(!has_discrepancy(&report), first_excess + second_excess == 0, "{report}");
     }
 }
 
@@ -526,7 +609,7 @@ fn handoff_on_a_stalled_channel_balances_only_with_the_value_that_left_its_sourc
         let report = ledger.audit_moves(2, &[1, 3]).unwrap();
         assert_eq!((report.moving, report.sent_before_window), (make_value(5070, 0), Value::default()));
         assert_eq!(report.requests[0].value, make_value(100, 0));
-        assert_eq!(report.is_balanced(), lost_amount == 0, "{report}");
+        assert_eq!(!has_discrepancy(&report), lost_amount == 0, "{report}");
     }
 }
 
@@ -646,6 +729,6 @@ fn ledger_with_wrong_totals_fails() {
         ledger.has_channel_backlog = true;
         ledger.push_transfer(0, 1);
         ledger.push_block(0, Vec::new(), corrupt_totals);
-        assert!(!ledger.audit_last_blocks().is_balanced(), "corruption {index}");
+        assert!(has_discrepancy(&ledger.audit_last_blocks()), "corruption {index}");
     }
 }
