@@ -4,7 +4,9 @@ use std::fmt::Write;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use mojave_types::{CONTROL_SHARD, ControlView, Network, PlanAction, ProtocolVersion, ValidatorId};
+use mojave_types::{
+    CONTROL_SHARD, ControlView, Network, PlanAction, ProtocolVersion, ValidatorId, ValidatorStatus,
+};
 use serde_json::json;
 
 use crate::session::{CommitteeReports, NetworkArguments, Session, submit_action};
@@ -73,11 +75,13 @@ fn show_versions(session: &Session) -> Result<()> {
         committees.iter().flat_map(CommitteeReports::list_statuses).map(|status| status.supported_protocol);
     let supported =
         view.and_then(|view| validators.map(|id| get_recorded_support(&view, id)).chain(reported).min());
+    let has_all_statuses =
+        committees.iter().flat_map(|committee| &committee.0).all(|(_, status)| status.is_some());
     match active.zip(supported) {
         None => {
             writeln!(text, "\nShard {CONTROL_SHARD} has no quorum, so the network's version is unknown.")?
         }
-        Some((active, supported)) if supported > active => writeln!(
+        Some((active, supported)) if supported > active && has_all_statuses => writeln!(
             text,
             "\nProtocol {active} is active. Every validator is ready for `mojave protocol activate {supported}`."
         )?,
@@ -89,38 +93,33 @@ fn show_versions(session: &Session) -> Result<()> {
     )
 }
 
-/// Repeats `list_pending` until its result is empty, or the session's timeout has passed.
-fn wait_until_empty(
-    session: &Session,
-    description: &str,
-    list_pending: impl Fn() -> Result<Vec<String>>,
-) -> Result<()> {
+/// Repeats `describe_pending` until it returns `None`. At the session's timeout, its text is the error.
+fn wait_until_empty(session: &Session, describe_pending: impl Fn() -> Result<Option<String>>) -> Result<()> {
     let started_at = Instant::now();
-    loop {
-        let pending = list_pending()?;
-        if pending.is_empty() {
-            return Ok(());
-        }
-        let timeout = Duration::from_micros(session.client.get_timeout());
-        ensure!(started_at.elapsed() < timeout, "{description}: {}", pending.join(","));
+    while let Some(pending) = describe_pending()? {
+        ensure!(started_at.elapsed() < Duration::from_micros(session.client.get_timeout()), pending);
         std::thread::sleep(POLL_INTERVAL);
     }
+    Ok(())
 }
 
-/// Returns the validators that support `version` but have not recorded that yet. It fails if others lack it.
-fn list_unrecorded_support(
+fn describe_names(description: &str, names: &[String]) -> Option<String> {
+    (!names.is_empty()).then(|| format!("{description}: {}", names.join(",")))
+}
+
+/// Describes the support for `version` that is not yet recorded or confirmed. It fails if validators lack that support.
+fn describe_pending_support(
     session: &Session,
     version: ProtocolVersion,
     ignored: &[ValidatorId],
-) -> Result<Vec<String>> {
+) -> Result<Option<String>> {
     let view = session.client.get_control_view().wait()?;
+    let committees = CommitteeReports::fetch_all(&session.client);
     let (mut unrecorded, mut outdated) = (Vec::new(), Vec::new());
-    for (id, status) in
-        CommitteeReports::fetch_all(&session.client).into_iter().flat_map(|committee| committee.0)
-    {
+    for &(id, ref status) in committees.iter().flat_map(|committee| &committee.0) {
         let recorded = get_recorded_support(&view, id);
         // The ledger lags a downgrade too, so its version stands only for a validator that does not answer.
-        let current = status.map_or(recorded, |status| status.supported_protocol);
+        let current = status.as_ref().map_or(recorded, |status| status.supported_protocol);
         if recorded.min(current) < version && !ignored.contains(&id) {
             if current >= version { &mut unrecorded } else { &mut outdated }.push(id.to_string());
         }
@@ -131,16 +130,25 @@ fn list_unrecorded_support(
         outdated.join(","),
         session.client.network().committee_size.max_faulty()
     );
-    Ok(unrecorded)
+    // Any silent validator may have been downgraded, and would halt. The others must be a quorum.
+    let unconfirmed =
+        list_outdated_shards(session, &committees, |status| status.supported_protocol >= version);
+    Ok(describe_names("nothing was activated, because fewer than 2f+1 validators of these shards confirm their support", &unconfirmed)
+        .or_else(|| describe_names("these validators have not yet recorded their support on the ledger (name faulty ones in --ignore)", &unrecorded)))
 }
 
-fn list_outdated_shards(session: &Session, version: ProtocolVersion) -> Vec<String> {
+/// Returns the shards in which fewer than 2f+1 validators answer with a status that satisfies `is_current`.
+fn list_outdated_shards(
+    session: &Session,
+    committees: &[CommitteeReports],
+    is_current: impl Fn(&ValidatorStatus) -> bool,
+) -> Vec<String> {
     let network = session.client.network();
     let is_outdated = |committee: &CommitteeReports| {
-        committee.list_statuses().filter(|status| status.active_protocol >= version).count()
+        committee.list_statuses().filter(|status| is_current(status)).count()
             < network.committee_size.quorum()
     };
-    let committees = network.shards().zip(CommitteeReports::fetch_all(&session.client));
+    let committees = network.shards().zip(committees);
     committees.filter(|(_, committee)| is_outdated(committee)).map(|(shard, _)| shard.to_string()).collect()
 }
 
@@ -159,15 +167,13 @@ fn activate_version(
         ignore.iter().map(|text| resolve_validator(session.client.network(), text)).collect::<Result<_>>()?;
     // A repeated command only waits.
     if session.client.get_control_view().wait()?.system_config.protocol_version != version {
-        wait_until_empty(
-            session,
-            "these validators have not yet recorded their support on the ledger (name faulty ones in --ignore)",
-            || list_unrecorded_support(session, version, &ignored_validators),
-        )?;
+        wait_until_empty(session, || describe_pending_support(session, version, &ignored_validators))?;
         submit_action(session, signer, PlanAction::ActivateProtocol { version, ignored_validators })?;
     }
-    wait_until_empty(session, "the activation is final, but these shards have not switched yet", || {
-        Ok(list_outdated_shards(session, version))
+    wait_until_empty(session, || {
+        let committees = CommitteeReports::fetch_all(&session.client);
+        let outdated = list_outdated_shards(session, &committees, |status| status.active_protocol >= version);
+        Ok(describe_names("the activation is final, but these shards have not switched yet", &outdated))
     })?;
     session
         .options
