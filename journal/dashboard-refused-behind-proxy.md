@@ -12,5 +12,5 @@
 
 **Test.** `other_origins_and_unknown_host_names_are_refused`
 
-**Without TLS.** The tester of this fix showed that browsers send `Sec-Fetch-Site` only over TLS or to loopback. A plain proxy must therefore keep the port. A foreign page's subresource request cannot be
-refused there either, since without a `Referer` it equals any other GET. The page cannot read the response, and its POSTs are refused.
+**Without TLS.** The tester of this fix showed that browsers send `Sec-Fetch-Site` only over TLS or to loopback. A plain proxy must therefore keep the port. A foreign page's subresource request is
+[not refused](cross-site-request-without-tls.md) there either.

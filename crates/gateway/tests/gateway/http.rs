@@ -45,6 +45,16 @@ fn other_origins_and_unknown_host_names_are_refused() {
     assert!(fixture.get_path("/").head.contains("frame-ancestors 'none'"));
 }
 
+/// The bug is open: `journal/cross-site-request-without-tls.md`.
+#[test]
+#[should_panic(expected = "the cross-site request is answered")]
+fn cross_site_request_over_plain_http_is_refused() {
+    // `fetch(url, { mode: "no-cors", referrerPolicy: "no-referrer" })` has no `Sec-Fetch-Site` without TLS.
+    let headers = ["host: ledger.example", "accept: */*", "user-agent: Mozilla/5.0"];
+    let response = Fixture::start(ClientConfig::default()).send_call("GET /v1/network", &headers, "");
+    assert_ne!(response.status, 200, "the cross-site request is answered");
+}
+
 #[test]
 fn timeout_is_not_final_and_has_retry_after() {
     let fixture = Fixture::start(ClientConfig::default());
