@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use mojave_types::{Height, MoveId, RequestKey, Value};
+use mojave_types::{Height, MoveId, RequestKey, ShardId, Value};
 
 use super::AuditError;
 use super::channels::{
@@ -99,9 +99,23 @@ struct ChannelStatus {
     counts: Option<SegmentCountTable>,
 }
 
-fn sum_segment_values(source: &impl AuditSource, ranges: &[SegmentRange]) -> Result<Value, AuditError> {
+/// Omits the ranges that can never be executed, and adds their channels to `broken_channels`.
+fn sum_segment_values(
+    source: &impl AuditSource,
+    ranges: &[SegmentRange],
+    broken_channels: &mut Vec<(ShardId, ShardId)>,
+) -> Result<Value, AuditError> {
     ranges.iter().try_fold(Value::default(), |sum, range| {
-        Ok(sum.wrapping_add(source.read_segment_value(range)?.ok_or(AuditError::NoConsistentCut)?))
+        if let Some(value) = source.read_segment_value(range)? {
+            return Ok(sum.wrapping_add(value));
+        }
+        // Only a certified acknowledgement deletes a segment, so a later read must show its execution.
+        let counts = source.read_segment_counts(None)?.ok_or(AuditError::NoConsistentCut)?;
+        if counts[range.recipient.index()][range.sender.index()].executed_count > range.sequences.start {
+            return Err(AuditError::NoConsistentCut);
+        }
+        broken_channels.push((range.sender, range.recipient));
+        Ok(sum)
     })
 }
 
@@ -171,7 +185,9 @@ pub fn itemize_in_flight<S: AuditSource>(
             let is_still_parked = stalled_ids.len() == switched_ids.len()
                 && !has_activation
                 && subtract_value(parked, report.parked).is_some();
-            let stored = ranges.map(|ranges| sum_segment_values(source, &ranges)).transpose()?;
+            let stored = ranges
+                .map(|ranges| sum_segment_values(source, &ranges, &mut report.broken_channels))
+                .transpose()?;
             let difference = stored.map(|stored| remainder.wrapping_sub(report.parked).wrapping_sub(stored));
             // Value that has left `ranges` only increases the difference, so it cannot hide a loss.
             let is_exact = difference == Some(Value::default())

@@ -41,7 +41,8 @@ pub enum AuditError {
     #[error(transparent)]
     Client(#[from] ClientError),
     #[error(
-        "the audit is inconclusive: found no consistent cut before the timeout; a switched move neither arrives with a known value nor waits on a channel"
+        "the audit is inconclusive: found no consistent cut before the timeout; a stalled channel has resumed, or a switched move \
+         neither arrives with a known value nor waits on a channel"
     )]
     NoConsistentCut,
     /// The report of the last cut, which has `unverified` value and no discrepancy.

@@ -57,6 +57,8 @@ pub struct AuditReport {
     pub unverified_reason: Option<&'static str>,
     /// The value that has not arrived, minus that of the unexecuted segments. Anything but zero is a discrepancy.
     pub missing: Value,
+    /// The sender and the recipient of each channel with segments that are acknowledged but not executed.
+    pub broken_channels: Vec<(ShardId, ShardId)>,
     /// The blocks whose header and entries disagree about the change in held money.
     pub mismatched_blocks: Vec<(ShardId, Height)>,
     pub verified_block_count: u64,
@@ -91,6 +93,7 @@ impl AuditReport {
             unverified: Value::default(),
             unverified_reason: None,
             missing: Value::default(),
+            broken_channels: Vec::new(),
             mismatched_blocks: Vec::new(),
             verified_block_count: 0,
         }
@@ -123,6 +126,11 @@ impl AuditReport {
             let Value { money, tickets } = self.sum_requests();
             discrepancies
                 .push(format!("the requests in flight add up to money {money} and {tickets} tickets"));
+        }
+        for (sender, recipient) in &self.broken_channels {
+            discrepancies.push(format!(
+                "shard {recipient} has lost segments of shard {sender} that it had acknowledged"
+            ));
         }
         if let Some((shard, height)) = self.mismatched_blocks.first() {
             discrepancies.push(format!(

@@ -37,6 +37,9 @@ struct ScriptedLedger {
     segment_count: AtomicU64,
     /// The value in each segment of a stalled channel, from sequence 0. Only the first is inside the first cut.
     segment_values: Vec<Value>,
+    /// If senders have deleted their segments, the executed count of stalled channels after a read of one.
+    count_after_deletion: Option<u64>,
+    stalled_count: AtomicU64,
 }
 
 fn make_key(number: u128) -> RequestKey {
@@ -69,6 +72,8 @@ impl ScriptedLedger {
             stalled_channels: None,
             segment_count: AtomicU64::new(0),
             segment_values: Vec::new(),
+            count_after_deletion: None,
+            stalled_count: AtomicU64::new(0),
         }
     }
 
@@ -195,6 +200,10 @@ impl AuditSource for ScriptedLedger {
     }
 
     fn read_segment_value(&self, range: &SegmentRange) -> Result<Option<Value>, AuditError> {
+        if let Some(count) = self.count_after_deletion {
+            self.stalled_count.store(count, Ordering::Relaxed);
+            return Ok(None);
+        }
         let values =
             range.sequences.clone().filter_map(|sequence| self.segment_values.get(sequence as usize));
         Ok(Some(values.copied().fold(Value::default(), Value::wrapping_add)))
@@ -205,7 +214,11 @@ impl AuditSource for ScriptedLedger {
         let count = self.segment_count.fetch_add(1, Ordering::Relaxed);
         let get_counts = |shard, peer| SegmentCounts {
             queued_count: count + 1,
-            executed_count: if stalled.contains(&(peer, shard)) { 0 } else { count },
+            executed_count: if stalled.contains(&(peer, shard)) {
+                self.stalled_count.load(Ordering::Relaxed)
+            } else {
+                count
+            },
         };
         Ok(Some((0..3).map(|shard| (0..3).map(|peer| get_counts(shard, peer)).collect()).collect()))
     }
@@ -411,6 +424,21 @@ fn assert_inconclusive(audit_cut: impl FnMut() -> Result<AuditReport, AuditError
     let AuditError::Inconclusive(report) = &error else { panic!("{error}") };
     assert!(!report.is_balanced() && report.to_string().contains("\nINCONCLUSIVE: money "), "{report}");
     assert!(error.to_string().contains(expected_reason), "{error}");
+}
+
+#[test]
+fn deleted_segment_fails_the_audit_only_if_it_stays_unexecuted() {
+    let ledgers = [create_ledger_without_credit(1, &[(0, 1)]), create_ledger_across_epochs(100)];
+    for (epoch, mut ledger) in (0..).zip(ledgers) {
+        ledger.count_after_deletion = Some(0);
+        let text = ledger.audit_moves(epoch, &[]).unwrap().to_string();
+        assert!(
+            text.contains("NOT BALANCED") && text.contains("shard 1 has lost segments of shard 0"),
+            "{text}"
+        );
+        ledger.count_after_deletion = Some(1);
+        assert!(matches!(ledger.audit_moves(epoch, &[]), Err(AuditError::NoConsistentCut)));
+    }
 }
 
 #[test]
