@@ -44,10 +44,21 @@ A window that started at 64 was level at 1.5 after 27 to 104 s in 6 of 7 runs, b
 **Tests.** `queued_proposals_are_not_fetched_because_of_their_votes`, `queued_rounds_are_not_requested_from_another_peer`, `packets_that_a_full_queue_drops_cause_no_parity`,
 `window_keeps_the_queue_of_a_slow_link_short`.
 
-**Not fixed at 1.25 times.** Two causes are known:
+**Not fixed at 1.25 times, and not reliably at 1.5.** Two causes are known:
 
 - A reply with rounds that takes over a second is still requested again, because only time tells a slow peer from a silent one. Timeouts that followed the slowest recent
   reply instead of the newest showed no clear gain. `rounds_that_are_queued_for_over_a_second_are_requested_once` is expected to fail.
-- Every run at 1.5 and below made a state sync, whose pacer never goes below 4 MB/s, and its rounds fell behind during the download. A lower floor was not tried.
+- Every run at 1.5 and below made a state sync, whose pacer never goes below 4 MB/s, and its rounds fell behind during the download.
+
+A floor of 250 kB/s did not help, and was not kept. These runs had the same load and downtime, but shaped the validator's ports on loopback, relative to the 0.6 to 0.9 MB/s that it had received before its stop.
+The load average was 110 to 500, and a run ended after 150 s.
+
+| Bandwidth | Floor of 4 MB/s | Floor of 250 kB/s |
+|---|---|---|
+| 2 | Level after 20 and 41 s | Level after 21 and 31 s |
+| 1.5 | Level after 123 s; 1,752 and 8,335 blocks behind | 310, 1,533 and 11,390 blocks behind |
+| 1.25 | 2,096 blocks behind | 2,944 blocks behind |
+
+A second pair at 1.25 is omitted: its reference rate was sampled during an overload, so its link carried about half of the shard's traffic. At 1.5 the lag also grew between the downloads, when the pacer is idle.
 
 No automated test shows the whole case: the simulator catches up at 1.25 times, also after 45 s of downtime.
