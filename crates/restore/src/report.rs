@@ -13,7 +13,7 @@ use mojave_types::{BlockHeader, CertifiedBlock, Height, Network, ShardId, Step, 
 use serde::Serialize;
 
 use crate::blocks::read_blocks;
-use crate::snapshots::ReplayStart;
+use crate::snapshots::{ReplayStart, find_snapshot_heights};
 use crate::stop_cause::{can_continue_replay, has_replay_defect};
 use crate::survivors::Survivors;
 
@@ -161,18 +161,10 @@ pub fn build_report(
     };
     let mut list = RequestList { file: create_file("discarded"), request_count: 0, receipt_count: 0 };
     let (required_intact_count, mut shards) = (network.committee_size.weak_quorum(), Vec::new());
-    // A snapshot that the replay could not use still shows that its blocks have existed.
-    let min_time_ms = network.shards().map(|shard| replay.get_header(shard).ledger_time_ms).min();
-    let (snapshot_headers, damaged_time_ms) = archive.list_snapshot_headers(min_time_ms.unwrap_or(0))?;
+    let (snapshot_heights, damaged_time_ms) = find_snapshot_heights(archive, network, replay)?;
     let mut presumed_block_count = 0;
-    for shard in network.shards() {
+    for (shard, snapshot_height) in network.shards().zip(snapshot_heights) {
         let kept = replay.get_header(shard);
-        let snapshot_height = snapshot_headers
-            .iter()
-            .filter(|header| header.shard == shard)
-            .map(|header| header.height)
-            .max()
-            .unwrap_or_default();
         let (archived_height, unreadable_height) = list.add_requests(archive, kept, snapshot_height)?;
         let intact_validators = survivors.list_intact_validators(shard);
         let known_height = survivors.find_last_height(kept, archived_generation).max(archived_height);

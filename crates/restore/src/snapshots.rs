@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use mojave_archive::{Archive, ArchiveLocation};
 use mojave_crypto::PublicKey;
-use mojave_execution::ReplayError;
+use mojave_execution::{Replay, ReplayError};
 use mojave_types::archive::{ArchiveError, ArchiveReader};
 use mojave_types::{BlockHeader, ClientCredential, Height, Network};
 use serde::Serialize;
@@ -110,7 +110,27 @@ pub fn start_replay(
     Ok((ReplayedStore::create(network, workspace)?, start))
 }
 
-/// Replays at least every block that the archive has now, or fails.
+/// Returns each shard's greatest height in the snapshots that may be ahead of `replay`, and the newest time among them that
+/// has a damaged manifest. A snapshot that a replay cannot use still shows that its blocks have existed.
+pub fn find_snapshot_heights(
+    archive: &Archive,
+    network: &Network,
+    replay: &Replay,
+) -> Result<(Vec<Height>, Option<u64>)> {
+    let min_time_ms = network.shards().map(|shard| replay.get_header(shard).ledger_time_ms).min();
+    let (headers, damaged_time_ms) = archive.list_snapshot_headers(min_time_ms.unwrap_or(0))?;
+    let find_height = |shard| {
+        headers
+            .iter()
+            .filter(|header| header.shard == shard)
+            .map(|header| header.height)
+            .max()
+            .unwrap_or_default()
+    };
+    Ok((network.shards().map(find_height).collect(), damaged_time_ms))
+}
+
+/// Replays at least every block that a segment or a snapshot of the archive has now, or fails.
 fn replay_archived_blocks(
     archive: &Archive,
     network: &Network,
@@ -119,7 +139,9 @@ fn replay_archived_blocks(
 ) -> Result<()> {
     let list_last_heights =
         || network.shards().map(|shard| archive.find_last_height(shard)).collect::<Result<Vec<_>, _>>();
-    let (expected_heights, started_at) = (list_last_heights()?, Instant::now());
+    let (snapshot_heights, _) = find_snapshot_heights(archive, network, &replayed.replay)?;
+    let heights = list_last_heights()?.into_iter().zip(snapshot_heights);
+    let (expected_heights, started_at) = (Vec::from_iter(heights.map(|(a, b)| a.max(b))), Instant::now());
     let (mut limits, mut is_last_attempt) = (expected_heights.clone(), false);
     loop {
         replay_blocks(archive, network, Some(&limits), replayed, show_progress)?;

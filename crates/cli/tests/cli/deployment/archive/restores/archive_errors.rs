@@ -223,3 +223,20 @@ fn blocks_of_a_damaged_manifest_are_not_discarded_without_consent() {
     fixture.deployment.assert_command_fails(&format!("{RESTORE} h1"), "has a damaged manifest");
     fixture.restore_hosts(1..=1, "--max-discarded-blocks 1000");
 }
+
+#[test]
+fn snapshot_fails_if_it_would_be_behind_an_unusable_one() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_with_wallets();
+    fixture.settle_transfer(0, 1);
+    fixture.stop_archived_network();
+    let expected_heights = fixture.run_with_archive(SNAPSHOT).unwrap()["heights"].clone();
+    (0..2).flat_map(|shard| fixture.list_segments(shard)).for_each(|path| fs::remove_file(path).unwrap());
+    assert_eq!(fixture.run_with_archive(SNAPSHOT).unwrap()["heights"], expected_heights);
+
+    let mut paths = list_files(&fixture.get_path("storage"));
+    paths.retain(|path| path.parent().unwrap().ends_with("parts"));
+    paths.iter().for_each(|path| fs::write(path, "damaged").unwrap());
+    let message = fixture.run_with_archive(SNAPSHOT).unwrap_err();
+    assert!(message.contains("block 1 of shard 0 is missing or damaged"), "{message}");
+}
