@@ -107,8 +107,23 @@ impl Segments<'_> {
         Ok(VecDeque::new())
     }
 
+    /// Returns the longest chain above `min_height` that ends with the block of `header`, which authenticates the others.
+    fn read_ancestors(&self, header: &BlockHeader, min_height: Height) -> Result<VecDeque<CertifiedBlock>> {
+        let (mut chain, mut hash) = (VecDeque::new(), header.compute_hash());
+        for parent_height in (min_height.0..header.height.0).rev() {
+            let names = self.list_uncertified_names(Height(parent_height + 1))?;
+            let mut copies = names.iter().filter(|name| get_header_hash(name) == Some(hash));
+            let block = copies.find_map(|name| self.read_uncertified_block(name).transpose());
+            let Some(block) = block.transpose()? else { break };
+            hash = block.certificate.header.parent;
+            chain.push_front(block);
+        }
+        Ok(chain)
+    }
+
     /// Returns the verified chain of uncertified blocks that continues the archived one. If the segment of
-    /// `start_header` is lost, the chain must pass through that header, or else start after it.
+    /// `start_header` is lost, the chain must pass through that header, or else start after it. It is the same from each
+    /// of its headers, since a snapshot under the genesis of a restored host contains its blocks.
     pub fn read_uncertified_chain(
         &self,
         start_header: Option<&BlockHeader>,
@@ -120,7 +135,9 @@ impl Segments<'_> {
         };
         match start_header.filter(|header| header.height >= last_height.max(Height(1))) {
             Some(header) if !chain.iter().any(|block| block.certificate.header == *header) => {
-                self.read_descendants(header.height + 1, header.compute_hash())
+                let mut chain = self.read_ancestors(header, last_height)?;
+                chain.extend(self.read_descendants(header.height + 1, header.compute_hash())?);
+                Ok(chain)
             }
             _ => Ok(chain),
         }

@@ -165,3 +165,22 @@ fn chain_continues_a_snapshot_whose_last_segment_is_lost() {
     std::fs::remove_file(&segment_path).unwrap();
     assert_eq!(list_ids(), expected);
 }
+
+#[test]
+fn chain_is_the_same_from_a_snapshot_that_contains_its_blocks() {
+    let fixture = Fixture::new();
+    fixture.archive.create_marker().unwrap();
+    let blocks = fixture.build_blocks(1..3);
+    // The segment of block 2 is lost.
+    fixture.store_blocks(1, &blocks[..1]);
+    let certified = decode::<CertifiedBlock>(&blocks[1]).unwrap().certificate.header;
+    fixture.store_uncertified_child(&certified, 10, 2);
+    let first = fixture.store_uncertified_child(&certified, 11, 2);
+    let second = fixture.store_uncertified_child(&first, 11, 2);
+    let expected = [first.compute_id(), second.compute_id()];
+    for start_header in [certified, first, second] {
+        let archive = Archive::open(&fixture.archive.location, fixture.network.clone()).unwrap();
+        let archive = archive.with_uncertified_blocks(std::slice::from_ref(&start_header)).unwrap();
+        assert_eq!(Vec::from_iter(archive.iter_uncertified_ids()), expected, "from {}", start_header.height);
+    }
+}
