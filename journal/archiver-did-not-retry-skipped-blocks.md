@@ -6,9 +6,6 @@
 
 **Cause.** The [fix for a gap with one survivor](archiver-stalled-at-gap-without-quorum.md) took 10 s without a block for a gap, even if no validator was reachable. Repairs fetched only the heights that backlogs named.
 
-**Fix.** That timeout runs only while a validator is reachable. Repairs retry each skipped gap when a further validator answers, and otherwise with a delay that doubles up to about 5 minutes.
-The list of those gaps is in memory, so a [restarted archiver](restarted-archiver-does-not-retry-gap.md) fills one only if a backlog names it.
+**Fix.** That timeout runs only while a validator is reachable. Each gap is [retried](restarted-archiver-does-not-retry-gap.md), which that entry describes with its cost.
 
-**Cost.** Each retry delays the shard's other repairs and volume copies by 3 s per unreachable validator, up to about 12 s.
-
-**Test.** `skipped_blocks_are_stored_once_a_validator_has_them`.
+**Tests.** `no_block_is_skipped_while_no_validator_answers`, `skipped_blocks_are_stored_once_a_validator_has_them`.

@@ -36,6 +36,8 @@ pub(crate) struct Scrubber {
     unread_heights: Option<Range<Height>>,
     /// One of each gap that was found, in the order of their next checks.
     missing_heights: VecDeque<Height>,
+    /// The gaps that the last round has met.
+    pub found_gaps: Vec<Range<Height>>,
     snapshot_check_at: Instant,
     /// Where the reads of a snapshot continue, modulo its number of parts.
     next_part_index: usize,
@@ -53,6 +55,7 @@ impl Scrubber {
             listing_height: None,
             unread_heights: None,
             missing_heights,
+            found_gaps: Vec::new(),
             snapshot_check_at,
             next_part_index: rand::random::<u32>() as usize,
             lost_parts: Vec::new(),
@@ -73,6 +76,7 @@ impl Scrubber {
 
     /// Checks some of the blocks below `end_height`, all of which were stored.
     pub fn run_round(&mut self, end_height: Height) -> Result<()> {
+        self.found_gaps.clear();
         let result = if end_height > Height(1) { self.check_blocks(end_height) } else { Ok(()) };
         let result =
             result.and(if Instant::now() < self.snapshot_check_at { Ok(()) } else { self.check_snapshot() });
@@ -98,6 +102,7 @@ impl Scrubber {
         }
         let next_height = self.archive.get_segments(self.shard).find_next_start(height)?;
         let last_height = next_height.unwrap_or(end_height).min(end_height) - 1;
+        self.found_gaps.push(height..last_height + 1);
         // A shorter segment may start inside a damaged one, so only the last height of a gap is the same from any start.
         if !self.missing_heights.contains(&last_height) && self.missing_heights.len() < MAX_MISSING_HEIGHTS {
             tracing::error!(first_height = %height, %last_height, "blocks are missing or damaged in the archive");

@@ -2,7 +2,7 @@
 //! that is no longer valid. A repair only adds segments of the archived chain, so a false report costs requests but never
 //! a block.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
@@ -31,58 +31,14 @@ struct Report {
     delay: Duration,
 }
 
-/// Blocks that the follower has skipped. No backlog names them if validators have confirmed them or have no archive.
-struct SkippedGap {
-    first_height: Height,
-    retry_at: Instant,
-    retry_delay: Duration,
-    /// Those that were reachable at an attempt. Any other one is asked before `retry_at`.
-    queried_validators: BTreeSet<ValidatorId>,
-}
-
-impl SkippedGap {
-    fn new(first_height: Height) -> Self {
-        Self {
-            first_height,
-            retry_at: Instant::now(),
-            retry_delay: MIN_REPAIR_DELAY,
-            queried_validators: BTreeSet::new(),
-        }
-    }
-
-    /// Attempts a repair if one is due. Returns whether the gap was already filled.
-    fn retry_repair(
-        &mut self,
-        context: &ShardContext,
-        committee: &mut Committee,
-        backlogs: &BTreeMap<ValidatorId, Backlog>,
-    ) -> Result<bool> {
-        let new_source = backlogs.keys().find(|id| !self.queried_validators.contains(id));
-        let due_source = backlogs.keys().next().filter(|_| self.retry_at <= Instant::now());
-        let Some(source) = new_source.or(due_source) else { return Ok(false) };
-        self.queried_validators.extend(backlogs.keys());
-        self.retry_at = Instant::now() + MAX_REPAIR_DURATION + self.retry_delay;
-        self.retry_delay = (2 * self.retry_delay).min(MAX_REPAIR_DELAY);
-        if context.get_segments().read_header_hash(self.first_height)?.is_some() {
-            return Ok(true);
-        }
-        let end_height = repair_blocks(context, committee, *source, self.first_height)?;
-        if end_height > self.first_height {
-            *self = Self::new(end_height);
-        }
-        Ok(false)
-    }
-}
-
 pub struct BlockRepairs {
     context: Arc<ShardContext>,
     reports: BTreeMap<ValidatorId, Report>,
-    skipped_gaps: Vec<SkippedGap>,
 }
 
 impl BlockRepairs {
     pub fn new(context: Arc<ShardContext>) -> Self {
-        Self { context, reports: BTreeMap::new(), skipped_gaps: Vec::new() }
+        Self { context, reports: BTreeMap::new() }
     }
 
     pub fn run_round(
@@ -109,14 +65,6 @@ impl BlockRepairs {
             }
             report.since = Instant::now();
         }
-        self.skipped_gaps.extend(self.context.lock_skipped_heights().drain(..).map(SkippedGap::new));
-        self.skipped_gaps.retain_mut(|gap| match gap.retry_repair(&self.context, committee, backlogs) {
-            Ok(is_filled) => !is_filled,
-            Err(error) => {
-                result = Err(error);
-                true
-            }
-        });
         result
     }
 }
@@ -172,7 +120,7 @@ fn decode_headers(blocks: &[Vec<u8>]) -> Result<Vec<BlockHeader>> {
 }
 
 /// Repairs from `first_height` up to an intact segment of this archiver. Returns the first height that it has not stored.
-fn repair_blocks(
+pub fn repair_blocks(
     context: &ShardContext,
     committee: &mut Committee,
     reporter: ValidatorId,

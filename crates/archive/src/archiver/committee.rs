@@ -212,7 +212,7 @@ impl Committee {
         let mut sources: Vec<_> = self.page_times.keys().copied().collect();
         sources.sort_by_key(|source| (*source != reporter, self.page_times[source]));
         for source in sources.into_iter().take_while(|_| Instant::now() < deadline) {
-            let blocks = self.request_blocks(source, first_height)?;
+            let (blocks, _) = self.request_blocks(source, first_height)?;
             if !blocks.is_empty()
                 && verify_blocks(&self.network, source.shard, first_height, &blocks, Certificates::Verify)
                     .is_ok()
@@ -223,17 +223,27 @@ impl Committee {
         Ok(Vec::new())
     }
 
-    /// Returns the unverified blocks that `source` sends, if any.
-    fn request_blocks(&mut self, source: ValidatorId, first_height: Height) -> Result<Vec<Vec<u8>>> {
+    /// Returns the lowest height from `min_height` on of which `source` claims to have the block.
+    pub fn find_first_block(&mut self, source: ValidatorId, min_height: Height) -> Result<Option<Height>> {
+        let (blocks, next_height) = self.request_blocks(source, min_height)?;
+        Ok(if blocks.is_empty() { next_height } else { Some(min_height) })
+    }
+
+    /// Returns the unverified blocks that `source` sends, or else the next height that it has, if any.
+    fn request_blocks(
+        &mut self,
+        source: ValidatorId,
+        first_height: Height,
+    ) -> Result<(Vec<Vec<u8>>, Option<Height>)> {
         let frame = encode(&ClientMessage::GetBlocks { id: first_height.0, first_height });
         self.endpoint.send(Peer::Validator(source), Lane::Data, &frame);
         let reply = self.receive_reply(self.timeout, |from, message| {
-            let (id, blocks) = match message {
-                ServerMessage::Blocks { id, blocks } => (id, blocks),
-                ServerMessage::BlocksUnavailable { id, .. } => (id, Vec::new()),
+            let (id, reply) = match message {
+                ServerMessage::Blocks { id, blocks } => (id, (blocks, None)),
+                ServerMessage::BlocksUnavailable { id, next_height } => (id, (Vec::new(), next_height)),
                 _ => return None,
             };
-            ((from, id) == (source, first_height.0)).then_some(blocks)
+            ((from, id) == (source, first_height.0)).then_some(reply)
         })?;
         Ok(reply.unwrap_or_default())
     }

@@ -105,6 +105,13 @@ impl BlockFollower {
         self.context.repair_end_height.store(height.0, Ordering::Relaxed);
     }
 
+    /// Resumes at `height`. The heights that it passes without storing them, also at its start, are checked for gaps.
+    fn skip_to_height(&mut self, height: Height) {
+        let skipped_heights = self.resume_height.unwrap_or(Height(1))..height;
+        self.set_resume_height(height);
+        self.context.add_unchecked_range(skipped_heights);
+    }
+
     /// Continues after the newest snapshot if that covers the gap, since a restore needs every later block. Otherwise it lets
     /// repairs store the oldest unarchived blocks that validators do have, and continues after those.
     fn skip_gap(&mut self, gap_height: Height) -> Result<()> {
@@ -114,8 +121,7 @@ impl BlockFollower {
         self.read_snapshot_header();
         if self.get_snapshot_height() >= gap_height {
             // A restore reads uncertified blocks only after an archived one, so the snapshot's last block is tried first.
-            self.set_resume_height(self.get_snapshot_height().max(gap_height.saturating_add(1)));
-            self.context.lock_skipped_heights().push(gap_height);
+            self.skip_to_height(self.get_snapshot_height().max(gap_height.saturating_add(1)));
             return Ok(());
         }
         self.context.has_repaired.store(false, Ordering::Relaxed);
@@ -125,7 +131,7 @@ impl BlockFollower {
             std::thread::sleep(POLL_INTERVAL);
         }
         self.gap_wait = (2 * self.gap_wait).min(MAX_GAP_WAIT);
-        self.set_resume_height(self.find_archive_end()?.max(gap_height));
+        self.skip_to_height(self.find_archive_end()?.max(gap_height));
         Ok(())
     }
 
@@ -168,7 +174,7 @@ impl BlockFollower {
         }
         // The height of the first of `blocks`, which are in no upload yet.
         let mut first_height = self.resume_height.map_or_else(|| self.find_archive_end(), Ok)?;
-        self.set_resume_height(first_height);
+        self.skip_to_height(first_height);
         let mut parent = self.find_parent_hash(first_height)?;
         let (mut blocks, mut upload) = (Vec::new(), None::<Upload>);
         let (started_at, mut uploaded_at) = (Instant::now(), None::<Instant>);
@@ -219,7 +225,7 @@ impl BlockFollower {
             let is_waiting = is_idle && page.is_empty();
             let is_behind = self.context.unarchived_height.load(Ordering::Relaxed) > next_height.0
                 || self.get_snapshot_height() >= next_height
-                    && self.context.has_reachable_validator.load(Ordering::Relaxed);
+                    && !self.context.lock_reachable_validators().is_empty();
             if is_waiting && is_behind {
                 download_result = (gap_deadline <= Instant::now()).then_some(Ok(()));
                 continue;

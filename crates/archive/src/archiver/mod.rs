@@ -1,10 +1,11 @@
-//! The archiver. Per shard, one thread follows the blocks, another stores whatever validators report as unarchived, and a
-//! third scrubs the stored blocks. It keeps no state outside the archive.
+//! The archiver. Per shard, one thread follows the blocks, another stores whatever validators report as unarchived, a third
+//! scrubs the stored blocks, and a fourth fills gaps. It keeps no state outside the archive.
 
 mod announcer;
 mod block_repairs;
 pub(crate) mod committee;
 mod follower;
+mod gap_repairs;
 mod shard;
 mod uncertified_blocks;
 mod volume_copies;
@@ -21,8 +22,8 @@ use mojave_types::{ClientCredential, CredentialError, Height, ShardId};
 
 use self::announcer::Announcer;
 use self::block_repairs::BlockRepairs;
-use self::committee::Committee;
 use self::follower::BlockFollower;
+use self::gap_repairs::GapRepairs;
 use self::shard::ShardContext;
 use self::uncertified_blocks::UncertifiedBlocks;
 use self::volume_copies::VolumeCopies;
@@ -79,9 +80,8 @@ fn prepare_backlog_round(
     emulation: Option<LinkEmulation>,
     task: Task,
 ) -> Result<impl FnMut() -> Result<()> + Send> {
-    let (network, credential) = (context.get_network().clone(), Some(context.credential.clone()));
-    let weak_quorum = network.committee_size.weak_quorum();
-    let mut committee = Committee::connect(network, context.shard, credential, emulation)?;
+    let weak_quorum = context.get_network().committee_size.weak_quorum();
+    let mut committee = context.connect_committee(emulation)?;
     let (mut volumes, mut repairs) = (VolumeCopies::new(context.clone()), BlockRepairs::new(context.clone()));
     let mut uncertified = UncertifiedBlocks::new(context.clone());
     Ok(move || {
@@ -90,7 +90,7 @@ fn prepare_backlog_round(
         heights.sort_unstable();
         let unarchived_height = heights.iter().nth_back(weak_quorum - 1).map_or(0, |height| height.0);
         context.unarchived_height.store(unarchived_height, Ordering::Relaxed);
-        context.has_reachable_validator.store(!backlogs.is_empty(), Ordering::Relaxed);
+        *context.lock_reachable_validators() = backlogs.keys().copied().collect();
         committee.confirm_start(|| context.archive.record_start())?;
         // One failure must not block the other work.
         (uncertified.run_round(&mut committee))
@@ -114,10 +114,22 @@ fn prepare_scrub_round(
         std::thread::sleep(SCRUB_INTERVAL);
         let follower_height = context.repair_end_height.load(Ordering::Relaxed);
         end_height = if follower_height == u64::MAX { end_height } else { follower_height };
-        scrubber.run_round(Height(end_height))?;
-        task.record_result(true);
-        Ok(())
+        let result = scrubber.run_round(Height(end_height));
+        scrubber.found_gaps.iter().for_each(|heights| context.add_unchecked_range(heights.clone()));
+        result.map(|()| task.record_result(true))
     }
+}
+
+/// Returns one round of the repair of gaps.
+fn prepare_gap_round(
+    context: Arc<ShardContext>,
+    emulation: Option<LinkEmulation>,
+    task: Task,
+) -> Result<impl FnMut() -> Result<()> + Send> {
+    let committee = context.connect_committee(emulation)?;
+    let mut repairs = GapRepairs::new(context, committee);
+    task.record_result(true);
+    Ok(move || repairs.run_round().map(|()| task.record_result(true)))
 }
 
 /// If the location is empty, validators must offer again whatever they still have.
@@ -201,6 +213,9 @@ pub fn run_archiver(
             sender.clone(),
             prepare_scrub_round(context.clone(), status, task),
         )?;
+        let task = status.add_task(format!("repair_gaps_{shard}"), Duration::MAX);
+        let run_round = prepare_gap_round(context.clone(), emulation, task.clone())?;
+        spawn_worker("gaps", shard, task, sender.clone(), run_round)?;
         // A round lasts as long as the copy of a volume does.
         let task = status.add_task(format!("store_backlog_{shard}"), Duration::MAX);
         let run_round = prepare_backlog_round(context, emulation, task.clone())?;

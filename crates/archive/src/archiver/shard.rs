@@ -1,14 +1,18 @@
 //! What the threads of a shard share.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use anyhow::Result;
 use mojave_monitor::ServiceStatus;
+use mojave_network::LinkEmulation;
 use mojave_types::archive::Announcement;
-use mojave_types::{AuthenticatedClient, ClientCredential, Height, Network, ShardId};
+use mojave_types::{AuthenticatedClient, ClientCredential, Height, Network, ShardId, ValidatorId};
 
 use super::announcer::Announcer;
+use super::committee::Committee;
 use crate::archive::Archive;
 use crate::segments::Segments;
 
@@ -25,10 +29,10 @@ pub struct ShardContext {
     pub next_height: AtomicU64,
     /// The unarchived blocks of f+1 validators start at this height or above, by their last backlogs.
     pub unarchived_height: AtomicU64,
-    /// Whether any validator has answered the last request for backlogs.
-    pub has_reachable_validator: AtomicBool,
-    /// The first height of each gap that the follower has skipped, until repairs take it over.
-    skipped_heights: Mutex<Vec<Height>>,
+    /// Those that have answered the last request for backlogs.
+    reachable_validators: Mutex<BTreeSet<ValidatorId>>,
+    /// The start and end of each range of heights that may have gaps, until `GapRepairs` takes it.
+    unchecked_ranges: Mutex<BTreeSet<(Height, Height)>>,
     /// Set by a repair. It ends the follower's wait at a gap.
     pub has_repaired: AtomicBool,
     /// Set before the process exits. The follower then stores its blocks at once.
@@ -55,8 +59,8 @@ impl ShardContext {
             repair_end_height: 0.into(),
             next_height: 0.into(),
             unarchived_height: 0.into(),
-            has_reachable_validator: false.into(),
-            skipped_heights: Mutex::default(),
+            reachable_validators: Mutex::default(),
+            unchecked_ranges: Mutex::default(),
             has_repaired: false.into(),
             is_stopping: false.into(),
             has_recorded_restores,
@@ -77,8 +81,25 @@ impl ShardContext {
         self.status.add_count("gaps", help, vec![("shard", self.shard.to_string())], gap_count);
     }
 
-    pub fn lock_skipped_heights(&self) -> MutexGuard<'_, Vec<Height>> {
-        self.skipped_heights.lock().unwrap_or_else(PoisonError::into_inner)
+    pub fn lock_reachable_validators(&self) -> MutexGuard<'_, BTreeSet<ValidatorId>> {
+        self.reachable_validators.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn add_unchecked_range(&self, heights: Range<Height>) {
+        self.unchecked_ranges
+            .lock()
+            .unwrap_or_else(PoisonError::into_inner)
+            .insert((heights.start, heights.end));
+    }
+
+    pub fn pop_unchecked_range(&self) -> Option<Range<Height>> {
+        let (start, end) =
+            self.unchecked_ranges.lock().unwrap_or_else(PoisonError::into_inner).pop_first()?;
+        Some(start..end)
+    }
+
+    pub fn connect_committee(&self, emulation: Option<LinkEmulation>) -> Result<Committee> {
+        Committee::connect(self.get_network().clone(), self.shard, Some(self.credential.clone()), emulation)
     }
 
     pub fn get_network(&self) -> &Arc<Network> {

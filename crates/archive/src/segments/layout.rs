@@ -31,10 +31,14 @@ impl Format {
         height.0 / self.get_group_block_count()
     }
 
+    /// Returns the first height in the group of `height`.
+    pub fn get_first_height(self, height: Height) -> Height {
+        Height(height.0 - height.0 % self.get_group_block_count())
+    }
+
     /// Returns the last height in the group of `height`.
     pub fn get_last_height(self, height: Height) -> Height {
-        let block_count = self.get_group_block_count();
-        Height((height.0 - height.0 % block_count).saturating_add(block_count - 1))
+        self.get_first_height(height).saturating_add(self.get_group_block_count() - 1)
     }
 
     pub fn get_shard_directory(self, shard: ShardId) -> String {

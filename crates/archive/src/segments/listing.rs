@@ -1,6 +1,7 @@
 //! Finds the names of segments. A listing costs twelve times as much as a read, so recent ones are cached.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
@@ -112,14 +113,23 @@ impl Segments<'_> {
 
     /// Lists the group of `height`. Returns its first height from there that no name has, and the start of the next group.
     /// It ignores format 1, whose names do not state their last heights.
-    pub fn find_unlisted_height(&self, mut height: Height) -> Result<(Option<Height>, Height)> {
-        let last_height = Format::V2.get_last_height(height);
-        for name in self.list_group(Format::V2, Format::V2.get_group(height))?.iter() {
-            if self.holds_block(name, height) {
-                height = self.get_last_kept_height(name) + 1;
-            }
+    pub fn find_unlisted_height(&self, height: Height) -> Result<(Option<Height>, Height)> {
+        let end_height = Format::V2.get_last_height(height) + 1;
+        Ok((self.list_last_gaps(height..end_height)?.0.first().copied(), end_height))
+    }
+
+    /// Lists the last group of `heights`, which must not be empty. Returns the start of each run of those heights that no name
+    /// of format 2 has, and the first of `heights` in that group.
+    pub fn list_last_gaps(&self, heights: Range<Height>) -> Result<(Vec<Height>, Height)> {
+        let first_height = Format::V2.get_first_height(heights.end - 1).max(heights.start);
+        let (mut gap_heights, mut next_height) = (Vec::new(), first_height);
+        for name in self.list_group(Format::V2, Format::V2.get_group(first_height))?.iter() {
+            gap_heights.extend((name.first_height > next_height).then_some(next_height));
+            next_height = next_height.max(self.get_last_kept_height(name).saturating_add(1));
         }
-        Ok(((height <= last_height).then_some(height), last_height + 1))
+        gap_heights.push(next_height);
+        gap_heights.retain(|height| *height < heights.end);
+        Ok((gap_heights, first_height))
     }
 
     /// Returns the lowest height above `height` at which a segment starts.

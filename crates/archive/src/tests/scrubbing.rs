@@ -135,3 +135,18 @@ fn headers_of_older_snapshots_are_listed() {
     assert_eq!(Vec::from_iter(headers.iter().map(|header| header.height.0)), [5, 10]);
     assert_eq!(damaged_time_ms, None);
 }
+
+#[test]
+fn gaps_are_listed_one_group_at_a_time_from_the_end() {
+    let fixture = Fixture::new();
+    for heights in [3..6, 4..5, 9_998..10_000, 10_000..10_002, 30_005..30_007] {
+        fixture.store_blocks(heights.start, &fixture.build_blocks(heights));
+    }
+    let (segments, mut heights) = (fixture.archive.get_segments(SHARD), Height(1)..Height(30_007));
+    for expected in [&[30_000][..], &[20_000], &[10_002], &[1, 6]] {
+        let (gap_heights, first_height) = segments.list_last_gaps(heights.clone()).unwrap();
+        assert_eq!(Vec::from_iter(gap_heights.iter().map(|height| height.0)), expected);
+        heights.end = first_height;
+    }
+    assert!(heights.is_empty());
+}

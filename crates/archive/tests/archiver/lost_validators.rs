@@ -68,6 +68,11 @@ impl MockCommittee {
     }
 }
 
+fn read_metric(status: &ServiceStatus, pattern: &str) -> Option<f64> {
+    let text = status.build_report().encode_metrics("archiver");
+    text.lines().find(|line| line.contains(pattern))?.rsplit(' ').next()?.parse().ok()
+}
+
 fn has_last_block(archive: &Archive) -> bool {
     archive.find_last_height(SHARD).is_ok_and(|height| height.0 == LAST_HEIGHT)
 }
@@ -81,11 +86,7 @@ fn failed_upload_is_repeated_without_the_validators() {
     // A file in place of the directory fails each upload.
     fs::write(root.join("segments"), "").unwrap();
     committee.serve_until([1; 2], "an upload has failed", || {
-        let text = status.build_report().encode_metrics("archiver");
-        text.lines().any(|line| {
-            line.contains(r#"task_failures_total{task="store_blocks_0"}"#)
-                && line.rsplit(' ').next().unwrap().parse::<f64>().unwrap() > 0.0
-        })
+        read_metric(&status, r#"task_failures_total{task="store_blocks_0"}"#) > Some(0.0)
     });
     committee.endpoints.truncate(1);
     fs::remove_file(root.join("segments")).unwrap();
@@ -144,9 +145,7 @@ fn skipped_blocks_are_stored_once_a_validator_has_them() {
     committee.serve_until([1, 10], "the gap is filled", || has_first_block(&archive));
 }
 
-/// The bug is open: `journal/restarted-archiver-does-not-retry-gap.md`.
 #[test]
-#[should_panic(expected = "the gap is not retried")]
 fn skipped_blocks_are_stored_after_a_restart_of_the_archiver() {
     let (directory, (mut committee, network)) = (TempDir::new().unwrap(), MockCommittee::start());
     create_skipped_gap(&directory, &mut committee, network.clone());
@@ -162,4 +161,66 @@ fn skipped_blocks_are_stored_after_a_restart_of_the_archiver() {
     let deadline = Instant::now() + Duration::from_secs(30);
     committee.serve_until([1, 10], "the deadline", || has_first_block(&archive) || deadline < Instant::now());
     assert!(has_first_block(&archive), "the gap is not retried");
+}
+
+fn count_consecutive_blocks(archive: &Archive, first_height: u64) -> u64 {
+    archive.read_verified_blocks(SHARD, Height(first_height)).map_or(0, |blocks| blocks.len() as u64)
+}
+
+#[test]
+fn gap_without_a_snapshot_is_filled_as_far_as_validators_have_its_blocks() {
+    let (directory, (mut committee, network)) = (TempDir::new().unwrap(), MockCommittee::start());
+    let (archive, _) = start_archiver(&directory, network);
+    committee.serve_until([8; 2], "the blocks after the gap are stored", || has_last_block(&archive));
+    for oldest_height in [5, 1] {
+        committee.serve_until([oldest_height, 10], "the returned blocks are stored", || {
+            oldest_height + count_consecutive_blocks(&archive, oldest_height) > LAST_HEIGHT
+        });
+    }
+}
+
+#[test]
+fn no_block_is_skipped_while_no_validator_answers() {
+    let (directory, (mut committee, network)) = (TempDir::new().unwrap(), MockCommittee::start());
+    let header = decode::<CertifiedBlock>(&committee.blocks[5]).unwrap().certificate.header;
+    let credential = ClientCredential { secret_key: derive_key("operator"), signed: None };
+    let archive =
+        Archive::open(&ArchiveLocation::Directory(directory.path().to_owned()), network.clone()).unwrap();
+    archive.create_snapshot(vec![header]).finish(&credential).unwrap();
+    let (_, status) = start_archiver(&directory, network);
+    committee.wait_for_follower();
+    // The follower's `GAP_TIMEOUT` is 10 s.
+    std::thread::sleep(Duration::from_secs(20));
+    assert_eq!(read_metric(&status, "archiver_gaps_total{"), Some(0.0));
+}
+
+#[test]
+fn missing_and_damaged_segments_are_stored_again_although_no_backlog_names_them() {
+    let (directory, (mut committee, network)) = (TempDir::new().unwrap(), MockCommittee::start());
+    let (archive, _) = start_archiver(&directory, network.clone());
+    // Each step adds one segment.
+    for oldest_height in [11, 8, 5, 3, 1] {
+        committee.serve_until([oldest_height; 2], "the segment is stored", || {
+            count_consecutive_blocks(&archive, oldest_height) > 0
+        });
+    }
+    let second_directory = TempDir::new().unwrap();
+    let group = format!("{}/segments/0/000000/000000000", network.id);
+    let [source, destination] = [&directory, &second_directory].map(|parent| parent.path().join(&group));
+    fs::create_dir_all(&destination).unwrap();
+    for name in fs::read_dir(&source).unwrap().map(|entry| entry.unwrap().file_name()) {
+        let bytes = fs::read(source.join(&name)).unwrap_or_default();
+        match name.to_str().unwrap().split('-').next().unwrap().parse() {
+            Ok(3) => fs::write(destination.join(name), vec![0; bytes.len()]).unwrap(),
+            Ok(8) => {}
+            _ => fs::write(destination.join(name), bytes).unwrap(),
+        }
+    }
+    let (archive, _) = start_archiver(&second_directory, network);
+    assert_eq!([1, 5].map(|height| count_consecutive_blocks(&archive, height)), [2, 3]);
+    for height in [8, 3] {
+        committee.serve_until([1, 11], "the segment is stored again", || {
+            height + count_consecutive_blocks(&archive, height) > LAST_HEIGHT
+        });
+    }
 }
