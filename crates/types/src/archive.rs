@@ -89,6 +89,8 @@ pub enum ArchiveReply {
     UncertifiedBlock(Vec<u8>),
     /// It accompanies [`Self::UncertifiedSignatures`] if the validator has one, and starts at the first of those blocks.
     PreparedCertificate(Box<PreparedCertificate>),
+    /// It precedes the backlog of a validator that is not ready, while a snapshot or a frame from its committee arrives.
+    ReceivingFromPeers,
 }
 
 /// A validator's statement that its consensus log yields this block, as far as that is decided or can be predicted.

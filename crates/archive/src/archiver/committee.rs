@@ -20,6 +20,8 @@ use crate::segments::{Certificates, verify_blocks};
 /// The timeout doubles whenever no validator has sent a volume's pages.
 const MIN_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
+/// It must be shorter than the 30 s for which step 1 of `docs/restore.md` watches the log.
+const RECEIVING_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Committee {
     network: Arc<Network>,
@@ -36,6 +38,8 @@ pub struct Committee {
     uncertified_signatures: BTreeMap<ValidatorId, Vec<UncertifiedSignature>>,
     /// Each member's last one, unverified.
     prepared_certificates: BTreeMap<ValidatorId, PreparedCertificate>,
+    /// When each member's `ArchiveReply::ReceivingFromPeers` was last logged.
+    receiving_logged_at: BTreeMap<ValidatorId, Instant>,
 }
 
 pub fn create_endpoint(
@@ -74,6 +78,7 @@ impl Committee {
             starting_members: BTreeSet::new(),
             uncertified_signatures: BTreeMap::new(),
             prepared_certificates: BTreeMap::new(),
+            receiving_logged_at: BTreeMap::new(),
         })
     }
 
@@ -116,6 +121,13 @@ impl Committee {
                     }
                     Ok(ServerMessage::Archive(ArchiveReply::PreparedCertificate(certificate))) => {
                         self.prepared_certificates.insert(from, *certificate);
+                    }
+                    Ok(ServerMessage::Archive(ArchiveReply::ReceivingFromPeers)) => {
+                        let logged_at = self.receiving_logged_at.get(&from);
+                        if logged_at.is_none_or(|time| time.elapsed() >= RECEIVING_LOG_INTERVAL) {
+                            tracing::info!("validator {from} is still receiving from its peers");
+                            self.receiving_logged_at.insert(from, Instant::now());
+                        }
                     }
                     Ok(message) => replies.extend(extract(from, message)),
                     Err(_) => {}

@@ -142,8 +142,25 @@ impl EventLoop {
         }
     }
 
+    /// Tells `archiver` what step 1 of a restore needs: the uncertified blocks, and whether more may follow a download.
+    fn report_survivor_progress(&mut self, archiver: ClientId) {
+        let Self { endpoint, protocol, clock, quorum_watch, .. } = self;
+        let (validator, now) = (protocol.get_validator(), clock.now());
+        validator.observe_partial_frames(|source| {
+            let age = quorum_watch.get_download_progress_time(endpoint, source)?.elapsed();
+            Some(now.saturating_sub(age.as_micros() as Micros))
+        });
+        validator.report_uncertified_blocks(archiver, now);
+        if (validator.has_chosen_snapshot() || quorum_watch.is_receiving_frame(endpoint))
+            && !(validator.get_status(now).is_ready && quorum_watch.has_quorum(validator, endpoint, now))
+        {
+            let reply = ServerMessage::Archive(ArchiveReply::ReceivingFromPeers);
+            self.send_message([Peer::Client(archiver)], Lane::Data, &reply);
+        }
+    }
+
     fn receive_frames(&mut self) -> Result<()> {
-        let Self { endpoint, protocol, clock, start_gate, quorum_watch, .. } = self;
+        let Self { endpoint, protocol, clock, start_gate, .. } = self;
         let delay =
             protocol.get_deadline().map_or(Micros::MAX, |deadline| deadline.saturating_sub(clock.now()));
         let timeout = Some(Duration::from_micros(delay).min(MAX_POLL_INTERVAL));
@@ -202,16 +219,8 @@ impl EventLoop {
         {
             protocol.get_validator().send_uncertified_block(client, height);
         }
-        for &client in backlog_clients.iter().filter(|client| endpoint.is_archiver(**client)) {
-            // In step 1 of a restore, a slow download must end like a stalled one.
-            if quorum_watch.is_quorum_connected(endpoint) {
-                protocol.get_validator().observe_partial_frames(|source| {
-                    let age = endpoint.get_partial_frame_time(source, Lane::Bulk)?.elapsed();
-                    Some(clock.now().saturating_sub(age.as_micros() as Micros))
-                });
-            }
-            protocol.get_validator().report_uncertified_blocks(client, clock.now());
-        }
+        let mut polling_archivers = backlog_clients.clone();
+        polling_archivers.retain(|client| endpoint.is_archiver(*client));
         if confirming_clients.into_iter().any(|client| endpoint.is_archiver(client)) {
             start_gate.open();
         }
@@ -219,6 +228,7 @@ impl EventLoop {
             let reply = ServerMessage::Archive(ArchiveReply::AwaitsStartRecord(start_gate.generation_id));
             self.send_message(backlog_clients.into_iter().map(Peer::Client), Lane::Data, &reply);
         }
+        polling_archivers.into_iter().for_each(|client| self.report_survivor_progress(client));
         for client in malformed_clients {
             self.send_message([Peer::Client(client)], Lane::Data, &ServerMessage::Malformed);
         }

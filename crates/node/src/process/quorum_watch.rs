@@ -4,6 +4,8 @@
 //! a quorum. An idle committee has neither, and there the connections count, whose loss the kernel detects.
 //! The result is only reported, and no protocol step depends on it.
 
+use std::time::{Duration, Instant};
+
 use mojave_network::{Endpoint, Peer};
 use mojave_types::{CommitteeSize, Height, Lane, Micros, Round, ValidatorId};
 use mojave_validator::Validator;
@@ -12,6 +14,8 @@ const SAMPLE_INTERVAL: Micros = 1_000_000;
 /// A round or a certificate is overdue after the longer of these.
 const MIN_ROUND_TIMEOUT: Micros = 15_000_000;
 const ROUND_TIMEOUT_ROUND_TRIPS: u64 = 16;
+/// An incomplete frame has stalled after this long without a byte.
+const PARTIAL_FRAME_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The round or height at which a validator waits for a quorum, and when it was first seen there.
 #[derive(Default)]
@@ -46,10 +50,13 @@ impl QuorumWatch {
         }
     }
 
-    fn list_disconnected(&self, endpoint: &Endpoint) -> Vec<ValidatorId> {
+    fn iter_peers(&self) -> impl Iterator<Item = ValidatorId> {
         let members = self.committee_size.members().iter().map(|index| ValidatorId { index, ..self.id });
-        let is_connected = |peer| endpoint.is_connected(Peer::Validator(peer), Lane::Data);
-        members.filter(|peer| *peer != self.id && !is_connected(*peer)).collect()
+        members.filter(|peer| *peer != self.id)
+    }
+
+    fn list_disconnected(&self, endpoint: &Endpoint) -> Vec<ValidatorId> {
+        self.iter_peers().filter(|peer| !endpoint.is_connected(Peer::Validator(*peer), Lane::Data)).collect()
     }
 
     fn is_progress_overdue(&mut self, validator: &Validator, now: Micros) -> bool {
@@ -71,14 +78,92 @@ impl QuorumWatch {
         !self.is_progress_overdue(validator, now) && self.is_quorum_connected(endpoint)
     }
 
-    pub fn is_quorum_connected(&self, endpoint: &Endpoint) -> bool {
+    /// Returns when part of a frame from `source` last counted as progress of a download. In step 1 of a restore, a slow
+    /// download must end like a stalled one, so none counts unless 2f+1 members are connected.
+    pub fn get_download_progress_time(&self, endpoint: &Endpoint, source: ValidatorId) -> Option<Instant> {
+        endpoint.get_partial_frame_time(source, Lane::Bulk).filter(|_| self.is_quorum_connected(endpoint))
+    }
+
+    /// Returns whether a member's frame is incomplete and has not stalled.
+    pub fn is_receiving_frame(&self, endpoint: &Endpoint) -> bool {
+        let get_read_times =
+            |peer| [Lane::Data, Lane::Bulk].map(|lane| endpoint.get_partial_frame_time(peer, lane));
+        self.iter_peers()
+            .flat_map(get_read_times)
+            .flatten()
+            .any(|time| time.elapsed() < PARTIAL_FRAME_TIMEOUT)
+    }
+
+    fn is_quorum_connected(&self, endpoint: &Endpoint) -> bool {
         self.committee_size.0 - self.list_disconnected(endpoint).len() >= self.committee_size.quorum()
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use std::net::TcpListener;
+    use std::sync::Arc;
+
+    use mojave_network::{EndpointConfig, Identity, Limits};
+    use mojave_types::testing::{build_genesis, derive_validator_key};
+    use mojave_types::{MAX_PEER_FRAME_BYTES, Network};
+
     use super::*;
+
+    /// Returns the members of a committee of 4 with their endpoints, each of which reads at most 64 KiB per turn.
+    fn start_endpoints() -> (Vec<ValidatorId>, Vec<Endpoint>) {
+        let listeners = [(); 4].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let mut genesis = build_genesis(1, 4);
+        for (validator, listener) in genesis.committees[0].validators.iter_mut().zip(&listeners) {
+            validator.address = listener.local_addr().unwrap().to_string();
+        }
+        let network = Arc::new(Network::new(genesis).unwrap());
+        let start_endpoint = |(id, listener)| {
+            let config = EndpointConfig {
+                network: network.clone(),
+                identity: Identity::Validator(id, derive_validator_key(id)),
+                listener: Some(listener),
+                emulation: None,
+                limits: Limits {
+                    uses_datagrams: false,
+                    max_validator_read_bytes: 64 << 10,
+                    ..Limits::default()
+                },
+            };
+            (id, Endpoint::new(config).unwrap())
+        };
+        network.validators().zip(listeners).map(start_endpoint).unzip()
+    }
+
+    /// Runs single turns of `endpoints` until `is_done` holds for the first.
+    fn poll_until(endpoints: &mut [Endpoint], is_done: impl Fn(&Endpoint) -> bool) {
+        let deadline = Instant::now() + Duration::from_secs(120);
+        while !is_done(&endpoints[0]) {
+            assert!(Instant::now() < deadline, "timeout while polling the endpoints");
+            for endpoint in endpoints.iter_mut() {
+                endpoint.flush();
+                endpoint.poll(Some(Duration::ZERO), &mut |_| {}).unwrap();
+            }
+        }
+    }
+
+    #[test]
+    fn partial_frame_is_progress_of_a_download_only_while_2f_plus_1_members_are_connected() {
+        let (ids, mut endpoints) = start_endpoints();
+        let watch = QuorumWatch::new(ids[0], CommitteeSize(4));
+        endpoints[0].connect(ids[1], Lane::Data);
+        poll_until(&mut endpoints, |endpoint| watch.list_disconnected(endpoint).len() == 2);
+        assert!(!watch.is_receiving_frame(&endpoints[0]));
+        endpoints[1].send(Peer::Validator(ids[0]), Lane::Bulk, &vec![0; MAX_PEER_FRAME_BYTES]);
+        poll_until(&mut endpoints, |endpoint| watch.is_receiving_frame(endpoint));
+        assert_eq!(watch.get_download_progress_time(&endpoints[0], ids[1]), None);
+
+        // Without further turns of its sender, the frame stays incomplete.
+        let _sender = endpoints.remove(1);
+        endpoints[0].connect(ids[2], Lane::Data);
+        poll_until(&mut endpoints, |endpoint| watch.list_disconnected(endpoint).len() == 1);
+        assert!(watch.get_download_progress_time(&endpoints[0], ids[1]).is_some());
+    }
 
     #[test]
     fn round_is_overdue_only_with_work_and_after_a_timeout_that_follows_the_round_trip() {

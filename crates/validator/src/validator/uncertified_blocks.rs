@@ -48,6 +48,11 @@ impl Validator {
         self.sync.observe_partial_frames(get_read_time);
     }
 
+    /// Returns whether a snapshot is being downloaded or installed.
+    pub fn has_chosen_snapshot(&self) -> bool {
+        self.sync.has_chosen_snapshot()
+    }
+
     /// Returns from a stalled state sync to the log. A download needs f+1 sources, which may be lost although they are
     /// connected, but the log of one survivor suffices.
     fn abandon_stalled_sync(&mut self, now: Micros) {

@@ -5,6 +5,7 @@ mod data_directories;
 mod generations;
 mod late_archive;
 mod returned_payouts;
+mod slow_survivor;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
