@@ -166,7 +166,7 @@ pub fn build_report(
     for (shard, snapshot_height) in network.shards().zip(snapshot_heights) {
         let kept = replay.get_header(shard);
         let (archived_height, unreadable_height) = list.add_requests(archive, kept, snapshot_height)?;
-        let intact_validators = survivors.list_intact_validators(shard);
+        let intact_validators = survivors.list_intact_validators(shard, archived_generation);
         let known_height = survivors.find_last_height(kept, archived_generation).max(archived_height);
         if let Some(time_ms) = damaged_time_ms.filter(|time_ms| *time_ms > kept.ledger_time_ms)
             && known_height == kept.height

@@ -207,10 +207,12 @@ impl Survivors {
         })
     }
 
-    /// Returns the validators of `shard` whose directories have every block that they have signed.
-    pub fn list_intact_validators(&self, shard: ShardId) -> Vec<ValidatorId> {
+    /// Returns the validators of `shard` whose directories have every block that they have signed. One from after
+    /// `archived_generation` was written by a restore with the same cut, so it says nothing about what that one has lost.
+    pub fn list_intact_validators(&self, shard: ShardId, archived_generation: usize) -> Vec<ValidatorId> {
         let is_intact = |survivor: &&Survivor| {
             (survivor.id.shard, survivor.generation) == (shard, self.lost_generation)
+                && survivor.generation <= archived_generation
                 && matches!(survivor.evidence, Evidence::State { is_complete: true, .. })
         };
         self.survivors.iter().filter(is_intact).map(|survivor| survivor.id).collect()

@@ -93,6 +93,22 @@ fn generation_without_an_archived_block_is_not_repeated() {
     fixture.index_all_blocks("index.sqlite", "");
 }
 
+#[test]
+fn directory_of_a_restore_without_an_archived_block_is_not_intact() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_stopped();
+    fixture.delete_data(1, "");
+    fixture.restore_hosts(1..=1, "");
+    fixture.hosts.push(fixture.deployment.start_host(1));
+    wait_until("the archive has the start record", || {
+        list_files(&fixture.get_path("storage")).iter().any(|path| path.ends_with("started-000001"))
+    });
+    fixture.stop_network();
+    let report = fixture.restore_hosts(1..=1, "");
+    assert_eq!(report["generation"], 2);
+    assert_eq!(report["shards"][0]["intact_validators"], serde_json::json!([]));
+}
+
 /// An archive in which nothing has recorded a restore by the release with protocol 3 equals this copy.
 #[test]
 #[should_panic(expected = "the proof of a lost payment verifies")]
