@@ -13,6 +13,7 @@ use mojave_types::{ClientCredential, Height, Network, ServerMessage, ShardId, Va
 use crate::archiver::committee::Committee;
 
 const RESEND_INTERVAL: Duration = Duration::from_secs(1);
+const STATUS_TIMEOUT: Duration = Duration::from_secs(5);
 const HEIGHT_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub struct ValidatorSnapshots {
@@ -61,6 +62,12 @@ impl ValidatorSnapshots {
             self.shard,
             timeout.as_secs()
         )
+    }
+
+    /// Returns whether f+1 members report a certified block within `STATUS_TIMEOUT`.
+    pub fn has_certified_block(&mut self) -> Result<bool> {
+        let statuses = self.committee.collect_statuses(STATUS_TIMEOUT)?;
+        Ok(statuses.values().filter(|status| status.certified_height > Height(0)).count() >= self.weak_quorum)
     }
 
     /// Returns the newest snapshot from `min_height` on that f+1 members have. If there is none, they start to make one.

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use mojave_archive::{Archive, ArchiveLocation};
 use mojave_crypto::PublicKey;
 use mojave_execution::{Replay, ReplayError};
-use mojave_types::archive::{ArchiveError, ArchiveReader};
+use mojave_types::archive::ArchiveError;
 use mojave_types::{BlockHeader, ClientCredential, Height, Network};
 use serde::Serialize;
 
@@ -18,7 +18,7 @@ use crate::disk_reserve::DiskReserve;
 use crate::installation::Workspace;
 use crate::replayed_store::ReplayedStore;
 use crate::stop_cause::{REPLAY_DEFECT, has_replay_defect};
-use crate::validator_state::download_state;
+use crate::validator_state::{download_state, wait_for_first_height};
 
 /// The archiver stores each shard by itself, so a block may precede its dependencies in the archive by up to this time.
 const DEPENDENCY_TIMEOUT: Duration = Duration::from_secs(20);
@@ -49,7 +49,7 @@ impl ReplayStart {
 /// The state from which `store_snapshot` continues.
 #[derive(Clone, Copy)]
 pub enum SnapshotSource {
-    /// The last snapshot of the own credential or of `previous_signer`. If the archive has neither one nor the first blocks,
+    /// The last snapshot of the own credential or of `previous_signer`. If neither that nor a segment has a shard's first block,
     /// it is the validators' state.
     Archive {
         previous_signer: Option<PublicKey>,
@@ -174,16 +174,6 @@ fn replay_archived_blocks(
     }
 }
 
-/// Returns whether a shard's archive starts after block 1.
-fn lacks_first_block(archive: &Archive, network: &Network) -> Result<bool> {
-    for shard in network.shards() {
-        if archive.find_next_segment(shard, Height(0))?.is_some_and(|height| height > Height(1)) {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
 /// Replays the archive from `source`, in `directory`, and stores a new snapshot.
 pub fn store_snapshot(
     network: &Arc<Network>,
@@ -208,18 +198,23 @@ pub fn store_snapshot(
     if let Some(text) = resumed.as_ref().and_then(|(_, start)| start.describe_untrusted_snapshot()) {
         tracing::warn!("{text}");
     }
-    let (mut replayed, start) = match resumed {
-        Some((replayed, start))
-            if start.snapshot_time_ms.is_some() || !lacks_first_block(&archive, network)? =>
-        {
-            (replayed, start)
+    let lacks_first_block = |replay: &Replay| -> Result<bool> {
+        for shard in network.shards().filter(|shard| replay.get_header(*shard).height == Height(0)) {
+            if wait_for_first_height(&archive, network, (credential, shard), show_progress)? > Some(Height(1))
+            {
+                return Ok(true);
+            }
         }
+        Ok(false)
+    };
+    let (mut replayed, start) = match resumed {
+        Some((replayed, start)) if !lacks_first_block(&replayed.replay)? => (replayed, start),
         resumed => {
             // This closes its store, whose directory the download uses.
             let start = resumed.map(|(_, start)| start).unwrap_or_default();
             let replayed = download_state(&archive, network, (credential, &workspace), show_progress)
                 .context("cannot take the state from the validators, which must replace the blocks that the archive lacks")?;
-            (replayed, ReplayStart { is_from_validators: true, ..start })
+            (replayed, ReplayStart { is_from_validators: true, snapshot_time_ms: None, ..start })
         }
     };
     replay_archived_blocks(&archive, network, &mut replayed, show_progress)?;

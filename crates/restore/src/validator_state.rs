@@ -8,7 +8,7 @@ use anyhow::{Result, bail, ensure};
 use mojave_archive::{Archive, ValidatorSnapshots};
 use mojave_execution::{RowMap, StateImport};
 use mojave_sync::RowCursor;
-use mojave_types::archive::SnapshotChunk;
+use mojave_types::archive::{ArchiveReader, SnapshotChunk};
 use mojave_types::storage::Partition;
 use mojave_types::volume::VolumeKey;
 use mojave_types::{Certificate, ClientCredential, Height, Network, ShardId};
@@ -174,6 +174,32 @@ fn wait_for_certificate(
         show_progress(&format!("waiting until block {height} of shard {shard} is archived"))?;
         std::thread::sleep(POLL_INTERVAL);
     }
+}
+
+/// Returns the first archived height of `shard`. If there is none although its validators have blocks, it waits for one.
+pub fn wait_for_first_height(
+    archive: &Archive,
+    network: &Arc<Network>,
+    (credential, shard): (&ClientCredential, ShardId),
+    show_progress: ProgressSink<'_>,
+) -> Result<Option<Height>> {
+    let (mut height, started_at) = (archive.find_next_segment(shard, Height(0))?, Instant::now());
+    if height.is_none()
+        && ValidatorSnapshots::connect(network.clone(), shard, credential.clone())?.has_certified_block()?
+    {
+        tracing::info!("waiting for the first archived block of shard {shard}");
+        while height.is_none() {
+            ensure!(
+                started_at.elapsed() < ARCHIVER_TIMEOUT,
+                "shard {shard} has blocks, but the archiver has stored none within {} s",
+                ARCHIVER_TIMEOUT.as_secs()
+            );
+            show_progress("waiting for the archiver")?;
+            std::thread::sleep(POLL_INTERVAL);
+            height = archive.find_next_segment(shard, Height(0))?;
+        }
+    }
+    Ok(height)
 }
 
 /// Returns a replay at a cut after every block that the archive has now, and so after all its gaps.

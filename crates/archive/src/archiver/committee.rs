@@ -12,7 +12,7 @@ use mojave_types::archive::{ArchiveReply, ArchiveRequest, Backlog, UncertifiedSi
 use mojave_types::volume::{ProvenPages, VolumeKey};
 use mojave_types::{
     BlockId, CertifiedBlock, ClientCredential, ClientMessage, Height, Lane, Network, PreparedCertificate,
-    ServerMessage, ShardId, ValidatorId, ValidatorSet, decode, encode,
+    ServerMessage, ShardId, ValidatorId, ValidatorSet, ValidatorStatus, decode, encode,
 };
 
 use crate::segments::{Certificates, verify_blocks};
@@ -138,8 +138,30 @@ impl Committee {
     }
 
     pub fn send_to_all(&mut self, request: ArchiveRequest) {
-        let frame = encode(&ClientMessage::Archive(request));
+        self.broadcast_message(&ClientMessage::Archive(request));
+    }
+
+    fn broadcast_message(&mut self, message: &ClientMessage) {
+        let frame = encode(message);
         self.page_times.keys().for_each(|id| self.endpoint.send(Peer::Validator(*id), Lane::Data, &frame));
+    }
+
+    /// Asks every member, and returns the statuses that arrive within `timeout`.
+    pub fn collect_statuses(
+        &mut self,
+        timeout: Duration,
+    ) -> Result<BTreeMap<ValidatorId, Box<ValidatorStatus>>> {
+        self.broadcast_message(&ClientMessage::GetStatus { id: 0 });
+        let (deadline, mut statuses) = (Instant::now() + timeout, BTreeMap::new());
+        while statuses.len() < self.page_times.len()
+            && let Some(timeout) = deadline.checked_duration_since(Instant::now())
+        {
+            statuses.extend(self.receive_replies(timeout, |from, message| {
+                let ServerMessage::Status { status, .. } = message else { return None };
+                Some((from, status))
+            })?);
+        }
+        Ok(statuses)
     }
 
     /// Asks every member, and returns the backlogs that have arrived after `duration`. Late ones count for the next call.

@@ -99,6 +99,35 @@ fn snapshot_of_the_validators_waits_for_a_cut_without_receipts_in_transit() {
 }
 
 #[test]
+fn snapshot_waits_for_the_first_segment_of_a_late_archive_also_after_an_empty_snapshot() {
+    let _lock = lock_machine();
+    let mut fixture = create_fixture();
+    fixture.restart_archiver("");
+    wait_until("the archive has its marker", || {
+        list_files(&fixture.get_path("storage")).iter().any(|path| path.ends_with("format-2"))
+    });
+    fixture.archiver = None;
+    assert_eq!(Shell(&fixture.get_path("")).run(SNAPSHOT)["heights"], serde_json::json!([0, 0]));
+    fixture.restart_hosts(false);
+    wait_until("both shards have sealed twice", || {
+        (0..WALLET_COUNT).for_each(|index| fixture.settle_transfer(index, index + 3));
+        fixture.count_local_volumes() >= 16
+    });
+    fixture.delete_local_blocks();
+    fixture.settle_transfer(0, 1);
+
+    let mut process = fixture.start_script("snapshot", &format!(r#"exec "$0" {SNAPSHOT} >&2"#));
+    let read_log = || fs::read_to_string(&process.log_path).unwrap();
+    wait_until("the command waits or has ended", || {
+        read_log().contains("waiting for the first archived block")
+            || process.child.try_wait().unwrap().is_some()
+    });
+    fixture.restart_archiver("");
+    let (exit_status, log) = (process.child.wait().unwrap(), read_log());
+    assert!(exit_status.success() && log.contains("from the validators' state"), "{exit_status}: {log}");
+}
+
+#[test]
 fn only_an_archiver_gets_the_snapshots_of_validators() {
     let _lock = lock_machine();
     let mut fixture = create_fixture();
