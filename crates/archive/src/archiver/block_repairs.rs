@@ -144,7 +144,9 @@ pub fn repair_blocks(
         let end_height = next_start.min(Height(context.repair_end_height.load(Ordering::Relaxed)));
         let max_count = end_height.0.saturating_sub(height.0) as usize;
         while blocks.len() < max_count && segments.count_fitting_blocks(height, &blocks) == blocks.len() {
-            let page = committee.fetch_blocks(reporter, height + blocks.len() as u64, deadline)?;
+            // The timeouts of lost validators would use up the time before `deadline`.
+            let sources = Vec::from_iter(context.lock_reachable_validators().iter().copied());
+            let page = committee.fetch_blocks(sources, reporter, height + blocks.len() as u64, deadline)?;
             if page.is_empty() {
                 break;
             }

@@ -235,16 +235,16 @@ impl Committee {
         members.into_keys().collect()
     }
 
-    /// Returns verified blocks from `first_height`, or none if no member sends any before `deadline`. It asks `reporter`
-    /// first.
+    /// Returns verified blocks from `first_height`, or none if none of `sources` sends any before `deadline`. It asks
+    /// `reporter` first.
     pub fn fetch_blocks(
         &mut self,
+        mut sources: Vec<ValidatorId>,
         reporter: ValidatorId,
         first_height: Height,
         deadline: Instant,
     ) -> Result<Vec<Vec<u8>>> {
-        let mut sources: Vec<_> = self.page_times.keys().copied().collect();
-        sources.sort_by_key(|source| (*source != reporter, self.page_times[source]));
+        sources.sort_by_key(|source| (*source != reporter, self.page_times.get(source)));
         for source in sources.into_iter().take_while(|_| Instant::now() < deadline) {
             let (blocks, _) = self.request_blocks(source, first_height)?;
             if !blocks.is_empty()

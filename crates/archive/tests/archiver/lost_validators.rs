@@ -34,11 +34,13 @@ impl MockCommittee {
         description: &str,
         is_done: impl Fn() -> bool,
     ) {
-        let (deadline, next_height) =
-            (Instant::now() + Duration::from_secs(120), Some(Height(oldest_height)));
+        let deadline = Instant::now() + Duration::from_secs(120);
         while !is_done() {
             assert!(Instant::now() < deadline, "timeout while waiting until {description}");
             for index in 0..self.endpoints.len() {
+                let oldest_height =
+                    if index < self.first_holder_index { unarchived_height } else { oldest_height };
+                let next_height = Some(Height(oldest_height));
                 for (client, message) in self.receive_messages(index) {
                     let reply = match message {
                         ClientMessage::Archive(ArchiveRequest::GetBacklog) => {
@@ -223,4 +225,13 @@ fn missing_and_damaged_segments_are_stored_again_although_no_backlog_names_them(
             height + count_consecutive_blocks(&archive, height) > LAST_HEIGHT
         });
     }
+}
+
+#[test]
+fn gap_is_filled_from_the_last_member_although_the_first_four_are_lost() {
+    let (directory, (mut committee, network)) = (TempDir::new().unwrap(), MockCommittee::start_with_size(7));
+    let archive = create_skipped_gap(&directory, &mut committee, network);
+    committee.endpoints.drain(..4);
+    committee.first_holder_index = 2;
+    committee.serve_until([1, 10], "the gap is filled", || has_first_block(&archive));
 }
