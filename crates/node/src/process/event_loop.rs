@@ -151,9 +151,7 @@ impl EventLoop {
             Some(now.saturating_sub(age.as_micros() as Micros))
         });
         validator.report_uncertified_blocks(archiver, now);
-        if (validator.has_chosen_snapshot() || quorum_watch.is_receiving_frame(endpoint))
-            && !(validator.get_status(now).is_ready && quorum_watch.has_quorum(validator, endpoint, now))
-        {
+        if quorum_watch.poll_download(validator, endpoint, now) {
             let reply = ServerMessage::Archive(ArchiveReply::ReceivingFromPeers);
             self.send_message([Peer::Client(archiver)], Lane::Data, &reply);
         }

@@ -16,18 +16,25 @@ const MIN_ROUND_TIMEOUT: Micros = 15_000_000;
 const ROUND_TIMEOUT_ROUND_TRIPS: u64 = 16;
 /// An incomplete frame has stalled after this long without a byte.
 const PARTIAL_FRAME_TIMEOUT: Duration = Duration::from_secs(10);
+/// Frames that change neither the log nor the height for this long are repetitions, which may never end.
+const MAX_REPETITION_DURATION: Micros = 300_000_000;
 
 /// The round or height at which a validator waits for a quorum, and when it was first seen there.
 #[derive(Default)]
 struct ProgressTimer<T>(Option<(T, Micros)>);
 
 impl<T: Copy + PartialEq> ProgressTimer<T> {
-    /// Returns whether `position` is overdue.
-    fn update(&mut self, position: Option<T>, round_trip: Micros, now: Micros) -> bool {
+    /// Returns how long it has been at `position`, or 0 for `None`.
+    fn measure_wait(&mut self, position: Option<T>, now: Micros) -> Micros {
         self.0 =
             position.map(|position| self.0.filter(|(seen, _)| *seen == position).unwrap_or((position, now)));
-        let timeout = round_trip.saturating_mul(ROUND_TIMEOUT_ROUND_TRIPS).max(MIN_ROUND_TIMEOUT);
-        self.0.is_some_and(|(_, since)| now.saturating_sub(since) > timeout)
+        self.0.map_or(0, |(_, since)| now.saturating_sub(since))
+    }
+
+    /// Returns whether `position` is overdue.
+    fn update(&mut self, position: Option<T>, round_trip: Micros, now: Micros) -> bool {
+        self.measure_wait(position, now)
+            > round_trip.saturating_mul(ROUND_TIMEOUT_ROUND_TRIPS).max(MIN_ROUND_TIMEOUT)
     }
 }
 
@@ -36,6 +43,8 @@ pub(super) struct QuorumWatch {
     committee_size: CommitteeSize,
     round_timer: ProgressTimer<Round>,
     certificate_timer: ProgressTimer<Height>,
+    /// The executed height and the size of the log, while the validator is not ready.
+    catch_up_timer: ProgressTimer<(Height, u64)>,
     due_at: Micros,
 }
 
@@ -46,6 +55,7 @@ impl QuorumWatch {
             committee_size,
             round_timer: ProgressTimer::default(),
             certificate_timer: ProgressTimer::default(),
+            catch_up_timer: ProgressTimer::default(),
             due_at: 0,
         }
     }
@@ -84,8 +94,23 @@ impl QuorumWatch {
         endpoint.get_partial_frame_time(source, Lane::Bulk).filter(|_| self.is_quorum_connected(endpoint))
     }
 
+    /// Returns whether `validator` is not ready, and data is arriving that may let it execute further blocks.
+    pub fn poll_download(&mut self, validator: &Validator, endpoint: &Endpoint, now: Micros) -> bool {
+        let status = validator.get_status(now);
+        let is_ready = status.is_ready && self.has_quorum(validator, endpoint, now);
+        let position = (!is_ready).then_some((status.executed_height, status.log_bytes));
+        self.poll_catch_up(position, endpoint, now) || !is_ready && validator.has_chosen_snapshot()
+    }
+
+    /// Returns whether a frame is arriving, and `position` has changed within `MAX_REPETITION_DURATION`.
+    fn poll_catch_up(&mut self, position: Option<(Height, u64)>, endpoint: &Endpoint, now: Micros) -> bool {
+        self.catch_up_timer.measure_wait(position, now) < MAX_REPETITION_DURATION
+            && position.is_some()
+            && self.is_receiving_frame(endpoint)
+    }
+
     /// Returns whether a member's frame is incomplete and has not stalled.
-    pub fn is_receiving_frame(&self, endpoint: &Endpoint) -> bool {
+    fn is_receiving_frame(&self, endpoint: &Endpoint) -> bool {
         let get_read_times =
             |peer| [Lane::Data, Lane::Bulk].map(|lane| endpoint.get_partial_frame_time(peer, lane));
         self.iter_peers()
@@ -150,13 +175,27 @@ mod tests {
     #[test]
     fn partial_frame_is_progress_of_a_download_only_while_2f_plus_1_members_are_connected() {
         let (ids, mut endpoints) = start_endpoints();
-        let watch = QuorumWatch::new(ids[0], CommitteeSize(4));
+        let mut watch = QuorumWatch::new(ids[0], CommitteeSize(4));
         endpoints[0].connect(ids[1], Lane::Data);
         poll_until(&mut endpoints, |endpoint| watch.list_disconnected(endpoint).len() == 2);
         assert!(!watch.is_receiving_frame(&endpoints[0]));
         endpoints[1].send(Peer::Validator(ids[0]), Lane::Bulk, &vec![0; MAX_PEER_FRAME_BYTES]);
         poll_until(&mut endpoints, |endpoint| watch.is_receiving_frame(endpoint));
         assert_eq!(watch.get_download_progress_time(&endpoints[0], ids[1]), None);
+        for (log_bytes, now_s, expected) in [
+            (None, 0, false),
+            (Some(1), 400, true),
+            (Some(1), 699, true),
+            (Some(1), 700, false),
+            (Some(2), 701, true),
+        ] {
+            let position = log_bytes.map(|log_bytes| (Height(1), log_bytes));
+            assert_eq!(
+                watch.poll_catch_up(position, &endpoints[0], now_s * 1_000_000),
+                expected,
+                "at {now_s} s"
+            );
+        }
 
         // Without further turns of its sender, the frame stays incomplete.
         let _sender = endpoints.remove(1);
