@@ -103,6 +103,10 @@ fn directory_of_a_restore_without_an_archived_block_is_not_intact() {
     wait_until("the archive has the start record", || {
         list_files(&fixture.get_path("storage")).iter().any(|path| path.ends_with("started-000001"))
     });
+    // A validator stops gracefully only after its start.
+    wait_until("both validators of host 1 have started", || {
+        fs::read_to_string(&fixture.hosts[0].log_path).unwrap().matches("is_first_start").count() == 2
+    });
     fixture.stop_network();
     let report = fixture.restore_hosts(1..=1, "");
     assert_eq!(report["generation"], 2);
