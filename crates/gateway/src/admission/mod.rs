@@ -5,6 +5,7 @@
 //! here, where callers are known, and not in the clients that all callers share (`journal/gateway-fairness.md`).
 
 mod connection_shares;
+mod hot_sellers;
 mod route_progress;
 mod route_slots;
 mod slot_queue;
@@ -15,10 +16,11 @@ use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
-use mojave_types::{Operation, SenderRank, SenderRanks, ShardId, SignedRequest, Status};
+use mojave_types::{AccountId, Operation, SenderRank, SenderRanks, ShardId, SignedRequest, Status};
 use tokio::sync::oneshot;
 
 use self::connection_shares::{CALL_WEIGHT, ConnectionShares};
+use self::hot_sellers::HotSellers;
 pub use self::route_progress::ProgressKey;
 use self::route_progress::RouteProgress;
 pub use self::route_slots::RouteSlot;
@@ -57,7 +59,8 @@ enum RequestKind {
     SoldOutOrder,
 }
 
-type WindowId = (Route, RequestKind);
+/// The index is 0 unless [`HotSellers`] selects another.
+type WindowId = (Route, RequestKind, u8);
 
 struct Window {
     size: WindowSize,
@@ -87,6 +90,7 @@ struct State {
     ranks: SenderRanks,
     connection_shares: ConnectionShares,
     sold_out_events: SoldOutEvents,
+    hot_sellers: HotSellers,
     /// Those with a used slot.
     windows: HashMap<WindowId, Window>,
 }
@@ -98,6 +102,16 @@ impl State {
             _ if operation.is_round_trip() => RequestKind::RoundTrip,
             _ if operation.is_seat_hold_or_release() => RequestKind::SeatHold,
             _ => RequestKind::OneWay,
+        }
+    }
+
+    /// Returns the window of `operation`, and its seller if validators apply the hot-seller rule to it.
+    fn select_window(&self, route: Route, operation: &Operation) -> (WindowId, Option<AccountId>) {
+        match (self.classify_operation(operation), operation.get_counterparty()) {
+            (kind @ (RequestKind::RoundTrip | RequestKind::SeatHold), Some(seller)) => {
+                (self.hot_sellers.select_window(route, kind, seller), Some(seller))
+            }
+            (kind, _) => ((route, kind, 0), None),
         }
     }
 }
@@ -132,6 +146,8 @@ pub struct Permit {
     pub route_slot: Option<RouteSlot>,
     /// Set if it needs a slot of that window.
     window: Option<WindowId>,
+    /// Set if `hot_sellers` counts it.
+    seller_window: Option<(WindowId, AccountId)>,
     /// Set while it is queued.
     grant: Option<oneshot::Receiver<u32>>,
     /// Multiplies the request's latency limit.
@@ -154,6 +170,7 @@ impl Admission {
             ranks: SenderRanks::new(RandomState::new().hash_one(())),
             connection_shares: ConnectionShares::new(max_connections),
             sold_out_events: SoldOutEvents::default(),
+            hot_sellers: HotSellers::default(),
             windows: HashMap::new(),
         };
         Self {
@@ -187,7 +204,7 @@ impl Admission {
         if !state.connection_shares.has_capacity((rank, caller, route)) {
             return Err(create_connection_share_error());
         }
-        let window = state.windows.get(&(route, state.classify_operation(&signed.request.operation)));
+        let window = state.windows.get(&state.select_window(route, &signed.request.operation).0);
         if window.is_some_and(|window| window.queue.is_full_for(rank, caller, signed.request.key.account)) {
             return Err(create_full_queue_error());
         }
@@ -209,12 +226,16 @@ impl Admission {
         if weight > 0 && !state.connection_shares.try_add((rank, caller, route), weight) {
             return Err(create_connection_share_error());
         }
-        let kind = state.classify_operation(operation);
+        let (id @ (_, kind, _), seller) = state.select_window(route, operation);
         let route_slot = rank
             .is_light()
             .then(|| self.route_slots.try_acquire_slot(route, operation.get_counterparty()))
             .flatten();
-        let (window, mut limit_factor) = (route_slot.is_none().then_some((route, kind)), 1);
+        let (window, mut limit_factor) = (route_slot.is_none().then_some(id), 1);
+        let seller_window = window.zip(seller);
+        if let Some((id, seller)) = seller_window {
+            state.hot_sellers.add_request(id, seller);
+        }
         let grant = window.and_then(|id| {
             let window = state.windows.entry(id).or_insert_with(|| Window::new(kind));
             if window.used_count < kind.get_slot_count(&window.size) {
@@ -235,6 +256,7 @@ impl Admission {
             weight,
             route_slot,
             window,
+            seller_window,
             grant,
             limit_factor,
             completion,
@@ -276,6 +298,9 @@ impl Drop for Permit {
         if self.weight > 0 {
             state.connection_shares.remove((self.rank, self.caller, self.route), self.weight);
         }
+        if let Some((id, seller)) = self.seller_window {
+            state.hot_sellers.remove_request(id, seller);
+        }
         // The ranks limit all other requests, whatever their effect.
         if let Some(effect) =
             self.effect.filter(|_| self.rank.is_light() || self.rank == SenderRank::WASTEFUL)
@@ -287,7 +312,7 @@ impl Drop for Permit {
         }
         // Slots are granted under the lock, so none can arrive after this check.
         let has_slot = self.grant.take().is_none_or(|mut grant| grant.try_recv().is_ok());
-        let Some(id @ (_, kind)) = self.window.filter(|_| has_slot) else { return };
+        let Some(id @ (_, kind, _)) = self.window.filter(|_| has_slot) else { return };
         let Some(window) = state.windows.get_mut(&id) else { return };
         window.used_count -= 1;
         window.size.record_completion(self.completion, !window.queue.is_empty());

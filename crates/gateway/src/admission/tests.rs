@@ -245,3 +245,37 @@ fn queued_seat_holds_delay_neither_transfers_nor_orders() {
         assert!(permit.has_window() && !permit.is_queued());
     }
 }
+
+fn build_order_and_hold(seller_number: u8) -> [Operation; 2] {
+    let seller = AccountId([seller_number; 16]);
+    let (event, seats) = (EventId { issuer: seller, number: 1 }, SeatChoice::Any(1));
+    [
+        Operation::Purchase { seller, event, seats: seats.clone(), max_total: 1 },
+        Operation::HoldSeats { event, seats, max_total: 1 },
+    ]
+}
+
+#[test]
+fn queues_of_hot_sellers_delay_no_order_or_hold_for_another_seller() {
+    let admission = create_admission();
+    let mut crowd = Vec::new();
+    for operation in (0..3).flat_map(build_order_and_hold) {
+        crowd.extend((0..=FIRST_QUEUED_INDEX).map(|_| request_permit(&admission, 0, 0, operation.clone())));
+        assert!(crowd.last().unwrap().is_queued());
+    }
+    for operation in build_order_and_hold(3) {
+        let permit = request_permit(&admission, 0, 0, operation);
+        assert!(permit.has_window() && !permit.is_queued());
+    }
+}
+
+#[test]
+fn orders_for_many_sellers_use_at_most_four_windows() {
+    let admission = create_admission();
+    let orders = (0..50).flat_map(|seller_number| vec![build_order_and_hold(seller_number)[0].clone(); 300]);
+    let mut permits: Vec<_> = orders.map(|order| request_permit(&admission, 0, 0, order)).collect();
+    assert_eq!(count_decided(&mut permits), (UNQUEUED_REQUEST_COUNT + 4 * INITIAL_ORDER_SIZE, 0));
+    drop(permits);
+    let state = admission.lock_state();
+    assert!(state.hot_sellers.is_empty() && state.windows.is_empty());
+}
