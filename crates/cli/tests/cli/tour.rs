@@ -478,7 +478,7 @@ fn refund_does_not_repeat_a_recall_that_is_not_indexed() {
         // The indexer runs in this process, and the validators in its children.
         send_signal(localnet.child.id(), Signal::STOP);
         // `refund-event` would send the first recall only if the indexer had stopped at the shard's newest block.
-        shell.expect_error(recall, "");
+        shell.expect_error(recall, "the outcome is unknown");
         let refund = refund.replace("--timeout 10", "--timeout 4");
         (0..2).for_each(|_| shell.expect_error(&refund, "1 tickets are not refunded"));
         send_signal(localnet.child.id(), Signal::CONT);
