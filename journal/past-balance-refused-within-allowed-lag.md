@@ -9,6 +9,4 @@ The route also read the account a second time, with a timeout of 2 s that a long
 
 **Cost.** Just after an indexer has stopped, such a call fails after 12 s instead of 2 s.
 
-**Limit.** While another shard is behind, the second read still has 2 s.
-
 **Tests.** `past_balance_waits_for_an_index_within_the_allowed_lag` and `past_balance_is_served_if_a_read_of_the_account_takes_3_s`.

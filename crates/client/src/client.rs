@@ -73,6 +73,11 @@ impl Client {
         self.connection.get_timeout()
     }
 
+    /// Returns the round trip to the farthest shard. It is 0 until a late answer has caused a measurement.
+    pub fn get_max_round_trip(&self) -> Micros {
+        self.connection.get_max_round_trip()
+    }
+
     pub fn get_invalid_reply_counts(&self) -> BTreeMap<ValidatorId, u64> {
         self.connection.get_invalid_reply_counts()
     }

@@ -36,6 +36,7 @@ struct Inbox {
     is_closed: bool,
     connection_error: Option<String>,
     timeout: Micros,
+    max_round_trip: Micros,
     invalid_reply_counts: BTreeMap<ValidatorId, u64>,
 }
 
@@ -62,7 +63,7 @@ impl Connection {
         let mut worker = Worker {
             driver,
             inbox: inbox.clone(),
-            published: (0, 0),
+            published: (0, 0, 0),
             calls: HashMap::default(),
             start_times: BTreeMap::new(),
             refusals: Vec::new(),
@@ -78,6 +79,10 @@ impl Connection {
 
     pub fn get_timeout(&self) -> Micros {
         lock(&self.inbox).timeout
+    }
+
+    pub fn get_max_round_trip(&self) -> Micros {
+        lock(&self.inbox).max_round_trip
     }
 
     pub fn get_invalid_reply_counts(&self) -> BTreeMap<ValidatorId, u64> {
@@ -129,19 +134,25 @@ impl Drop for CallGuard {
     }
 }
 
-/// Calls that fail with `cause` if they still wait for `shard` at `deadline`.
+/// Calls that fail with `cause` if they still wait for `shard` at their deadline.
 struct CredentialRefusal {
     shard: ShardId,
     cause: CredentialError,
     calls: Vec<CallId>,
-    deadline: Micros,
+    awaits_routes: bool,
+}
+
+impl CredentialRefusal {
+    fn get_deadline(&self, core: &ClientCore) -> Micros {
+        if self.awaits_routes { core.get_rerouting_deadline(self.shard) } else { 0 }
+    }
 }
 
 struct Worker {
     driver: Driver,
     inbox: Arc<Mutex<Inbox>>,
-    /// The timeout and the total of invalid replies that `inbox` shows.
-    published: (Micros, u64),
+    /// The timeout, the round trip and the total of invalid replies that `inbox` shows.
+    published: (Micros, Micros, u64),
     calls: HashMap<CallId, (Arc<CallState>, Handler)>,
     /// The calls that need a deadline. Start times ascend with the id.
     start_times: BTreeMap<CallId, Micros>,
@@ -156,7 +167,7 @@ impl Worker {
             while let Some((call, _)) = self.get_first_deadline().filter(|(_, deadline)| *deadline <= now) {
                 self.finish(call, Some(Err(ClientError::Timeout { last_refusal: None })));
             }
-            let deadline_wait = (self.refusals.iter().map(|refusal| refusal.deadline))
+            let deadline_wait = (self.refusals.iter().map(|refusal| refusal.get_deadline(&self.driver.core)))
                 .chain(self.get_first_deadline().map(|(_, deadline)| deadline))
                 .min()
                 .map(|deadline| Duration::from_micros(deadline.saturating_sub(now)));
@@ -191,14 +202,20 @@ impl Worker {
             let core = &mut self.driver.core;
             let calls = self.calls.keys().copied().filter(|call| core.is_waiting_for(*call, shard));
             let (routed_calls, calls): (Vec<_>, Vec<_>) = calls.partition(|call| core.is_routed(*call));
-            self.refusals.push(CredentialRefusal { shard, cause, calls, deadline: 0 });
+            self.refusals.push(CredentialRefusal { shard, cause, calls, awaits_routes: false });
             if !routed_calls.is_empty() {
-                let deadline = core.start_rerouting(shard);
-                self.refusals.push(CredentialRefusal { shard, cause, calls: routed_calls, deadline });
+                core.start_rerouting(shard);
+                self.refusals.push(CredentialRefusal {
+                    shard,
+                    cause,
+                    calls: routed_calls,
+                    awaits_routes: true,
+                });
             }
+            core.record_credential_refusal(shard);
         }
-        let due: Vec<_> =
-            self.refusals.extract_if(.., |refusal| refusal.deadline <= self.driver.now()).collect();
+        let (core, now) = (&self.driver.core, self.driver.now());
+        let due: Vec<_> = self.refusals.extract_if(.., |refusal| refusal.get_deadline(core) <= now).collect();
         for CredentialRefusal { shard, cause, calls, .. } in due {
             for call in calls {
                 let core = &mut self.driver.core;
@@ -217,11 +234,11 @@ impl Worker {
 
     fn publish_measurements(&mut self) {
         let core = &self.driver.core;
-        let current = (core.get_timeout(), core.get_counters().invalid_replies);
+        let current = (core.get_timeout(), core.get_max_round_trip(), core.get_counters().invalid_replies);
         if std::mem::replace(&mut self.published, current) != current {
             let mut inbox = lock(&self.inbox);
-            (inbox.timeout, inbox.invalid_reply_counts) =
-                (current.0, core.get_invalid_reply_counts().clone());
+            (inbox.timeout, inbox.max_round_trip, inbox.invalid_reply_counts) =
+                (current.0, current.1, core.get_invalid_reply_counts().clone());
         }
     }
 

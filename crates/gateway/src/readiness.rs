@@ -10,7 +10,7 @@ use mojave_monitor::{Report, build_routes};
 use crate::access::Authentication;
 use crate::services::Services;
 
-/// A probe must get its answer even while the database hangs.
+/// A probe must get its answer even while the database hangs or quorum reads are slow.
 const DATABASE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What the process is for.
@@ -57,7 +57,12 @@ async fn report_index(services: &Services, report: &mut Report) -> Option<String
         vec![],
         status.gaps.len() as f64,
     );
-    services.require_current_index(&status.shards).await.err().map(|error| error.into_message())
+    match tokio::time::timeout(DATABASE_TIMEOUT, services.require_current_index(&status.shards)).await {
+        Ok(result) => result.err().map(|error| error.into_message()),
+        Err(_) => {
+            Some(format!("the index may be behind, since a quorum read took over {DATABASE_TIMEOUT:?}"))
+        }
+    }
 }
 
 async fn build_report(services: Arc<Services>, role: Role, authentication: Authentication) -> Report {

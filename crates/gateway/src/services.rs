@@ -28,7 +28,6 @@ pub const BUSY_CLIENT_COUNT: usize = 4;
 const MAX_INDEX_QUERIES: usize = 16;
 /// How often a waiting call checks the database, which another process may write.
 pub const INDEX_POLL_INTERVAL: Duration = Duration::from_millis(100);
-const OWNER_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub type State = axum::extract::State<Arc<Services>>;
 pub type ApiResult<T> = Result<Json<T>, ApiError>;
@@ -152,10 +151,11 @@ impl Services {
     /// false if that shard is behind too.
     pub async fn wait_for_account_entries(&self, account: AccountId, shards: &[ShardProgress]) -> bool {
         let lags = self.monitor.measure_lags(shards, self.max_index_lag).await;
+        let read_timeout = self.monitor.get_read_timeout();
         let wait = async {
             lags.iter().find(|lag| **lag <= self.max_index_lag)?;
             let read = self.client.read(Query::Account(account));
-            let read = tokio::time::timeout(OWNER_CHECK_TIMEOUT, read).await.ok()?.ok()?;
+            let read = tokio::time::timeout(read_timeout, read).await.ok()?.ok()?;
             lags.get(read.shard.index()).filter(|lag| **lag <= self.max_index_lag)?;
             while self.query_index(IndexReader::get_status).await.ok()?.shards[read.shard.index()].height
                 < read.height
@@ -165,7 +165,7 @@ impl Services {
             Some(())
         };
         matches!(
-            tokio::time::timeout(OWNER_CHECK_TIMEOUT.saturating_add(self.max_index_lag), wait).await,
+            tokio::time::timeout(read_timeout.saturating_add(self.max_index_lag), wait).await,
             Ok(Some(()))
         )
     }

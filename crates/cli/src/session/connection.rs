@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use mojave_client::{Client, ClientConfig};
@@ -18,8 +18,10 @@ use crate::standard_output::{FormatArguments, ignore_closed_pipe};
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// The round trip is unknown until the first answer, which takes three of them.
 const DEFAULT_CONNECT_TIMEOUT: Duration = Duration::from_secs(600);
-/// The longest wait for the ledger time, after which request ids follow the wall clock.
+/// The wait for the ledger time, after which request ids follow the wall clock.
 pub const ID_CLOCK_TIMEOUT: Duration = Duration::from_secs(3);
+/// A second wait lasts this many round trips, if that is longer. A handshake and a read take 5, and a moved account needs both twice.
+const ID_CLOCK_ROUND_TRIP_COUNT: u32 = 15;
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Network")]
@@ -123,6 +125,12 @@ pub struct Session {
 impl Session {
     /// Makes the new request ids of `sender` follow the ledger time of its shard, in case that is ahead.
     pub fn synchronize_id_clock(&self, sender: AccountId) {
+        let started_at = Instant::now();
         self.client.synchronize_id_clock(Some(sender), ID_CLOCK_TIMEOUT);
+        let max_wait = Duration::from_micros(self.client.get_max_round_trip()) * ID_CLOCK_ROUND_TRIP_COUNT;
+        let max_wait = max_wait.min(Duration::from_micros(self.client.get_timeout()));
+        if started_at.elapsed() >= ID_CLOCK_TIMEOUT && max_wait > ID_CLOCK_TIMEOUT {
+            self.client.synchronize_id_clock(Some(sender), max_wait);
+        }
     }
 }

@@ -8,6 +8,7 @@ mod deployment;
 mod format;
 mod host_failures;
 mod localnet;
+mod long_delay;
 mod payouts;
 mod replay;
 mod standard_output;

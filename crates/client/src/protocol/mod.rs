@@ -22,7 +22,7 @@ mod submissions;
 mod tentative_replies;
 mod timers;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub use certificates::CertificateCache;
@@ -67,8 +67,10 @@ pub struct ClientCore {
     status_calls: BTreeMap<CallId, (ValidatorId, Micros)>,
     /// The internal read of a header for the id clock.
     ledger_time_reads: Vec<CallId>,
-    /// The last result of `start_rerouting` for each shard, and the time until which it is reused.
+    /// For each shard, the deadline that `start_rerouting` has set, and the time of its last call.
     rerouting_deadlines: BTreeMap<ShardId, (Micros, Micros)>,
+    /// The shards that have refused the credential at any time.
+    refusing_shards: BTreeSet<ShardId>,
 }
 
 impl ClientCore {
@@ -85,6 +87,7 @@ impl ClientCore {
             status_calls: BTreeMap::new(),
             ledger_time_reads: Vec::new(),
             rerouting_deadlines: BTreeMap::new(),
+            refusing_shards: BTreeSet::new(),
         }
     }
 
@@ -122,18 +125,40 @@ impl ClientCore {
                 || self.reads.calls.is_routed(call))
     }
 
-    /// Requests the routing table from any shard but `refusing_shard`. Returns the deadline for calls to follow it.
+    /// Requests the routing table from any shard but `refusing_shard`, and sets the deadline for calls to follow it.
     ///
     /// Each refusal refreshes the table, so those in close succession share the deadline of the first.
-    pub(crate) fn start_rerouting(&mut self, refusing_shard: ShardId) -> Micros {
+    pub(crate) fn start_rerouting(&mut self, refusing_shard: ShardId) {
         self.context.refresh_routes(Some(refusing_shard));
+        let now = self.context.now;
         let deadline = match self.rerouting_deadlines.get(&refusing_shard) {
-            Some((deadline, expires_at)) if self.context.now < *expires_at => *deadline,
-            _ => self.context.add_to_now(self.get_status_timeout().min(self.get_timeout() / 2)),
+            Some(&(deadline, refused_at))
+                if now < deadline.max(refused_at).saturating_add(MAX_REFUSAL_INTERVAL) =>
+            {
+                deadline
+            }
+            _ => self.context.add_to_now(self.get_timeout() / 2),
         };
-        let expires_at = deadline.max(self.context.now).saturating_add(MAX_REFUSAL_INTERVAL);
-        self.rerouting_deadlines.insert(refusing_shard, (deadline, expires_at));
-        deadline
+        self.rerouting_deadlines.insert(refusing_shard, (deadline, now));
+    }
+
+    pub(crate) fn get_rerouting_deadline(&self, refusing_shard: ShardId) -> Micros {
+        self.rerouting_deadlines.get(&refusing_shard).map_or(0, |(deadline, _)| *deadline)
+    }
+
+    /// Once two shards have refused the credential, a routing table may never arrive.
+    pub(crate) fn record_credential_refusal(&mut self, shard: ShardId) {
+        self.refusing_shards.insert(shard);
+        if self.refusing_shards.len() > 1 {
+            self.shorten_rerouting_deadlines();
+        }
+    }
+
+    fn shorten_rerouting_deadlines(&mut self) {
+        let max_deadline = self.context.add_to_now(self.get_status_timeout());
+        self.rerouting_deadlines
+            .values_mut()
+            .for_each(|(deadline, _)| *deadline = max_deadline.min(*deadline));
     }
 
     /// Resends `call` if it is an unsaved submission whose sender has left `refusing_shard`. Returns whether it is.
@@ -153,6 +178,10 @@ impl ClientCore {
     /// Returns the current timeout of a call, which follows the measured round trip.
     pub fn get_timeout(&self) -> Micros {
         self.context.get_timeout()
+    }
+
+    pub(crate) fn get_max_round_trip(&self) -> Micros {
+        self.context.max_round_trip
     }
 
     fn get_status_timeout(&self) -> Micros {
@@ -339,6 +368,9 @@ impl ClientCore {
             self.reads.handle_new_routes(&mut self.context);
         }
         let is_refresh = call.0 >= self.call_count;
+        if is_refresh && result.is_ok() {
+            self.shorten_rerouting_deadlines();
+        }
         if is_refresh && !have_routes_changed {
             self.context.routes.finish_refresh(call);
         } else if is_refresh {

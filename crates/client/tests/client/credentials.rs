@@ -91,14 +91,15 @@ fn build_reply(frame: &[u8], owner: ShardId) -> Option<ServerMessage> {
 /// Connects to a network in which shard 0 refuses the credential and shard 1 reports `owner` for every bucket. The
 /// validators run until the returned guard is dropped.
 fn connect_with_refusing_shard(owner: ShardId, config: ClientConfig) -> (Client, Arc<()>) {
-    connect_with_delayed_refusal(owner, config, &Arc::new(OnceLock::from(())))
+    connect_with_delayed_shard(owner, config, ShardId(0), &Arc::new(OnceLock::from(())))
 }
 
-/// Like `connect_with_refusing_shard`, but shard 0 is silent until `refusal_signal` is set.
-fn connect_with_delayed_refusal(
+/// Like `connect_with_refusing_shard`, but `delayed_shard` is silent until `start_signal` is set.
+fn connect_with_delayed_shard(
     owner: ShardId,
     config: ClientConfig,
-    refusal_signal: &Arc<OnceLock<()>>,
+    delayed_shard: ShardId,
+    start_signal: &Arc<OnceLock<()>>,
 ) -> (Client, Arc<()>) {
     let (network, listeners) = bind_network();
     let (secret_key, guard) = (derive_key("planner"), Arc::new(()));
@@ -114,10 +115,10 @@ fn connect_with_delayed_refusal(
         if id.shard == ShardId(0) {
             endpoint.set_revoked_credentials(&[(secret_key.public_key(), u64::MAX)].into());
         }
-        let refusal_signal = refusal_signal.clone();
+        let start_signal = start_signal.clone();
         std::thread::spawn(move || {
-            if id.shard == ShardId(0) {
-                refusal_signal.wait();
+            if id.shard == delayed_shard {
+                start_signal.wait();
             }
             while weak_guard.strong_count() > 0 {
                 let mut replies = Vec::new();
@@ -141,10 +142,22 @@ fn connect_with_delayed_refusal(
 #[test]
 fn read_follows_an_account_that_left_a_refusing_shard() {
     let (client, _guard) = connect_with_refusing_shard(ShardId(1), ClientConfig::default());
-    // Shard 0 owns the account in genesis. On a stalled machine, the refresh can outlast the first read.
-    let read_account = || client.read(Query::Account(AccountId(Default::default()))).wait();
-    let result = read_account().or_else(|_| read_account());
+    // Shard 0 owns the account in genesis.
+    let result = client.read(Query::Account(AccountId(Default::default()))).wait();
     assert_eq!(result.map(|read| read.answer), Ok(Answer::Account(None)));
+}
+
+#[test]
+fn refused_read_awaits_a_route_refresh_that_takes_4_s() {
+    let start_signal = Arc::default();
+    let (client, _guard) =
+        connect_with_delayed_shard(ShardId(1), ClientConfig::default(), ShardId(1), &start_signal);
+    let read = client.read(Query::Account(AccountId(Default::default())));
+    let refusal = client.read_shard(ShardId(0), Query::Header).wait();
+    assert!(matches!(refusal, Err(ClientError::CredentialRefused(_))));
+    std::thread::sleep(Duration::from_secs(4));
+    start_signal.set(()).unwrap();
+    assert_eq!(read.wait().map(|read| read.answer), Ok(Answer::Account(None)));
 }
 
 #[test]
@@ -152,7 +165,7 @@ fn batch_follows_a_sender_that_left_a_refusing_shard() {
     // The long `initial_retry_timeout` delays resends as their rate limit does, but at any machine speed.
     let config = ClientConfig { initial_retry_timeout: 60_000_000, ..ClientConfig::default() };
     let refusal_signal = Arc::default();
-    let (client, _guard) = connect_with_delayed_refusal(ShardId(1), config, &refusal_signal);
+    let (client, _guard) = connect_with_delayed_shard(ShardId(1), config, ShardId(0), &refusal_signal);
     let (mut world, sender) = (World::new(), build_account(1, 0));
     let requests: Vec<_> = (0..500).map(|_| world.sign_transfer(sender, build_account(2, 0))).collect();
     let calls: Vec<_> = requests.iter().map(|request| client.submit(request.clone())).collect();

@@ -11,9 +11,10 @@ use mojave_types::{Answer, Certificate, Query};
 use tokio::runtime::Handle;
 
 use super::probe::SAMPLE_INTERVAL;
+use super::sample::Sampler;
 
-/// A shard that is down delays the leads of the others by this time.
-const INHERITED_TIMES_TIMEOUT: Duration = Duration::from_secs(5);
+/// A shard that is down delays the leads of the others by this time, or by the timeout of a read if that is longer.
+const MIN_INHERITED_TIMES_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(Clone)]
 pub struct CertifiedLead {
@@ -26,12 +27,13 @@ pub struct Leads(Arc<Mutex<Vec<CertifiedLead>>>);
 
 impl Leads {
     /// Follows the ledger times that `client` reads, until `runtime` stops.
-    pub fn start(runtime: &Handle, client: Client) -> Self {
+    pub fn start(runtime: &Handle, client: Client, sampler: Arc<Sampler>) -> Self {
         let leads = Self::default();
         let updated = leads.clone();
         runtime.spawn(async move {
             loop {
-                updated.read_inherited_times(&client).await;
+                let timeout = MIN_INHERITED_TIMES_TIMEOUT.max(sampler.get_read_timeout());
+                updated.read_inherited_times(&client, timeout).await;
                 updated.update_certificates(&client, None).await;
                 tokio::time::sleep(SAMPLE_INTERVAL).await;
             }
@@ -44,10 +46,9 @@ impl Leads {
     }
 
     /// Buckets may have carried a time to other shards, which also have a certificate for it. The id clock observes the answers.
-    async fn read_inherited_times(&self, client: &Client) {
+    async fn read_inherited_times(&self, client: &Client, timeout: Duration) {
         let reads = client.network().shards().map(|shard| client.read_shard(shard, Query::INHERITED_TIMES));
-        let mut results =
-            pin!(FuturesUnordered::from_iter(reads).take_until(tokio::time::sleep(INHERITED_TIMES_TIMEOUT)));
+        let mut results = pin!(FuturesUnordered::from_iter(reads).take_until(tokio::time::sleep(timeout)));
         while let Some(result) = results.next().await {
             if let Ok(Answer::InheritedTimes { certificate: Some(certificate), .. }) =
                 result.map(|read| read.answer)

@@ -37,9 +37,6 @@ use self::shard::ShardOverview;
 use self::timeline::ShardTimeline;
 pub use self::topology::Topology;
 
-/// After this time, the bound of the lag comes from the samples alone.
-const HEIGHT_READ_TIMEOUT: Duration = Duration::from_secs(2);
-
 #[derive(Serialize, ToSchema)]
 pub struct Overview {
     network_name: String,
@@ -66,7 +63,7 @@ struct History {
 
 pub struct Monitor {
     client: Client,
-    sampler: Sampler,
+    sampler: Arc<Sampler>,
     pub leads: Leads,
     history: Mutex<History>,
     first_sample: SetOnce<()>,
@@ -77,10 +74,11 @@ impl Monitor {
     pub fn start(runtime: &Handle, client: Client, other_clients: Vec<Client>) -> Arc<Self> {
         let timelines = client.network().shards().map(|_| ShardTimeline::default()).collect();
         let history = Mutex::new(History { timelines, ..History::default() });
+        let sampler = Arc::new(Sampler::start(runtime, client.clone()));
         let monitor = Arc::new(Self {
             client: client.clone(),
-            sampler: Sampler::start(runtime, client.clone()),
-            leads: Leads::start(runtime, client.clone()),
+            sampler: sampler.clone(),
+            leads: Leads::start(runtime, client.clone(), sampler),
             history,
             first_sample: SetOnce::new(),
         });
@@ -115,6 +113,10 @@ impl Monitor {
         connection_error.select_current(self.client.get_connection_error(), self.client.network(), sample);
         false_replies.update_counts(clients);
         topology.record_sample(sample);
+    }
+
+    pub fn get_read_timeout(&self) -> Duration {
+        self.sampler.get_read_timeout()
     }
 
     pub fn get_topology(&self) -> Topology {
@@ -164,7 +166,7 @@ impl Monitor {
             .zip(shards)
             .map(start_read)
             .collect();
-        let (deadline, mut are_current) = (Instant::now() + HEIGHT_READ_TIMEOUT, Vec::new());
+        let (deadline, mut are_current) = (Instant::now() + self.get_read_timeout(), Vec::new());
         for (read, indexed) in reads.into_iter().zip(shards) {
             are_current.push(match read {
                 Some(read) => {

@@ -26,6 +26,14 @@ struct ProbeState<T> {
     replies: [Option<Arc<Reply<T>>>; 2],
 }
 
+impl<T> ProbeState<T> {
+    fn get_overdue_time(&self) -> Duration {
+        // The lower of two, since the reply that ends an outage says nothing about the delay.
+        let latency = self.replies.iter().flatten().map(|reply| reply.latency).min().unwrap_or_default();
+        MIN_OVERDUE_TIME.max(latency * OVERDUE_FACTOR)
+    }
+}
+
 async fn time_call<T>(call: impl Future<Output = Option<T>>) -> Option<Reply<T>> {
     let sent_at = Instant::now();
     Some(Reply { value: call.await?, received_at: Instant::now(), latency: sent_at.elapsed() })
@@ -85,6 +93,10 @@ impl<T: Send + Sync + 'static> Probe<T> {
         drop(tokio::time::timeout_at(started_at + MIN_OVERDUE_TIME, has_ended).await);
     }
 
+    pub fn get_overdue_time(&self) -> Duration {
+        self.0.borrow().get_overdue_time()
+    }
+
     pub fn get_answer_time(&self) -> Option<Instant> {
         self.0.borrow().answered_at
     }
@@ -92,10 +104,7 @@ impl<T: Send + Sync + 'static> Probe<T> {
     /// Returns the newest reply and the one before it, or neither if the next one is overdue.
     pub fn get_replies(&self) -> [Option<Arc<Reply<T>>>; 2] {
         let state = self.0.borrow();
-        // The lower of two, since the reply that ends an outage says nothing about the delay.
-        let latency = state.replies.iter().flatten().map(|reply| reply.latency).min().unwrap_or_default();
-        let overdue_time = MIN_OVERDUE_TIME.max(latency * OVERDUE_FACTOR);
-        if state.sent_at.is_some_and(|sent_at| sent_at.elapsed() > overdue_time) {
+        if state.sent_at.is_some_and(|sent_at| sent_at.elapsed() > state.get_overdue_time()) {
             [None, None]
         } else {
             state.replies.clone()

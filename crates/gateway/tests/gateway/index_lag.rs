@@ -10,7 +10,7 @@ use mojave_types::*;
 use tempfile::TempDir;
 
 use crate::fixture::{Fixture, wait_until};
-use crate::mock_committee::start_committee;
+use crate::mock_committee::{start_committee, start_first_committee};
 
 const MINUTE_MS: u64 = 60_000;
 
@@ -186,4 +186,21 @@ fn past_balance_is_served_if_a_read_of_the_account_takes_3_s() {
     let (fixture, _directory) = start_gateway(network, 0, 600);
     let response = fixture.get_path(&format!("/v1/accounts/{}/balance?time_ms=1", AccountId([1; 16])));
     assert_eq!(response.body["balance"], "7", "{}", response.body);
+}
+
+#[test]
+fn statement_is_served_beside_a_stopped_shard_if_reads_take_3_s() {
+    let (network, state) = start_first_committee(2);
+    state.lock().unwrap().account_delay = Duration::from_secs(3);
+    state.lock().unwrap().read_delay = Duration::from_secs(3);
+    let (fixture, _directory) = start_gateway(network, 0, 600);
+    wait_until(|| list_statuses(&fixture, AccountId([0; 16])) == [200, 503, 503]);
+}
+
+#[test]
+fn current_index_of_an_idle_ledger_is_served_if_reads_take_3_s() {
+    let (network, state) = start_committee();
+    state.lock().unwrap().read_delay = Duration::from_secs(3);
+    let (fixture, _directory) = start_gateway(network, 0, 1);
+    wait_until(|| fixture.get_path("/v1/changes").status == 200);
 }

@@ -21,6 +21,10 @@ pub struct ShardState {
     pub account: Option<Account>,
     /// The delay of each reply that has an account.
     pub account_delay: Duration,
+    /// The delay of each other answer to a read.
+    pub read_delay: Duration,
+    /// The delay of all remaining replies.
+    pub default_delay: Duration,
     pub event: Option<mojave_types::Event>,
     /// It answers with another header.
     pub liar: Option<ValidatorIndex>,
@@ -38,7 +42,8 @@ impl ShardState {
             ServerMessage::Answers { answers, .. } if answers.contains(&Answer::Account(self.account)) => {
                 self.account_delay
             }
-            _ => Duration::ZERO,
+            ServerMessage::Answers { .. } => self.read_delay,
+            _ => self.default_delay,
         }
     }
 
@@ -149,6 +154,8 @@ pub fn start_committees(shard_count: u16, shards: &[ShardId]) -> (Arc<Network>, 
         event: None,
         account: None,
         account_delay: Duration::ZERO,
+        read_delay: Duration::ZERO,
+        default_delay: Duration::ZERO,
         liar: None,
         is_saving: false,
         submitted_keys: BTreeSet::new(),

@@ -1,5 +1,7 @@
 //! The dashboard's data, from validators whose answers the test controls.
 
+use std::time::Duration;
+
 use mojave_client::ClientConfig;
 use mojave_gateway::GatewayConfig;
 use mojave_types::*;
@@ -45,8 +47,18 @@ fn validator_that_lies_only_to_the_gateway_is_not_healthy() {
 
 #[test]
 fn inherited_time_is_reported_while_the_shard_that_was_ahead_is_down() {
+    assert_inherited_time_is_served(Duration::ZERO);
+}
+
+#[test]
+fn inherited_time_is_served_if_reads_take_6_s() {
+    assert_inherited_time_is_served(Duration::from_secs(6));
+}
+
+fn assert_inherited_time_is_served(read_delay: Duration) {
     const YEAR_2100_MS: u64 = 4_102_444_800_000;
     let (network, state) = start_first_committee(2);
+    state.lock().unwrap().read_delay = read_delay;
     let header = BlockHeader { shard: ShardId(1), ledger_time_ms: YEAR_2100_MS + 1, ..Default::default() };
     let certificate = Some(Box::new(testing::certify_header(&network, header)));
     state.lock().unwrap().inherited_times =
