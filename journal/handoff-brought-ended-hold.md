@@ -9,7 +9,7 @@
 **Fix.** While a bucket is moving to the shard, receipts that could meet one of its holds wait in their channel. One that is already parked activates the guard, which holds back the handoff.
 
 The tester of this fix found two faults in its first version. It held back such receipts for any bucket, so a purchase ahead of the handoff stopped the move. And a handoff whose source had stopped over 10 s
-after the destination counted as an item from after the stop, which ended the guard. No item does that now until 10 s after the bucket has arrived, since other authors repeat its bundle in later commits.
+after the destination counted as an item from after the stop, which ended the guard. The bucket's holds now [stay guarded](guard-ended-after-handoff.md) after such an item.
 
 **Cost.** That bucket is then unavailable, for reads too, until a request with a current id reaches its destination, or for an hour. In the tester's case, such a request settled in 0.4 s.
 Until then, a validator reads the parked receipts again whenever their number changes.

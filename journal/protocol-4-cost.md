@@ -33,3 +33,15 @@ No fix was isolated. The further writes are those of [storing every block](resta
 | 60,000 credits/s to one shard | 382 ms | |
 | The same, with a loss of its quorum for 4 s | 6.5 s | Latency was normal 4 s after the pause |
 | `aged-on-sale` | 1.4 s | That window begins when disks are wiped |
+
+`53f5602` ran the on-sale at the full rate once, with nothing unresolved and a worst-window p99 of 11.6 s. It also ran the loss of the quorum with committees of 10, of which 4 pause.
+That load takes 80% of the machine's CPU time. Every check passed.
+
+| Run | Unresolved | p99 by second |
+|---|---|---|
+| Three runs | 0 | About 0.5 s before the pause, and under 0.7 s again within 12 s of its end |
+| One on 26 of the 32 vCPUs | 0 | Under 1 s within 20 s of its end, and up to 1.7 s later |
+| The first run on a new virtual machine | 18,283 of 3.6 million | 11 s already before the pause. It did not recover under load. |
+| The first run on another, without the pause | 0 | 10 s at the start, and up to 47 s. It did not recover under load. |
+
+In those first runs the vCPUs waited 68 and 22 s for their host, against under 3 s in the others. The cause was not isolated further.

@@ -9,7 +9,7 @@ use borsh::BorshDeserialize;
 use mojave_ledger::{SaleKey, SeatBlock};
 use mojave_state::State;
 use mojave_state::keys::{RowKey, decode_row};
-use mojave_types::{AccountId, EventId, Reserves};
+use mojave_types::{AccountId, BucketId, EventId, Reserves};
 
 /// It is empty until the first call of `find_next_ms` reads the rows.
 #[derive(Default)]
@@ -18,7 +18,8 @@ pub struct HoldEnds(OnceCell<BTreeSet<u64>>);
 impl HoldEnds {
     /// Returns the first end after `ledger_time_ms`. A hold that was captured or released since the first call still counts.
     pub fn find_next_ms(&self, state: &State, ledger_time_ms: u64) -> Option<u64> {
-        self.0.get_or_init(|| scan_hold_ends(state, ledger_time_ms)).first().copied()
+        let scan_bucket = |bucket| scan_hold_ends(state, bucket, ledger_time_ms);
+        self.0.get_or_init(|| state.buckets.list_active().flat_map(scan_bucket).collect()).first().copied()
     }
 
     pub fn insert_time(&mut self, time_ms: u64) {
@@ -34,14 +35,16 @@ impl HoldEnds {
     }
 }
 
-fn scan_hold_ends(state: &State, ledger_time_ms: u64) -> BTreeSet<u64> {
+/// Returns the ends after `ledger_time_ms` of the holds in `bucket`, which must be active.
+pub fn scan_hold_ends(state: &State, bucket: BucketId, ledger_time_ms: u64) -> BTreeSet<u64> {
     let (mut times_ms, account) = (BTreeSet::new(), AccountId([0; 16]));
     let is_pending = |time_ms: &u64| *time_ms > ledger_time_ms;
-    scan_sale_rows(state, SaleKey::Reserves(account), |reserves: Reserves| {
+    scan_sale_rows(state, bucket, SaleKey::Reserves(account), |reserves: Reserves| {
         times_ms.extend(reserves.holds.iter().map(|hold| hold.until_ms).filter(is_pending));
     });
     scan_sale_rows(
         state,
+        bucket,
         SaleKey::SeatBlock(EventId { issuer: account, number: 0 }, 0),
         |block: SeatBlock| {
             times_ms.extend(block.list_hold_ends_ms().filter(is_pending));
@@ -50,18 +53,21 @@ fn scan_hold_ends(state: &State, ledger_time_ms: u64) -> BTreeSet<u64> {
     times_ms
 }
 
-/// Visits the rows of all active buckets whose key has the variant of `example`.
-fn scan_sale_rows<T: BorshDeserialize>(state: &State, example: SaleKey, mut visit: impl FnMut(T)) {
-    for bucket in state.buckets.list_active() {
-        let partition = state.buckets[bucket].partition;
-        let example = RowKey::for_sale_row(partition, &example);
-        let prefix = RowKey::for_sale_row(partition, &example.get_fields()[0]);
-        state.rows.scan(prefix, prefix.get_prefix_end(), |key, value| {
-            // The progress of a range may have the same prefix, but has another length.
-            if key.as_bytes().len() == example.as_bytes().len() {
-                visit(decode_row(value));
-            }
-            true
-        });
-    }
+/// Visits the rows of `bucket` whose key has the variant of `example`.
+fn scan_sale_rows<T: BorshDeserialize>(
+    state: &State,
+    bucket: BucketId,
+    example: SaleKey,
+    mut visit: impl FnMut(T),
+) {
+    let partition = state.buckets[bucket].partition;
+    let example = RowKey::for_sale_row(partition, &example);
+    let prefix = RowKey::for_sale_row(partition, &example.get_fields()[0]);
+    state.rows.scan(prefix, prefix.get_prefix_end(), |key, value| {
+        // The progress of a range may have the same prefix, but has another length.
+        if key.as_bytes().len() == example.as_bytes().len() {
+            visit(decode_row(value));
+        }
+        true
+    });
 }

@@ -106,9 +106,16 @@ pub(crate) fn can_order_request(request: &Request, hold_time_ms: u64, executor: 
         )
 }
 
+/// Returns whether the first receipt of `request` may meet a hold in one of `buckets`.
+pub(crate) fn can_meet_holds_in(request: &Request, buckets: &BTreeSet<BucketId>) -> bool {
+    !is_payment(&request.operation)
+        && request.operation.get_counterparty().is_some_and(|account| buckets.contains(&account.bucket()))
+}
+
 /// Returns whether a peer's `item` is independent of `expiries`. It may read the disk.
 pub(crate) fn can_order_item(item: &Item, expiries: &UnconfirmedExpiries, executor: &mut Executor) -> bool {
     match item {
+        Item::Request(signed) if can_meet_holds_in(&signed.request, &expiries.awaited_buckets) => false,
         Item::Request(signed) => expiries.hold_time_ms.is_none_or(|time_ms| {
             let can_order = can_order_request(&signed.request, time_ms, executor);
             // The next client's query would be charged for this read.
@@ -123,14 +130,16 @@ pub(crate) fn can_order_item(item: &Item, expiries: &UnconfirmedExpiries, execut
 }
 
 /// It ends when an item from after the stop executes that it would have refused. The shard then serves holds at ledger time, as
-/// it does if its clocks are fast and it had no hold at the start.
+/// it does if its clocks are fast and it had no hold at the start. Buckets that were moving here until then stay guarded,
+/// because that item may have passed only while their holds had not arrived.
 #[derive(Default)]
 pub(crate) struct HoldGuard {
     /// The latest time that both such an item and its block have reached.
     item_time_ms: u64,
-    /// The time of the last commit before which a bucket was moving here. Items that were admitted until then may have
-    /// passed only because its holds had not arrived.
-    move_time_ms: u64,
+    /// The buckets that are moving here, by a move from before its end.
+    awaited_buckets: BTreeSet<BucketId>,
+    /// The ends of the holds with which such buckets have arrived.
+    arrived_hold_ends_ms: BTreeSet<u64>,
     /// The sequence numbers in each channel's early window, and their dependencies. Bundles are not verified yet, so without
     /// it a peer could have those segments read at will.
     early_dependencies: BTreeMap<ShardId, (Vec<Range<u64>>, TimeDependencies)>,
@@ -173,22 +182,28 @@ impl HoldGuard {
     }
 
     fn has_ended(&self, downtime_ms: &Range<u64>) -> bool {
-        self.item_time_ms > downtime_ms.start.max(self.move_time_ms).saturating_add(STOP_TIME_MARGIN_MS)
+        self.item_time_ms > downtime_ms.start.saturating_add(STOP_TIME_MARGIN_MS)
     }
 
-    /// Takes the items of an executed commit. `downtime_ms` is the result of `Consensus::find_downtime`.
+    /// Takes the state before and after each commit. `downtime_ms` is the result of `Consensus::find_downtime`.
+    pub fn observe_moves(&mut self, executor: &Executor, downtime_ms: Option<Range<u64>>) {
+        let Some(downtime_ms) = downtime_ms else { return self.arrived_hold_ends_ms.clear() };
+        let awaited_buckets = self.list_awaited_buckets(&downtime_ms, executor);
+        for bucket in self.awaited_buckets.difference(&awaited_buckets) {
+            self.arrived_hold_ends_ms.extend(allow_blocking_reads(|| executor.list_hold_ends_ms(*bucket)));
+        }
+        self.awaited_buckets = awaited_buckets;
+    }
+
+    /// Takes the items of an executed commit.
     pub fn observe_commit(
         &mut self,
         batches: &[VerifiedItems],
         commit_time_ms: u64,
-        had_pending_move: bool,
         downtime_ms: Option<Range<u64>>,
     ) {
         if downtime_ms.is_none_or(|downtime_ms| self.has_ended(&downtime_ms)) {
             return;
-        }
-        if had_pending_move {
-            self.move_time_ms = self.move_time_ms.max(commit_time_ms);
         }
         for item in batches.iter().flat_map(|items| items.iter()) {
             let time_ms = match item.item() {
@@ -204,12 +219,15 @@ impl HoldGuard {
         }
     }
 
-    /// Returns whether it has not ended, and a hold ends within `downtime_ms` or a parked receipt may meet one that does.
+    /// Returns whether a guarded hold ends within `downtime_ms` or a parked receipt may meet one that does.
     pub fn is_active(&self, downtime_ms: &Range<u64>, executor: &Executor) -> bool {
+        let pending_times_ms = executor.get_header().ledger_time_ms.saturating_add(1)..;
+        let arrived_end_ms = self.arrived_hold_ends_ms.range(pending_times_ms).next();
         // Only the first call after a start, or after the arrival of a bucket or a parked receipt, reads the disk.
-        !self.has_ended(downtime_ms)
-            && allow_blocking_reads(|| {
-                executor.has_hold_end_by(downtime_ms.end) || self.has_parked_dependency(executor)
+        arrived_end_ms.is_some_and(|end_ms| *end_ms <= downtime_ms.end)
+            || allow_blocking_reads(|| match self.has_ended(downtime_ms) {
+                false => executor.has_hold_end_by(downtime_ms.end) || self.has_parked_dependency(executor),
+                true => !self.awaited_buckets.is_empty() && self.has_parked_dependency(executor),
             })
     }
 
@@ -226,9 +244,11 @@ impl HoldGuard {
         *uses_holds
     }
 
-    /// Returns the buckets that are moving to this shard, unless it has ended.
+    /// Returns the buckets that are moving to this shard, by a move from before its end.
     pub fn list_awaited_buckets(&self, downtime_ms: &Range<u64>, executor: &Executor) -> BTreeSet<BucketId> {
-        executor.iter_awaited_buckets().filter(|_| !self.has_ended(downtime_ms)).collect()
+        let is_guarded =
+            |bucket: &BucketId| !self.has_ended(downtime_ms) || self.awaited_buckets.contains(bucket);
+        executor.iter_awaited_buckets().filter(is_guarded).collect()
     }
 }
 
@@ -283,7 +303,7 @@ mod tests {
         ] {
             let items = accept_item(Some(Item::Bundle(create_bundle(0, body.clone(), block_time_ms))));
             let (mut guard, downtime_ms) = (HoldGuard::default(), stop_time_ms..u64::MAX);
-            guard.observe_commit(&[items], commit_time_ms, false, Some(downtime_ms.clone()));
+            guard.observe_commit(&[items], commit_time_ms, Some(downtime_ms.clone()));
             assert_eq!(guard.has_ended(&downtime_ms), has_ended, "{body:?} at {commit_time_ms}");
         }
     }
@@ -311,21 +331,6 @@ mod tests {
     }
 
     #[test]
-    fn item_does_not_end_the_guard_just_after_a_handoff() {
-        let (config, id_time_ms) = (create_config(), START / 1000);
-        let (size, mut request) = (config.network.committee_size, sign_transfer(&config, 1));
-        request.request.operation = Operation::CancelEvent { event_number: 1 };
-        let batches = [UnverifiedItems::new(vec![Item::Request(request)])
-            .accept(VerifierQuorum::new(size.members(), size).unwrap())];
-        for (handoff_age_ms, has_ended) in [(1000, false), (20_000, true)] {
-            let (mut guard, downtime_ms) = (HoldGuard::default(), id_time_ms - 30_000..u64::MAX);
-            guard.observe_commit(&[], id_time_ms - handoff_age_ms, true, Some(downtime_ms.clone()));
-            guard.observe_commit(&batches, id_time_ms, false, Some(downtime_ms.clone()));
-            assert_eq!(guard.has_ended(&downtime_ms), has_ended);
-        }
-    }
-
-    #[test]
     fn only_a_refusable_request_from_after_the_stop_ends_the_guard() {
         let (config, id_time_ms) = (create_config(), START / 1000);
         let payment = sign_transfer(&config, 1);
@@ -342,7 +347,7 @@ mod tests {
         ] {
             let items = accept_item(request.cloned().map(Item::Request));
             let (mut guard, downtime_ms) = (HoldGuard::default(), stop_time_ms..u64::MAX);
-            guard.observe_commit(&[items], commit_time_ms, false, Some(downtime_ms.clone()));
+            guard.observe_commit(&[items], commit_time_ms, Some(downtime_ms.clone()));
             assert_eq!(guard.has_ended(&downtime_ms), has_ended, "{request:?} at {commit_time_ms}");
         }
     }

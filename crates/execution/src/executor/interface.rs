@@ -1,5 +1,6 @@
 //! What a validator asks of the executor between commits. Nothing here changes the replicated state.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use mojave_state::StoreReads;
@@ -14,6 +15,7 @@ use mojave_types::{
 use super::Executor;
 use crate::block::ExecutionError;
 use crate::channels::{Channel, ChannelProgress};
+use crate::hold_ends::scan_hold_ends;
 use crate::hops::RecordKeeper;
 use crate::prefetch::{PrefetchPlan, Prefetched};
 use crate::query::HoldTimes;
@@ -84,6 +86,14 @@ impl Executor {
     pub fn has_hold_end_by(&self, time_ms: u64) -> bool {
         let next_end_ms = self.block.hold_ends.find_next_ms(&self.state, self.get_header().ledger_time_ms);
         next_end_ms.is_some_and(|end_ms| end_ms <= time_ms)
+    }
+
+    /// Returns the ends of the pending holds in `bucket`, or none if it is not active. It may read the store.
+    pub fn list_hold_ends_ms(&self, bucket: BucketId) -> BTreeSet<u64> {
+        match self.state.buckets.is_active(bucket) {
+            true => scan_hold_ends(&self.state, bucket, self.get_header().ledger_time_ms),
+            false => BTreeSet::new(),
+        }
     }
 
     /// Returns how many rows requests and queries have read. It wraps around.

@@ -4,7 +4,8 @@ use mojave_consensus::Message;
 use mojave_execution::{ChannelMessage, parse_segment};
 use mojave_simulator::{Counter, Fault, get_account_id};
 use mojave_types::{
-    Amount, ClientMessage, Operation, RejectCode, ShardEvent, ShardId, SignedRequest, Status,
+    Amount, Answer, ClientMessage, EventId, Operation, Query, RejectCode, SeatChoice, ShardEvent, ShardId,
+    SignedRequest, Status,
 };
 use mojave_validator::PeerMessage;
 
@@ -164,6 +165,91 @@ fn receipt_for_another_bucket_does_not_await_a_handoff() -> TestResult {
         let mut entries = world.get_blocks(ShardId(2)).iter().flat_map(|block| &block.entries);
         entries.any(|entry| entry.key == capture.request.key)
     })
+}
+
+fn count_holds(script: &mut Script, account_index: usize) -> Result<usize, String> {
+    match script.read(Query::Reserves(get_account_id(account_index)))?.answer {
+        Answer::Reserves(reserves) => Ok(reserves.holds.len()),
+        answer => Err(format!("expected reserves, got {answer:?}")),
+    }
+}
+
+/// Stops all shards for 30 minutes while the handoff of bucket 1, which has a hold of 5 minutes, is in transit.
+/// Returns a request of account 2, on the destination, that is signed 90 s into the stop.
+fn stop_during_handoff(script: &mut Script, operation: Operation) -> Result<SignedRequest, String> {
+    let until_ms = (script.get_time() + 5 * MINUTE) / 1000;
+    let hold = script.sign(1, Operation::HoldFunds { to: get_account_id(0), amount: 7, until_ms });
+    script.settle(&hold)?;
+    withhold_handoff(script)?;
+    (0..12).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
+    script.run_for(90 * SECOND)?;
+    let request = script.sign(2, operation);
+    script.run_for(30 * MINUTE - 90 * SECOND)?;
+    script.set_filter(|_, _, _| true);
+    Ok(request)
+}
+
+/// Submits `request` to shard 2 once, and returns whether it has executed 5 s later.
+fn execute_on_destination(script: &mut Script, request: &SignedRequest) -> Result<bool, String> {
+    script.send_raw(0, get_validator_id(2, 0), &ClientMessage::Submit(request.clone()));
+    script.run_for(5 * SECOND)?;
+    let mut entries = script.get_blocks(ShardId(2)).iter().flat_map(|block| &block.entries);
+    Ok(entries.any(|entry| entry.key == request.request.key))
+}
+
+#[test]
+fn request_from_during_the_stop_does_not_revive_the_hold_of_an_arriving_bucket() -> TestResult {
+    let mut script = Script::start_quiet(3)?;
+    let request = stop_during_handoff(&mut script, Operation::CancelEvent { event_number: 77 })?;
+    // An author without a guard, whose vertex the round needs, orders the request after the handoff without a race.
+    script.inject_fault(Fault::SetClockLag(8, 29 * MINUTE))?;
+    script.restart(4..11)?;
+    script.run_for(30 * SECOND)?;
+    assert_eq!(script.get_count(Counter::Moves), 1);
+    assert!(execute_on_destination(&mut script, &request)?);
+    script.restart([11])?;
+    assert_eq!(count_holds(&mut script, 1)?, 0);
+    Ok(())
+}
+
+#[test]
+fn local_purchase_awaits_the_handoff_of_its_seller() -> TestResult {
+    let mut script = Script::start_quiet(3)?;
+    let seller = get_account_id(1);
+    let event = EventId { issuer: seller, number: 77 };
+    let operation = Operation::Purchase { seller, event, seats: SeatChoice::Any(1), max_total: 1 };
+    let purchase = stop_during_handoff(&mut script, operation)?;
+    script.restart(8..12)?;
+    script.run_until("readiness", |world| (8..12).all(|node| world.is_ready(node)))?;
+    assert!(!execute_on_destination(&mut script, &purchase)?, "the purchase could follow the handoff");
+    script.restart(0..8)?;
+    assert_eq!(
+        submit_before_confirmation(&mut script, purchase)?,
+        Status::Rejected(RejectCode::UnknownEvent)
+    );
+    Ok(())
+}
+
+#[test]
+fn new_hold_is_shown_after_a_start_with_fast_clocks_during_a_move() -> TestResult {
+    let mut script = Script::start_quiet(3)?;
+    withhold_handoff(&mut script)?;
+    (8..12).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
+    (8..12).try_for_each(|node| script.inject_fault(Fault::SetClockLead(node, 30 * MINUTE)))?;
+    script.run_for(15 * SECOND)?;
+    script.set_filter(|_, _, _| true);
+    script.restart(8..12)?;
+    script.transfer(2, 5, 1)?;
+    script.run_until("the handoff", |world| world.get_count(Counter::Moves) == 1)?;
+    // Account 1 is in the moved bucket.
+    for account_index in [2, 1] {
+        let until_ms = (script.get_time() + 10 * MINUTE) / 1000;
+        let hold =
+            script.sign(account_index, Operation::HoldFunds { to: get_account_id(0), amount: 7, until_ms });
+        script.settle(&hold)?;
+        assert_eq!(count_holds(&mut script, account_index)?, 1);
+    }
+    Ok(())
 }
 
 /// Moves bucket 1 from shard 1 to shard 2, which does not receive the handoff.

@@ -1,9 +1,10 @@
 //! What the client service may use of the rest of a validator.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use mojave_execution::{Executor, HoldTimes};
-use mojave_types::Micros;
+use mojave_types::{BucketId, Micros};
 use mojave_volume::VolumeService;
 
 use super::subscription::ChainTime;
@@ -29,6 +30,8 @@ pub(crate) struct ClientContext<'a> {
     pub unconfirmed_times: Range<u64>,
     /// See `Validator::find_unconfirmed_hold_time_ms`.
     pub unconfirmed_hold_time_ms: Option<u64>,
+    /// See `HoldGuard::list_awaited_buckets`.
+    pub awaited_buckets: BTreeSet<BucketId>,
     /// Within the committee.
     pub round_trip: Micros,
     pub now: Micros,

@@ -4,7 +4,7 @@ use mojave_types::{ClientId, OverloadCause, Refusal, RequestKey, SignedRequest};
 
 use super::watches::Watch;
 use super::{ClientContext, ClientService};
-use crate::hold_guard::can_order_request;
+use crate::hold_guard::{can_meet_holds_in, can_order_request};
 use crate::mempool::{Seller, Slot};
 use crate::outbox::Outbox;
 
@@ -78,6 +78,7 @@ impl ClientService {
             return Err(Refusal::Malformed);
         }
         if !context.readiness.admits_requests()
+            || can_meet_holds_in(&request.request, &context.awaited_buckets)
             || context.unconfirmed_hold_time_ms.is_some_and(|time_ms| {
                 !context.can_read_state || !can_order_request(&request.request, time_ms, context.executor)
             })

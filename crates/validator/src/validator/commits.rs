@@ -82,38 +82,35 @@ impl Validator {
         let is_replaying = !self.readiness.is_ready;
         let is_stalled = self.certification_stall.is_stalled_at(self.pipeline.chain.get_height());
         self.roll_back_if_refuted(now);
+        self.observe_guarded_moves(now);
         while self.pipeline.can_execute(&self.sync, is_stalled)
             && (self.pipeline.has_commit() || self.pull_commit(now))
-            && let had_pending_move = self.pipeline.executor().iter_pending_moves().count() > 0
             && let Some(batches) = self.pipeline.execute_commit(is_replaying, &mut self.outbox, now)
         {
             self.relay.observe_executed(batches.iter().flat_map(|items| items.iter()));
             let time_ms = self.pipeline.executor().get_header().ledger_time_ms;
-            self.hold_guard.observe_commit(
-                &batches,
-                time_ms,
-                had_pending_move,
-                self.consensus.find_downtime(now),
-            );
+            self.hold_guard.observe_commit(&batches, time_ms, self.consensus.find_downtime(now));
+            self.observe_guarded_moves(now);
             self.follow_execution(now);
         }
         if self.pipeline.can_execute(&self.sync, is_stalled)
             && !self.pipeline.has_commit()
             && let Some((commit, is_signable)) = self.peek_next_commit(is_replaying)
             && let time_ms = commit.timestamp_ms
-            && let had_pending_move = self.pipeline.executor().iter_pending_moves().count() > 0
             && let Some(batches) =
                 self.pipeline.execute_tentative_commit(commit, is_signable, &mut self.outbox, now)
         {
             self.relay.observe_executed(batches.iter().flat_map(|items| items.iter()));
-            self.hold_guard.observe_commit(
-                batches,
-                time_ms,
-                had_pending_move,
-                self.consensus.find_downtime(now),
-            );
+            self.hold_guard.observe_commit(batches, time_ms, self.consensus.find_downtime(now));
+            self.observe_guarded_moves(now);
         }
         self.roll_back_if_refuted(now);
+    }
+
+    fn observe_guarded_moves(&mut self, now: Micros) {
+        if self.can_read_state() {
+            self.hold_guard.observe_moves(self.pipeline.executor(), self.consensus.find_downtime(now));
+        }
     }
 
     /// Returns the commit to execute before its decision, and whether this validator may sign its blocks.

@@ -373,7 +373,7 @@ impl Validator {
     /// Returns the client service, and the other components as far as it may use them.
     fn borrow_clients(&mut self, now: Micros) -> (&mut ClientService, ClientContext<'_>) {
         let can_read_state = self.can_read_state();
-        let unconfirmed_hold_time_ms = self.find_unconfirmed_hold_time_ms(now);
+        let expiries = self.find_unconfirmed_expiries(now);
         let context = ClientContext {
             executor: &mut self.pipeline.state.executor,
             chain: &self.pipeline.chain,
@@ -383,7 +383,8 @@ impl Validator {
             readiness: self.readiness,
             can_read_state,
             unconfirmed_times: self.consensus.get_unconfirmed_times(now),
-            unconfirmed_hold_time_ms,
+            unconfirmed_hold_time_ms: expiries.hold_time_ms,
+            awaited_buckets: expiries.awaited_buckets,
             round_trip: self.consensus.get_round_trip(),
             now,
         };
