@@ -21,7 +21,7 @@ In the client's model, so did calls whose receipt was parked for a handoff or by
 
 **Cause.** The two channels between the current owners show none of these.
 
-**Fix.** If they bring no outcome, `OutcomeWait` waits until neither bucket has an unfinished handoff, drains the channels of all shards, and checks that neither owner has parked value.
+**Fix.** If they bring no outcome, `OutcomeWait` waits until neither bucket has an unfinished handoff, and drains the channels and the restored receipts of all shards.
 It starts again if the epoch has changed, as it does with every move and restore. If the sender's record is gone, a look-up returns `None` and a submission a timeout.
 A call that awaits a segment count from before a restore times out.
 
@@ -29,3 +29,15 @@ A call that awaits a segment count from before a restore times out.
 or if epochs change faster than those reads end, the call times out instead.
 
 **Tests.** Those in `client/tests/client/outcome_wait.rs`. They replace `resend_awaits_an_outcome_that_a_third_shard_must_forward`, whose model had no third shard, so no read showed its outcome in transit.
+
+## Restored receipts without value
+
+**Found by** reading, as a lead. It was reproduced in the executor and in the client's model, and not with real processes.
+
+**Symptom.** A restore has over 20,000 receipts for one shard, and those after the first commit carry no money or tickets. A call for one of them could end as `outcome_unknown` before its delivery.
+
+**Cause.** The wait took a parked value of 0 to mean that no restored receipt was left.
+
+**Fix.** A shard reports the number of those receipts in its own element of `Answer::SegmentCounts`, which was always 0. That replaces the check of the parked value, and changes no block.
+
+**Tests.** `segment_counts_include_restored_receipts_without_value` and `calls_await_a_restored_receipt_on_any_shard`.

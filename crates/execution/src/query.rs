@@ -42,6 +42,7 @@ pub struct Version {
     pub control: Option<Arc<ControlState>>,
     pub lead_certificate: Option<Arc<Certificate>>,
     pub segment_counts: Vec<SegmentCounts>,
+    pub restored_receipt_count: u64,
     /// Indexed by the peer shard.
     pub acknowledged_counts: Vec<u64>,
 }
@@ -206,7 +207,11 @@ impl VersionHistory {
                 false => Answer::Refused(Refusal::Malformed),
             },
             Query::SEGMENT_COUNTS => match version.protocol.returns_pruned_outcomes {
-                true => Answer::SegmentCounts(version.segment_counts.clone()),
+                true => {
+                    let mut counts = version.segment_counts.clone();
+                    counts[version.header.shard.index()].queued_count = version.restored_receipt_count;
+                    Answer::SegmentCounts(counts)
+                }
                 false => Answer::Refused(Refusal::Malformed),
             },
             Query::SegmentValue { peer, first_sequence, segment_count } => {

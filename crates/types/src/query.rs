@@ -252,7 +252,7 @@ pub enum Answer {
         /// The certificate of another shard that was furthest ahead of this one. It is `None` if `times_ms` is empty.
         certificate: Option<Box<Certificate>>,
     },
-    /// Indexed by the peer shard.
+    /// Indexed by the peer shard. The shard's own `queued_count` is above 0 while receipts of a restore may be undelivered.
     SegmentCounts(Vec<SegmentCounts>),
     SegmentValue {
         /// In receipts and handoffs. It is `None` if one of the segments is acknowledged or not yet queued.

@@ -19,14 +19,15 @@ pub struct SegmentRange {
     pub sequences: Range<u64>,
 }
 
-/// Returns the segments that are queued in `initial_counts` and not executed in `counts`.
+/// Returns the segments that are queued in `initial_counts` and not executed in `counts`. It skips each shard's
+/// own element, which counts restored receipts.
 pub fn list_unexecuted_ranges(
     initial_counts: &SegmentCountTable,
     counts: &SegmentCountTable,
 ) -> Vec<SegmentRange> {
     let shards = (0..counts.len() as u16).map(ShardId);
     let channels = shards.clone().flat_map(|sender| shards.clone().map(move |recipient| (sender, recipient)));
-    let ranges = channels.map(|(sender, recipient)| {
+    let ranges = channels.filter(|(sender, recipient)| sender != recipient).map(|(sender, recipient)| {
         let start = counts[recipient.index()][sender.index()].executed_count;
         let end = initial_counts[sender.index()][recipient.index()].queued_count;
         SegmentRange { sender, recipient, sequences: start..end }
@@ -57,4 +58,15 @@ pub fn has_channel_backlog(source: &impl AuditSource) -> bool {
     let (network, validators) = (source.get_network(), source.list_backlogged_validators());
     let count_validators = |shard| validators.iter().filter(|validator| validator.shard == shard).count();
     network.shards().any(|shard| count_validators(shard) >= network.committee_size.weak_quorum())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn restored_receipts_are_no_unexecuted_segments() {
+        let counts = vec![vec![SegmentCounts { queued_count: 25_000, executed_count: 0 }]];
+        assert!(list_unexecuted_ranges(&counts, &counts).is_empty());
+    }
 }

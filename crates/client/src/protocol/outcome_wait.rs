@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use mojave_types::{
     AccountId, Answer, BucketId, ControlView, Epoch, Micros, MovePhase, Query, Refusal, RequestKey,
-    SegmentCounts, ShardId, Value,
+    SegmentCounts, ShardId,
 };
 
 use super::context::Context;
@@ -15,13 +15,14 @@ use crate::{CallId, ClientError, ClientEvent, ReadResult, RequestRecord};
 
 #[derive(Clone, Copy)]
 enum WaitStep {
-    /// Waits until the shard has executed every segment that the previous steps found queued for it.
+    /// Waits until the shard has executed every segment that the previous steps found queued for it, and all
+    /// receipts of a restore.
     AwaitSegments(ShardId),
     /// Ends the call if the sender's record is final, or if no step follows.
     ReadRecord,
     /// Waits until no message is parked for either bucket, and adds the steps for the current epoch.
     ReadControl,
-    /// Restarts the wait if the shard is in another epoch, or has parked receipts, as it does after a restore.
+    /// Restarts the wait if the shard is in another epoch.
     CheckHeader(ShardId, Epoch),
 }
 
@@ -93,10 +94,11 @@ impl OutcomeWait {
     ) -> Continuation {
         let error = match (self.steps.pop_front(), result.map(|read| (read.shard, read.answer))) {
             (_, Ok((shard, Answer::SegmentCounts(counts)))) => {
+                self.segment_counts.remove(&shard);
                 let is_behind = self.segment_counts.iter().any(|(source, source_counts)| {
                     counts[source.index()].executed_count < source_counts[shard.index()].queued_count
                 });
-                if is_behind {
+                if is_behind || counts[shard.index()].queued_count > 0 {
                     self.steps.push_front(AwaitSegments(shard));
                     return self.start_read(POLL_INTERVAL);
                 }
@@ -110,8 +112,7 @@ impl OutcomeWait {
             }
             (_, Ok((_, Answer::Control(view)))) => return self.handle_control_view(&view, context),
             (Some(CheckHeader(_, epoch)), Ok((_, Answer::Header(header)))) => {
-                let is_expected = header.epoch == epoch && header.totals.parked == Value::default();
-                return if is_expected { self.start_read(0) } else { self.restart_steps() };
+                return if header.epoch == epoch { self.start_read(0) } else { self.restart_steps() };
             }
             (_, Ok((shard, Answer::Record(Some(record))))) if record.status.is_final() => {
                 return if self.needs_proof {

@@ -47,7 +47,7 @@ impl WaitingCalls {
         let world = &mut self.world;
         world.run_for(STALL_DURATION);
         world.segment_counts.values_mut().for_each(|counts| *counts = DRAINED_CHANNEL);
-        (world.moves, world.parked_value) = Default::default();
+        (world.moves, world.restored_receipt_counts) = Default::default();
         let record = world.ledgers[0].records.get_mut(&(self.key, self.key.account)).unwrap();
         (record.status, record.next_hop) = (Status::Settled, None);
         assert_eq!(self.wait_for_statuses(), [const { Ok(Some(Status::Settled)) }; 3]);
@@ -112,11 +112,13 @@ fn calls_await_a_message_that_is_parked_for_a_handoff() {
 }
 
 #[test]
-fn calls_await_a_restored_receipt_that_no_segment_count_includes() {
-    let mut waiting = WaitingCalls::new();
-    waiting.world.ownership.epoch = Epoch(1_000_000_000);
-    waiting.world.parked_value.money = 5;
-    waiting.assert_outcome_is_awaited();
+fn calls_await_a_restored_receipt_on_any_shard() {
+    for shard_index in 0..4 {
+        let mut waiting = WaitingCalls::new();
+        waiting.world.ownership.epoch = Epoch(1_000_000_000);
+        waiting.world.restored_receipt_counts.insert(shard_index, 25_000);
+        waiting.assert_outcome_is_awaited();
+    }
 }
 
 #[test]

@@ -58,8 +58,8 @@ pub struct World {
     /// By source and destination. On any other channel, one segment is queued and executed.
     pub segment_counts: BTreeMap<(usize, usize), SegmentCounts>,
     pub moves: Vec<MoveStatus>,
-    /// The `totals.parked` of every shard.
-    pub parked_value: Value,
+    /// The undelivered receipts of a restore, by shard.
+    pub restored_receipt_counts: BTreeMap<usize, u64>,
     pub inherited_times_ms: Vec<(BucketId, u64)>,
     pub lead_certificate: Option<mojave_types::Certificate>,
     /// No shard closes a block before this time.
@@ -108,7 +108,7 @@ impl World {
             ledger_times_ms: vec![0; shard_count],
             segment_counts: BTreeMap::new(),
             moves: Vec::new(),
-            parked_value: Value::default(),
+            restored_receipt_counts: BTreeMap::new(),
             inherited_times_ms: Vec::new(),
             lead_certificate: None,
             stalled_until: 0,
@@ -329,7 +329,10 @@ impl World {
                 queued_count: get_counts((shard.index(), peer)).queued_count,
                 executed_count: get_counts((peer, shard.index())).executed_count,
             });
-            return Answer::SegmentCounts(counts.collect());
+            let mut counts: Vec<_> = counts.collect();
+            let queued_count = self.restored_receipt_counts.get(&shard.index()).copied().unwrap_or(0);
+            counts[shard.index()] = SegmentCounts { queued_count, executed_count: 0 };
+            return Answer::SegmentCounts(counts);
         }
         let owner = query.get_bucket().map_or(shard, |bucket| self.ownership.get_owner(bucket));
         match query {
@@ -339,7 +342,6 @@ impl World {
                 height,
                 ledger_time_ms: self.ledger_times_ms[shard.index()],
                 epoch: self.ownership.epoch,
-                totals: Totals { parked: self.parked_value, ..Default::default() },
                 ..Default::default()
             })),
             Query::Control => Answer::Control(Box::new(ControlView {

@@ -19,6 +19,11 @@ impl Executor {
         self.ownership.epoch > self.block.header.epoch
     }
 
+    /// Returns the number of undelivered receipts of the last restore, or 1 before the first block reads that number.
+    pub(super) fn count_restored_receipts(&self) -> u64 {
+        if self.awaits_first_block() { 1 } else { self.restored_receipts.end - self.restored_receipts.start }
+    }
+
     /// Runs before the items of the first commit.
     #[cold]
     pub(super) fn start_generation(&mut self) {
@@ -28,12 +33,12 @@ impl Executor {
         let issued_tickets = header.totals.issued_tickets;
         header.totals = Totals { parked: row.receipt_value, issued_tickets, ..Totals::default() };
         self.block.events = row.epoch_events;
+        self.restored_receipts = 0..row.receipt_count;
         self.finish_block();
         self.block.events = row.activations;
         for event in row.cancellations {
             store_cancellation(&mut self.state, &mut self.block, event);
         }
-        self.restored_receipts = 0..row.receipt_count;
         self.snapshots.require_snapshot();
     }
 
@@ -42,14 +47,14 @@ impl Executor {
     pub(super) fn deliver_restored_receipts(&mut self) {
         let limit =
             if self.protocol.paces_restored_receipts { MAX_PARKED_RECEIPTS_PER_COMMIT } else { usize::MAX };
-        let mut indexes = std::mem::take(&mut self.restored_receipts);
-        for index in indexes.by_ref().take(limit) {
+        for index in self.restored_receipts.clone().take(limit) {
             let receipt = decode_row(&self.state.take_unversioned_row(get_receipt_key(index)));
             self.finish_full_block();
             self.create_hop_executor().accept_parked_receipt(receipt);
+            self.restored_receipts.start = index + 1;
         }
-        if !indexes.is_empty() {
-            self.restored_receipts = indexes;
+        if self.restored_receipts.is_empty() {
+            self.restored_receipts = 0..0;
         }
     }
 }

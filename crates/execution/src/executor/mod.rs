@@ -412,6 +412,7 @@ impl Executor {
             control: self.control.clone(),
             lead_certificate: self.lead_certificate.clone(),
             segment_counts: self.channels.list_segment_counts(),
+            restored_receipt_count: self.count_restored_receipts(),
             acknowledged_counts: self.channels.list_acknowledged_counts(),
         });
     }

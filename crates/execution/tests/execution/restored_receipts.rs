@@ -11,11 +11,15 @@ const RECEIPT_COUNT: usize = 45_000;
 /// Restores a network with `RECEIPT_COUNT` transfers of 1 in transit to shard 1, and returns their keys in order.
 /// Each commit ends with a snapshot.
 fn restore_with_receipts(protocol_version: ProtocolVersion) -> (TestNetwork, Vec<RequestKey>) {
+    restore_with_transfers(protocol_version, 1)
+}
+
+fn restore_with_transfers(protocol_version: ProtocolVersion, amount: u64) -> (TestNetwork, Vec<RequestKey>) {
     let mut genesis = Genesis { protocol_version, ..build_test_genesis(2, 4) };
     genesis.parameters.snapshot_interval_entries = 1;
     let mut test = TestNetwork::from_genesis(genesis);
     let [sender, to] = test.get_wallets();
-    let template = test.sign(sender, Operation::Transfer { to, amount: 1 });
+    let template = test.sign(sender, Operation::Transfer { to, amount });
     // The harness verifies no signature.
     let build_transfer = |_| SignedRequest {
         request: test.build_request(sender, template.request.operation.clone()),
@@ -92,4 +96,34 @@ fn snapshot_with_undelivered_restored_receipts_is_not_imported() {
     assert_eq!(import_snapshots(&test), Err("receipts of the last restore to shard 1 are in transit".into()));
     test.drain();
     assert_eq!(import_snapshots(&test), Ok(()));
+}
+
+/// Returns the `queued_count` that shard 1 reports for itself at `height`.
+fn read_restored_count(test: &mut TestNetwork, height: Height) -> u64 {
+    match test.get_executor(1).read(height, &Query::SEGMENT_COUNTS) {
+        Some(Answer::SegmentCounts(counts)) => counts[1].queued_count,
+        answer => panic!("expected segment counts at height {height}, got {answer:?}"),
+    }
+}
+
+#[test]
+fn segment_counts_include_restored_receipts_without_value() {
+    let (mut test, _) = restore_with_transfers(ProtocolVersion::V4, 0);
+    let restored_height = test.get_executor(1).get_height();
+    let initial_count = read_restored_count(&mut test, restored_height);
+    let mut expected_count = RECEIPT_COUNT as u64;
+    while expected_count > 0 {
+        for block in test.commit(1, vec![Item::Tick]).to_vec() {
+            expected_count -= block.entries.len() as u64;
+            assert_eq!(block.header.totals.parked, Value::default());
+            assert_eq!(read_restored_count(&mut test, block.header.height), expected_count);
+        }
+        test.shards[1].primary.restart();
+        let height = test.get_executor(1).get_height();
+        assert_eq!(read_restored_count(&mut test, height), expected_count);
+        let query = Query::SegmentValue { peer: ShardId(1), first_sequence: 0, segment_count: 1 };
+        let answer = test.get_executor(1).read(height, &query);
+        assert_eq!(answer, Some(Answer::SegmentValue { value: None, message_count: 0 }));
+    }
+    assert_eq!(initial_count, 1);
 }
