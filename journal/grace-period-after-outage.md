@@ -6,7 +6,7 @@
 
 **Cause.** The grace period was half of the time since the manifest, whatever had happened in it.
 
-**Fix.** From protocol 4 that time counts as at most 10 s plus 1 s per MB of the copy. Subtracting idle periods would not work, because a healthy destination makes no blocks during a download either.
+**Fix.** From protocol 4 that time counts as at most 10 s plus 1 s per MB of the bucket. Subtracting idle periods would not work, because a healthy destination makes no blocks during a download either.
 
 **Cost.** On links below 1 MB/s, a slower validator is more likely to pause execution until it has the copy.
 

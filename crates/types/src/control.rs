@@ -242,7 +242,8 @@ pub enum ShardEvent {
     EventCancelled { event: EventId, entry_index: u32 },
 }
 
-/// Release 0.1.0 identified the chunk list of an exported bucket by it. Later releases attest to zeros and ignore it.
+/// Release 0.1.0 identified the chunk list of an exported bucket by it. Later releases attest to zeros.
+/// From protocol 4, the source shard sends the destination an estimate in `size_bytes`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct ManifestId {
     pub digest: Digest,

@@ -305,7 +305,8 @@ impl Executor {
         let Self { network, state, channels, .. } = self;
         match attestation {
             Attestation::Exported { id, manifest } => {
-                self.source.count_export(state, channels, network.committee_size, author, id, manifest);
+                let size = network.committee_size;
+                self.source.count_export(state, channels, self.protocol, size, author, (id, manifest));
             }
             Attestation::Staged { id } => {
                 self.destination.count_staged_copy(

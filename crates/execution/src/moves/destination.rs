@@ -171,7 +171,8 @@ impl MigrationDestination {
     ) {
         let size = network.committee_size;
         let Some(incoming) = self.moves.get_mut(&id) else { return };
-        let max_copy_ms = match protocol.bounds_staging_grace {
+        // A manifest that was sent before the activation of the rule has no size.
+        let max_copy_ms = match protocol.bounds_staging_grace && incoming.manifest.size_bytes > 0 {
             true => MAX_COPY_OVERHEAD_MS + incoming.manifest.size_bytes / MIN_COPY_BYTES_PER_MS,
             false => u64::MAX,
         };

@@ -175,10 +175,10 @@ impl MigrationSource {
         &mut self,
         state: &mut State,
         channels: &mut Channels,
+        protocol: &ProtocolConfig,
         committee_size: CommitteeSize,
         author: ValidatorIndex,
-        id: MoveId,
-        manifest: ManifestId,
+        (id, mut manifest): (MoveId, ManifestId),
     ) {
         let Some(outgoing) = self.moves.get_mut(&id) else { return };
         let Some(exporters) = &mut outgoing.exporters else { return };
@@ -190,6 +190,12 @@ impl MigrationSource {
         if exporters.len() >= committee_size.weak_quorum() {
             let (route, exporters) = (outgoing.route, *exporters);
             outgoing.exporters = None;
+            if protocol.bounds_staging_grace {
+                // Exporters attest before they scan, so their `size_bytes` is 0, which means unknown. This estimate
+                // includes any residue, because one that is too low would stop a slow validator's execution.
+                let BucketSummary { row_bytes, record_bytes, .. } = state.buckets[route.bucket].summary;
+                manifest.size_bytes = (row_bytes + record_bytes.iter().sum::<u64>()).max(1);
+            }
             channels.send_message(
                 state,
                 route.destination,

@@ -55,6 +55,7 @@ fn state_row_format_is_pinned() {
         protocol_version: ProtocolVersion::V1,
         ..build_test_genesis(3, 3)
     });
+    test.attests_scanned_manifests = true;
     let ([sender, holder, recipient], mut lines) = (test.get_wallets(), Vec::new());
     let [listed, redeemed] = [0, 5].map(|seat| test.buy_ticket(holder, seat));
     assert_eq!(test.run(holder, Operation::ListTicket { ticket: listed, price: 10 }), Settled);

@@ -217,7 +217,7 @@ fn manifest_needs_matching_attestations_of_distinct_validators() {
     test.commit_from(1, items);
     assert!(test.relay(1, 2));
     assert!(
-        matches!(list_tasks(&mut test, 2)[..], [MoveTask::Stage { manifest, .. }] if manifest.size_bytes > 1)
+        matches!(list_tasks(&mut test, 2)[..], [MoveTask::Stage { manifest, .. }] if manifest.digest == Digest([0; 32]))
     );
     assert_eq!(test.list_attestations(1, 2), []);
     test.verify_history();
@@ -276,6 +276,62 @@ fn outage_during_a_small_copy_lengthens_the_grace_period_by_at_most_five_seconds
         let deadline_ms = test.get_executor(2).get_tick_deadline_ms().unwrap();
         assert_eq!((deadline_ms - test.now_ms) / 1000, expected_s);
     }
+}
+
+/// Returns the grace period of shard 2, rounded up to seconds, if three of its validators stage move `id` after `copy_ms`.
+fn measure_grace_period_s(test: &mut TestNetwork, id: MoveId, copy_ms: u64) -> u64 {
+    let attest = |validator| (ValidatorIndex(validator), Item::Attestation(Attestation::Staged { id }));
+    test.now_ms += copy_ms;
+    test.commit_from(2, [0, 1, 2].map(attest).to_vec());
+    let staged_at_ms = test.now_ms;
+    let is_ready_after = |elapsed_s: &u64| {
+        test.now_ms = staged_at_ms + elapsed_s * 1000;
+        test.commit(2, vec![Item::Tick]);
+        matches!(list_tasks(test, 2)[..], [MoveTask::Stage { is_required: true, .. }])
+    };
+    (1..copy_ms / 1000).find(is_ready_after).expect("the grace period is shorter than copy_ms")
+}
+
+#[test]
+fn grace_period_limit_grows_with_the_bucket_size() {
+    for (copy_ms, expected_s) in [(15_000, 8), (3_600_000, 9)] {
+        let mut genesis = build_test_genesis(3, 6);
+        // Their rows have 6.3 MB.
+        genesis.population.as_mut().unwrap().promoter_accounts[0].extra_wallet_count = 100_000;
+        let mut test = TestNetwork::from_genesis(genesis);
+        let [to, sender] = test.get_wallets();
+        assert_eq!(test.run(sender, Operation::Transfer { to, amount: 1 }), Settled);
+        let id = test.start_move(BUCKET, 2);
+        assert!(test.relay(0, 1));
+        test.sync_secondary(1);
+        assert!(test.attest(1) && test.relay(1, 2));
+        test.restart_secondary(1);
+        test.restart_secondary(2);
+        assert_eq!(measure_grace_period_s(&mut test, id, copy_ms), expected_s);
+    }
+}
+
+#[test]
+fn grace_period_of_an_empty_bucket_is_limited() {
+    let mut test = TestNetwork::new(3);
+    let id = test.start_move(BucketId(4000), 2);
+    assert!(test.relay(0, 1) && test.attest(1) && test.relay(1, 2));
+    assert_eq!(measure_grace_period_s(&mut test, id, 60_000), 5);
+}
+
+#[test]
+fn grace_period_of_a_manifest_from_protocol_3_has_no_limit() {
+    let mut test = TestNetwork::with_protocol(3, ProtocolVersion::V3);
+    (0..3).for_each(|shard| test.report_version(shard, 0..4, ProtocolVersion::V4));
+    test.drain();
+    let id = test.start_move(BUCKET, 2);
+    assert!(test.relay(0, 1) && test.attest(1));
+    let action = PlanAction::ActivateProtocol { version: ProtocolVersion::V4, ignored_validators: vec![] };
+    let plan = test.build_plan(action);
+    test.commit(0, vec![plan]);
+    assert!(test.relay(0, 2) && test.relay(1, 2));
+    assert_eq!(test.get_executor(2).get_header().epoch, Epoch(1));
+    assert_eq!(measure_grace_period_s(&mut test, id, 59_000), 30);
 }
 
 #[test]

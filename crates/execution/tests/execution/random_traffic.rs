@@ -360,6 +360,7 @@ fn protocol_3_history_format_is_pinned() {
     let mut lines = Vec::new();
     for seed in 0..12 {
         let mut run = Run::with_sales_under(seed, ProtocolVersion::V3);
+        run.test.attests_scanned_manifests = true;
         (0..STEP_COUNT).for_each(|_| run.run_step());
         // Ledger time stands still, and then jumps.
         run.test.clock_lags_ms[1] += 540_000;

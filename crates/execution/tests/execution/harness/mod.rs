@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mojave_checker::{BlockLog, CheckOptions, History, check_history};
-use mojave_crypto::hash_bulk;
+use mojave_crypto::{Digest, hash_bulk};
 use mojave_execution::{CacheConfig, ExecutedBlock, Executor, StoreReads};
 use mojave_types::testing::{assume_verified, build_genesis, certify_header};
 use mojave_types::*;
@@ -40,6 +40,8 @@ pub struct TestNetwork {
     pub now_ms: u64,
     /// Indexed by shard: how far its ledger time is behind `now_ms`.
     pub clock_lags_ms: Vec<u64>,
+    /// Whether exporters attest to a digest and a size, as in the released fixtures. Real validators attest to zeros.
+    pub attests_scanned_manifests: bool,
     request_count: u64,
     exports: BTreeMap<MoveId, Rows>,
 }
@@ -108,6 +110,7 @@ impl TestNetwork {
             history: History::default(),
             now_ms: START_TIME_MS,
             clock_lags_ms: vec![0; network.shard_count()],
+            attests_scanned_manifests: false,
             request_count: 0,
             exports: BTreeMap::new(),
             network,
@@ -226,8 +229,12 @@ impl TestNetwork {
         let tasks = self.get_executor(shard).list_move_tasks(ValidatorIndex(validator));
         let attest = |task| match task {
             MoveTask::Export { id, needs_attestation: true, .. } => {
-                let bytes = encode(&self.exports[&id].0);
-                let manifest = ManifestId { digest: hash_bulk(&bytes), size_bytes: bytes.len() as u64 };
+                let manifest = if self.attests_scanned_manifests {
+                    let bytes = encode(&self.exports[&id].0);
+                    ManifestId { digest: hash_bulk(&bytes), size_bytes: bytes.len() as u64 }
+                } else {
+                    ManifestId { digest: Digest([0; 32]), size_bytes: 0 }
+                };
                 Some(Attestation::Exported { id, manifest })
             }
             MoveTask::Stage { id, needs_attestation: true, .. } => Some(Attestation::Staged { id }),
