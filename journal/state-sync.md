@@ -39,7 +39,7 @@ The replacement is patched with the differing rows and not with range deletions,
 ## Leases
 
 A limit on a lease's duration is a timer on which liveness depends. The limit is now on size: two snapshots per peer and 1 GiB of log.
-Staged copies lost their lease altogether. A validator that misses one syncs past the move, and reuses the rows that it had staged.
+Staged copies [follow that log](state-sync-repeated-during-moves.md). A validator that misses one syncs past the move, and reuses the rows that it had staged.
 
 ## Wrong guesses
 

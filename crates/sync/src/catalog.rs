@@ -16,6 +16,8 @@ use crate::writes;
 
 /// The newest snapshots, which are kept with their log for peers that are behind.
 const RECENT_SNAPSHOT_COUNT: usize = 2;
+/// The checkpoints of staged copies that only a lease keeps. That of a large bucket retains the tables of the whole store.
+const MAX_LEASED_CHECKPOINT_COUNT: usize = 32;
 
 /// A bucket as it was downloaded, for validators of this committee that stage it late.
 pub struct StagedCopy {
@@ -24,6 +26,8 @@ pub struct StagedCopy {
     listed_height: Height,
     /// The executed height and the time at which its task was first missing.
     unlisted_since: Option<(Height, Micros)>,
+    /// Once only a lease keeps it: the log position from which no replay needs it.
+    unused_from: Option<u64>,
 }
 
 pub struct Catalog {
@@ -121,8 +125,13 @@ impl Catalog {
     pub fn add_copies(&mut self, buckets: Vec<StagedBucket>, checkpoint: Arc<Checkpoint>) {
         self.checkpoints.insert(checkpoint.id, checkpoint.clone());
         for StagedBucket { id, listed_height, manifest } in buckets {
-            let copy =
-                StagedCopy { manifest, checkpoint: checkpoint.clone(), listed_height, unlisted_since: None };
+            let copy = StagedCopy {
+                manifest,
+                checkpoint: checkpoint.clone(),
+                listed_height,
+                unlisted_since: None,
+                unused_from: None,
+            };
             self.copies.insert(id, copy);
         }
     }
@@ -142,14 +151,29 @@ impl Catalog {
 
     /// Forgets a copy once every recent snapshot is past its task, so that a laggard can sync past it instead.
     /// A task may also be missing because a replay has not reached it yet, which `listed_height` covers.
-    pub fn release_copies(&mut self, tuning: &Tuning, now: Micros) {
+    /// With `has_leases`, the newest copies stay for as long as the log whose replay needs them.
+    pub fn release_copies(&mut self, has_leases: bool, tuning: &Tuning, now: Micros) {
         let oldest_height = self.list_recent_heights().last().unwrap_or(Height(0));
-        self.copies.retain(|_, copy| {
-            copy.unlisted_since.is_none_or(|(height, time)| {
+        let replay_from =
+            self.snapshots.get(&oldest_height).map_or(0, |snapshot| snapshot.record.replay_from);
+        let (mut leased_bytes, mut leased_ids, mut released_ids) = (0, BTreeSet::new(), BTreeSet::new());
+        for (id, copy) in self.copies.iter_mut().rev() {
+            let is_recent = copy.unlisted_since.is_none_or(|(height, time)| {
                 oldest_height < height.max(copy.listed_height)
                     || now.saturating_sub(time) < tuning.min_retention
-            })
-        });
+            });
+            if is_recent {
+                continue;
+            }
+            leased_bytes += copy.manifest.iter().map(|chunk| u64::from(chunk.size_bytes)).sum::<u64>();
+            leased_ids.insert(copy.checkpoint.id);
+            let is_leased = has_leases
+                && self.released_before < *copy.unused_from.get_or_insert(replay_from)
+                && leased_bytes <= tuning.max_leased_log_bytes
+                && leased_ids.len() <= MAX_LEASED_CHECKPOINT_COUNT;
+            released_ids.extend((!is_leased).then_some(*id));
+        }
+        self.copies.retain(|id, _| !released_ids.contains(id));
     }
 
     /// Forgets the snapshots that are neither recent, pinned by the last flush, nor in `used_heights`.

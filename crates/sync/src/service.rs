@@ -274,7 +274,7 @@ impl SyncService {
 
     fn release_unused(&mut self, now: Micros) {
         self.catalog.observe_stage_tasks(|id| self.stager.is_listed(id), self.executed_height, now);
-        self.catalog.release_copies(&self.config.tuning, now);
+        self.catalog.release_copies(self.server.has_leases(), &self.config.tuning, now);
         self.server.release_unused(&mut self.catalog, now, &mut self.outbox);
     }
 

@@ -69,6 +69,10 @@ impl Server {
         self.relay.insert_chunk(id, index, bytes, &mut self.uploader);
     }
 
+    pub fn has_leases(&self) -> bool {
+        !self.leases.is_empty()
+    }
+
     pub fn forget_attestations(&mut self) {
         self.exports.forget_attestations();
     }

@@ -1,6 +1,6 @@
 //! Exporting and staging buckets.
 
-use mojave_sync::{DiskBudget, Tuning};
+use mojave_sync::{DiskBudget, Message, Tuning};
 use mojave_types::storage::Partition;
 use mojave_types::{Attestation, Height, ManifestId, MoveId, MoveTask, ValidatorId, ValidatorSet};
 
@@ -227,6 +227,49 @@ fn a_laggard_gets_the_unmodified_bucket_from_its_restarted_committee() {
     cluster.set_tasks(&[*laggard], Height(5), &exports.list_stage_tasks(true));
     exports.wait_for_staging(&mut cluster, &[*laggard]);
     assert_eq!(cluster.get_node(*laggard).replacement_count, 0);
+}
+
+/// Stages a bucket on all but the first validator of the destination, which renews a lease during 6 later flushes.
+fn stage_during_lease(max_leased_log_bytes: u64) -> (Cluster, Exports) {
+    let tuning = Tuning { lease_timeout: 60 * SECOND, max_leased_log_bytes, ..create_tuning() };
+    let mut cluster = Cluster::new(4, tuning, 1);
+    let exports = Exports::new(&mut cluster, &[200]);
+    let members = cluster.list_members(DESTINATION);
+    let (laggard, others) = members.split_first().unwrap();
+    exports.stage(&mut cluster, others);
+    cluster.set_tasks(others, Height(6), &[]);
+    for height in 6..12 {
+        cluster.run_for(20 * SECOND);
+        for id in others {
+            cluster.call(*id, |service, now| {
+                service.handle_message(*laggard, Message::RenewLease { height: None }, now)
+            });
+        }
+        cluster.flush_all(others, &Flush::new(Height(height), &[Partition::for_move(MoveId(0))], 100));
+    }
+    cluster.silent_ids.extend(cluster.list_members(SOURCE));
+    (cluster, exports)
+}
+
+#[test]
+fn a_lease_keeps_the_bucket_that_its_log_needs_until_it_expires() {
+    let (mut cluster, exports) = stage_during_lease(1 << 30);
+    let [laggard, server] = [0, 1].map(|index| get_id(DESTINATION, index));
+    cluster.set_tasks(&[laggard], Height(5), &exports.list_stage_tasks(true));
+    exports.wait_for_staging(&mut cluster, &[laggard]);
+    assert_eq!(cluster.get_node(laggard).replacement_count, 0);
+
+    cluster.run_for(120 * SECOND);
+    cluster.flush_all(&[server], &Flush::new(Height(12), &[Partition::for_move(MoveId(0))], 100));
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_node(server).store.list_checkpoints().len(), 2);
+}
+
+#[test]
+fn a_lease_keeps_no_bucket_above_its_size_limit() {
+    let (mut cluster, _) = stage_during_lease(1000);
+    cluster.run_for(SECOND);
+    assert_eq!(cluster.get_node(get_id(DESTINATION, 1)).store.list_checkpoints().len(), 2);
 }
 
 #[test]

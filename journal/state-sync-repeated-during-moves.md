@@ -1,0 +1,14 @@
+# A state sync repeated for as long as buckets moved in
+
+**Found by** the tester of the core.
+
+**Symptom.** An empty validator behind 4 Mbit/s was not ready after 361 s and three snapshots, while one small bucket moved into its shard every 20 s.
+
+**Cause.** A lease kept the log after the snapshot, but not the staged copies that its replay needs. The replay stopped at the first move, and the next sync missed the next one.
+
+**Fix.** While a peer has a lease, a copy stays as long as that log. The same validator was ready after 80 s and one snapshot.
+
+**Cost.** A peer with a lease, also a faulty one, retains up to 1 GiB of buckets in 32 checkpoints. Those of large buckets keep tables that compaction has replaced; that space was not measured.
+A sync that misses more than that is still repeated, like one that misses over 1 GiB of log.
+
+**Tests.** `a_lease_keeps_the_bucket_that_its_log_needs_until_it_expires`, `a_lease_keeps_no_bucket_above_its_size_limit`.
