@@ -294,6 +294,30 @@ fn a_laggard_syncs_past_a_bucket_that_nobody_serves() {
     assert_eq!(read_bucket(*laggard), read_bucket(others[0]));
 }
 
+/// The bug is open: `journal/repeated-syncs-doubled-stall-timeout.md`.
+#[test]
+#[should_panic(expected = "the stall timeout grows with each sync")]
+fn a_laggard_syncs_past_each_refused_bucket_after_the_same_timeout() {
+    let mut cluster = Cluster::new(4, Tuning { stall_timeout: 5 * SECOND, ..create_tuning() }, 1);
+    cluster.has_commit_backlog = true;
+    let exports = Exports::new(&mut cluster, &[20; 4]);
+    let members = cluster.list_members(DESTINATION);
+    let (laggard, others) = members.split_first().unwrap();
+    cluster.silent_ids.extend(cluster.list_members(SOURCE));
+    let mut durations = Vec::new();
+    for (height, task) in (6..).zip(exports.list_stage_tasks(true)) {
+        cluster.flush_all(others, &Flush::new(Height(height), &[Partition::for_move(MoveId(9))], 100));
+        let (started_at, sync_count) = (cluster.now, cluster.get_node(*laggard).replacement_count);
+        cluster.set_tasks(&[*laggard], Height(height - 1), &[task]);
+        cluster.run_until(|cluster| {
+            let node = cluster.get_node(*laggard);
+            node.replacement_count > sync_count && !node.service.is_execution_blocked()
+        });
+        durations.push(cluster.now - started_at);
+    }
+    assert!(durations[3] < 2 * durations[0], "the stall timeout grows with each sync: {durations:?}");
+}
+
 #[test]
 fn a_bucket_that_nobody_serves_does_not_keep_the_download_budget_from_a_required_one() {
     // One request for a manifest fills the budget, and a source is asked again before the next one has replied.
