@@ -6,7 +6,7 @@
 
 **Cause.** The [guard](expired-hold-after-stop.md) needs a hold of the shard's own, and the destination has none before the handoff, in whose commit the parked receipts execute.
 
-**Fix.** While a bucket is moving to the shard, receipts that could meet one of its holds wait in their channel. One that is already parked activates the guard, which holds back the handoff.
+**Fix.** While a bucket is moving to the shard, receipts that could meet one of its holds wait in their channel. One that is already parked holds back the handoff.
 
 The tester of this fix found two faults in its first version. It held back such receipts for any bucket, so a purchase ahead of the handoff stopped the move. And a handoff whose source had stopped over 10 s
 after the destination counted as an item from after the stop, which ended the guard. The bucket's holds now [stay guarded](guard-ended-after-handoff.md) after such an item.

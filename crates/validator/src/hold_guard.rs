@@ -28,6 +28,7 @@ fn is_payment(operation: &Operation) -> bool {
 struct TimeDependencies {
     /// Whether a message reads a hold or moves a bucket.
     uses_holds: bool,
+    has_handoff: bool,
     /// The buckets whose holds a receipt reads.
     hold_buckets: BTreeSet<BucketId>,
     token_expiries_ms: BTreeSet<u64>,
@@ -43,6 +44,7 @@ impl TimeDependencies {
     }
 
     fn add_message(&mut self, message: ChannelMessage) {
+        self.has_handoff |= matches!(message, ChannelMessage::Handoff { .. });
         self.uses_holds |= match message {
             ChannelMessage::Receipt(Receipt { account, body, .. })
             | ChannelMessage::FirstReceipt { account, body, .. } => {
@@ -85,12 +87,15 @@ pub(crate) struct UnconfirmedExpiries {
     pub hold_time_ms: Option<u64>,
     /// The buckets that may arrive with a hold that has ended.
     pub awaited_buckets: BTreeSet<BucketId>,
+    /// Whether a handoff would release a parked receipt that may meet such a hold.
+    pub blocks_handoffs: bool,
 }
 
 impl UnconfirmedExpiries {
     fn is_independent_of(&self, dependencies: &TimeDependencies) -> bool {
         let next_expiry_ms = dependencies.token_expiries_ms.range(self.times_ms.start..).next();
-        !(self.hold_time_ms.is_some() && dependencies.uses_holds)
+        !(self.hold_time_ms.is_some() && dependencies.uses_holds
+            || self.blocks_handoffs && dependencies.has_handoff)
             && self.awaited_buckets.is_disjoint(&dependencies.hold_buckets)
             && next_expiry_ms.is_none_or(|time_ms| *time_ms >= self.times_ms.end)
     }
@@ -219,26 +224,27 @@ impl HoldGuard {
         }
     }
 
-    /// Returns whether a guarded hold ends within `downtime_ms` or a parked receipt may meet one that does.
+    /// Returns whether a guarded hold ends within `downtime_ms`.
     pub fn is_active(&self, downtime_ms: &Range<u64>, executor: &Executor) -> bool {
         let pending_times_ms = executor.get_header().ledger_time_ms.saturating_add(1)..;
         let arrived_end_ms = self.arrived_hold_ends_ms.range(pending_times_ms).next();
-        // Only the first call after a start, or after the arrival of a bucket or a parked receipt, reads the disk.
+        // Only the first call after a start, or after the arrival of a bucket, reads the disk.
         arrived_end_ms.is_some_and(|end_ms| *end_ms <= downtime_ms.end)
-            || allow_blocking_reads(|| match self.has_ended(downtime_ms) {
-                false => executor.has_hold_end_by(downtime_ms.end) || self.has_parked_dependency(executor),
-                true => !self.awaited_buckets.is_empty() && self.has_parked_dependency(executor),
-            })
+            || !self.has_ended(downtime_ms)
+                && allow_blocking_reads(|| executor.has_hold_end_by(downtime_ms.end))
     }
 
-    fn has_parked_dependency(&self, executor: &Executor) -> bool {
+    /// Returns whether a parked receipt uses holds. It reads the disk if their number has changed.
+    pub fn has_parked_dependency(&self, executor: &Executor) -> bool {
         let (moves, uses_holds) = &mut *self.parked_dependency.borrow_mut();
         if !executor.iter_pending_moves().eq(moves.iter().copied()) {
             let mut dependencies = TimeDependencies::default();
             *moves = executor.iter_pending_moves().collect();
-            *uses_holds = executor.iter_parked_receipts().any(|receipt| {
-                dependencies.add_message(ChannelMessage::Receipt(receipt));
-                dependencies.uses_holds
+            *uses_holds = allow_blocking_reads(|| {
+                executor.iter_parked_receipts().any(|receipt| {
+                    dependencies.add_message(ChannelMessage::Receipt(receipt));
+                    dependencies.uses_holds
+                })
             });
         }
         *uses_holds

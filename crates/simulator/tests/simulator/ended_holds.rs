@@ -212,13 +212,17 @@ fn request_from_during_the_stop_does_not_revive_the_hold_of_an_arriving_bucket()
     Ok(())
 }
 
+/// The seller is account 1, and the event does not exist.
+fn build_purchase() -> Operation {
+    let seller = get_account_id(1);
+    let event = EventId { issuer: seller, number: 77 };
+    Operation::Purchase { seller, event, seats: SeatChoice::Any(1), max_total: 1 }
+}
+
 #[test]
 fn local_purchase_awaits_the_handoff_of_its_seller() -> TestResult {
     let mut script = Script::start_quiet(3)?;
-    let seller = get_account_id(1);
-    let event = EventId { issuer: seller, number: 77 };
-    let operation = Operation::Purchase { seller, event, seats: SeatChoice::Any(1), max_total: 1 };
-    let purchase = stop_during_handoff(&mut script, operation)?;
+    let purchase = stop_during_handoff(&mut script, build_purchase())?;
     script.restart(8..12)?;
     script.run_until("readiness", |world| (8..12).all(|node| world.is_ready(node)))?;
     assert!(!execute_on_destination(&mut script, &purchase)?, "the purchase could follow the handoff");
@@ -230,16 +234,21 @@ fn local_purchase_awaits_the_handoff_of_its_seller() -> TestResult {
     Ok(())
 }
 
-#[test]
-fn new_hold_is_shown_after_a_start_with_fast_clocks_during_a_move() -> TestResult {
-    let mut script = Script::start_quiet(3)?;
-    withhold_handoff(&mut script)?;
+fn restart_destination_with_fast_clocks(script: &mut Script) -> TestResult {
     (8..12).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
     (8..12).try_for_each(|node| script.inject_fault(Fault::SetClockLead(node, 30 * MINUTE)))?;
     script.run_for(15 * SECOND)?;
     script.set_filter(|_, _, _| true);
     script.restart(8..12)?;
     script.transfer(2, 5, 1)?;
+    Ok(())
+}
+
+#[test]
+fn new_hold_is_shown_after_a_start_with_fast_clocks_during_a_move() -> TestResult {
+    let mut script = Script::start_quiet(3)?;
+    withhold_handoff(&mut script)?;
+    restart_destination_with_fast_clocks(&mut script)?;
     script.run_until("the handoff", |world| world.get_count(Counter::Moves) == 1)?;
     // Account 1 is in the moved bucket.
     for account_index in [2, 1] {
@@ -250,6 +259,34 @@ fn new_hold_is_shown_after_a_start_with_fast_clocks_during_a_move() -> TestResul
         assert_eq!(count_holds(&mut script, account_index)?, 1);
     }
     Ok(())
+}
+
+fn restart_with_parked_purchase() -> Result<Script, String> {
+    let mut script = Script::start_quiet(3)?;
+    withhold_handoff(&mut script)?;
+    let purchase = script.sign(2, build_purchase());
+    assert!(execute_on_destination(&mut script, &purchase)?);
+    restart_destination_with_fast_clocks(&mut script)?;
+    Ok(script)
+}
+
+#[test]
+fn parked_purchase_does_not_block_other_buckets_after_a_start_with_fast_clocks() -> TestResult {
+    let mut script = restart_with_parked_purchase()?;
+    let until_ms = (script.get_time() + 10 * MINUTE) / 1000;
+    let hold = script.sign(5, Operation::HoldFunds { to: get_account_id(0), amount: 7, until_ms });
+    assert!(execute_on_destination(&mut script, &hold)?, "the hold is refused");
+    assert_eq!(count_holds(&mut script, 5)?, 1);
+    Ok(())
+}
+
+/// See journal/parked-purchase-stopped-ticket-operations.md.
+#[test]
+#[should_panic(expected = "the handoff waits")]
+fn parked_purchase_does_not_block_its_handoff_after_a_start_with_fast_clocks() {
+    let mut script = restart_with_parked_purchase().unwrap();
+    script.run_for(30 * SECOND).unwrap();
+    assert_eq!(script.get_count(Counter::Moves), 1, "the handoff waits");
 }
 
 /// Moves bucket 1 from shard 1 to shard 2, which does not receive the handoff.

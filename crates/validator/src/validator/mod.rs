@@ -363,10 +363,14 @@ impl Validator {
 
     fn find_unconfirmed_expiries(&self, now: Micros) -> UnconfirmedExpiries {
         let Some(downtime_ms) = self.consensus.find_downtime(now) else { return Default::default() };
+        let executor = self.pipeline.executor();
+        let awaited_buckets = self.hold_guard.list_awaited_buckets(&downtime_ms, executor);
         UnconfirmedExpiries {
             times_ms: self.consensus.get_remaining_downtime(now),
             hold_time_ms: self.find_unconfirmed_hold_time_ms(now),
-            awaited_buckets: self.hold_guard.list_awaited_buckets(&downtime_ms, self.pipeline.executor()),
+            blocks_handoffs: !awaited_buckets.is_empty()
+                && (!self.can_read_state() || self.hold_guard.has_parked_dependency(executor)),
+            awaited_buckets,
         }
     }
 
