@@ -70,6 +70,12 @@ impl ValidatorSnapshots {
         Ok(statuses.values().filter(|status| status.certified_height > Height(0)).count() >= self.weak_quorum)
     }
 
+    /// Returns whether 2f+1 members report that they are ready within `STATUS_TIMEOUT`.
+    pub fn has_quorum(&mut self) -> Result<bool> {
+        let statuses = self.committee.collect_statuses(STATUS_TIMEOUT)?;
+        Ok(statuses.values().filter(|status| status.is_ready).count() >= 2 * self.weak_quorum - 1)
+    }
+
     /// Returns the newest snapshot from `min_height` on that f+1 members have. If there is none, they start to make one.
     pub fn find_height(&mut self, min_height: Height) -> Result<Option<Height>> {
         let (weak_quorum, started_at) = (self.weak_quorum, Instant::now());

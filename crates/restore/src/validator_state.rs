@@ -202,7 +202,21 @@ pub fn wait_for_first_height(
     Ok(height)
 }
 
-/// Returns a replay at a cut after every block that the archive has now, and so after all its gaps.
+/// Returns the height after the archive's end, and so after all its gaps. A committee without a quorum makes no new block, so
+/// there it is that of the newest snapshot, if its block is archived. The replay from it then fails at any later gap.
+fn choose_min_height(archive: &Archive, shard: ShardId, source: &mut ValidatorSnapshots) -> Result<Height> {
+    if !source.has_quorum()? {
+        tracing::warn!("shard {shard} has no quorum, so only the last snapshot of its survivors can be used");
+        if let Some(height) = source.find_height(Height(1))?
+            && !read_blocks(archive, shard, height)?.is_empty()
+        {
+            return Ok(height);
+        }
+    }
+    Ok(archive.find_last_height(shard)? + 1)
+}
+
+/// Returns a replay at a cut of the validators' snapshots.
 pub fn download_state(
     archive: &Archive,
     network: &Arc<Network>,
@@ -211,8 +225,8 @@ pub fn download_state(
 ) -> Result<ReplayedStore> {
     let connect = |shard| ValidatorSnapshots::connect(network.clone(), shard, credential.clone());
     let mut sources: Vec<_> = network.shards().map(connect).collect::<Result<_>>()?;
-    let min_heights =
-        network.shards().map(|shard| Ok(archive.find_last_height(shard)? + 1)).collect::<Result<_>>()?;
+    let choose_height = |(shard, source)| choose_min_height(archive, shard, source);
+    let min_heights = network.shards().zip(&mut sources).map(choose_height).collect::<Result<_>>()?;
     let mut import = choose_snapshots(network, &mut sources, min_heights, show_progress)?;
     tracing::info!("the download has started, so clients may continue");
     let mut rows = ImportedRows::create(network, workspace)?;

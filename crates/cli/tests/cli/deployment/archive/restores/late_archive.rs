@@ -6,9 +6,14 @@ const SNAPSHOT: &str =
     "archive snapshot --network h1 --archive storage/bucket/ledger --credential archiver.credential.key";
 
 fn create_fixture() -> Fixture {
+    create_fixture_with_parameters("")
+}
+
+/// `parameters` are further lines of `[parameters]`.
+fn create_fixture_with_parameters(parameters: &str) -> Fixture {
     let population = format!("seed = 1\nwallet_count = {WALLET_COUNT}\ninitial_balance = {INITIAL_BALANCE}");
     let settings = format!(
-        "[parameters]\nsnapshot_interval_ms = 300\n[population]\n{population}\npromoter_accounts = []"
+        "[parameters]\nsnapshot_interval_ms = 300\n{parameters}\n[population]\n{population}\npromoter_accounts = []"
     );
     Fixture::create_with_settings(false, &settings)
 }
@@ -125,6 +130,39 @@ fn snapshot_waits_for_the_first_segment_of_a_late_archive_also_after_an_empty_sn
     fixture.restart_archiver("");
     let (exit_status, log) = (process.child.wait().unwrap(), read_log());
     assert!(exit_status.success() && log.contains("from the validators' state"), "{exit_status}: {log}");
+}
+
+#[test]
+fn last_snapshot_of_f_plus_1_survivors_replaces_lost_blocks() {
+    let _lock = lock_machine();
+    let mut fixture = create_fixture_with_parameters("load_report_interval_ms = 86400000");
+    fixture.restart_hosts(false);
+    // These transfers stay within their shards, so no snapshot has a receipt or a further load report in transit.
+    wait_until("both shards have sealed twice", || {
+        (0..WALLET_COUNT).for_each(|index| fixture.settle_transfer(index, index + 2));
+        fixture.count_local_volumes() >= 16
+    });
+    fixture.delete_local_blocks();
+    fixture.restart_archiver("");
+    (0..2).for_each(|index| fixture.settle_transfer(index, index + 2));
+    fixture.wait_until_archived();
+    // The first run leaves the validators with snapshots that have no message in transit.
+    let (root, command) = (fixture.get_path(""), format!("{SNAPSHOT} --from-validators"));
+    Shell(&root).run(&command);
+    fs::remove_dir_all(root.join(format!("storage/bucket/ledger/{}/snapshots", fixture.client.network().id)))
+        .unwrap();
+    fixture.wait_until_archived();
+    fixture.hosts.drain(2..).for_each(HostProcess::stop_gracefully);
+
+    let report = Shell(&root).run(&command);
+    fixture.hosts.drain(..).for_each(HostProcess::stop_gracefully);
+    fixture.archiver = None;
+    (1..=4).for_each(|host| fixture.delete_data(host, ""));
+    let options =
+        format!("--snapshot-signer {} --max-discarded-blocks 100", report["signer"].as_str().unwrap());
+    fixture.restore_hosts(1..=4, &options);
+    fixture.start_restored_network();
+    fixture.assert_each_request_is_paid_once();
 }
 
 #[test]

@@ -1,0 +1,15 @@
+# A snapshot of the validators needed 2f+1 of them
+
+**Found by** the tester of backup and restore.
+
+**Symptom.** The store had lost an old segment, and an idle shard of 4 then lost two disks. `--from-validators` waited for 10 minutes and failed, so a restore could only discard everything after the gap.
+
+**Cause.** It accepted only a snapshot above the archive's last block, which takes a new block.
+
+**Fix.** For a shard without a quorum it logs a warning, and takes the last snapshot that f+1 survivors share. The replay from there fails at any later gap.
+
+**Cost.** Up to 5 s per shard with a member that does not answer.
+
+**Limit.** Survivors cannot make another snapshot. If their last one has a message in transit to or from another shard, as is likely under load, the command still fails at its timeout.
+
+**Test.** `last_snapshot_of_f_plus_1_survivors_replaces_lost_blocks`.
