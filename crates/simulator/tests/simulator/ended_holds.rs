@@ -240,6 +240,7 @@ fn restart_destination_with_fast_clocks(script: &mut Script) -> TestResult {
     script.run_for(15 * SECOND)?;
     script.set_filter(|_, _, _| true);
     script.restart(8..12)?;
+    script.run_until("readiness", |world| (8..12).all(|node| world.is_ready(node)))?;
     script.transfer(2, 5, 1)?;
     Ok(())
 }
@@ -274,9 +275,9 @@ fn restart_with_parked_purchase() -> Result<Script, String> {
 fn parked_purchase_does_not_block_other_buckets_after_a_start_with_fast_clocks() -> TestResult {
     let mut script = restart_with_parked_purchase()?;
     let until_ms = (script.get_time() + 10 * MINUTE) / 1000;
-    let hold = script.sign(5, Operation::HoldFunds { to: get_account_id(0), amount: 7, until_ms });
+    let hold = script.sign(2, Operation::HoldFunds { to: get_account_id(0), amount: 7, until_ms });
     assert!(execute_on_destination(&mut script, &hold)?, "the hold is refused");
-    assert_eq!(count_holds(&mut script, 5)?, 1);
+    assert_eq!(count_holds(&mut script, 2)?, 1);
     Ok(())
 }
 
