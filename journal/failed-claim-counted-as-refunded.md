@@ -11,4 +11,5 @@ Earlier entries do not show that result, so a run pays only the premiums that it
 **Cost.** 4 bytes in such an entry. Before protocol 4, a free ticket that comes back during a run needs a second run for its premium.
 
 **Tests.** `ticket_of_a_failed_refund_claim_is_in_flight_until_it_returns`, `free_ticket_of_a_failed_refund_claim_is_in_flight_until_it_returns`,
+`free_ticket_of_a_failed_refund_claim_before_protocol_4_is_returned_until_it_is_held_again`,
 `failed_claim_of_a_free_ticket_lists_its_seat_from_protocol_4` and `free_ticket_that_returns_from_a_failed_claim_gets_no_premium_without_a_check_of_funds`.

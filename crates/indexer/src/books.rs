@@ -124,7 +124,7 @@ pub(crate) fn apply_entries<'a>(
     first_sequence: u64,
     entries: impl Iterator<Item = &'a Entry> + Clone,
 ) -> Result<Vec<Posting>, IndexError> {
-    let arrival_postings = holdings::apply_entries(connection, (first_sequence..).zip(entries.clone()))?;
+    holdings::apply_entries(connection, entries.clone())?;
     sale_amounts::insert_sale_parts(connection, (first_sequence..).zip(entries.clone()))?;
     let entry_count = first_sequence + entries.clone().count() as u64;
     let sql = "INSERT INTO books_progress VALUES (0, $1) ON CONFLICT (id) DO UPDATE SET entry_count = $1";
@@ -134,5 +134,5 @@ pub(crate) fn apply_entries<'a>(
         let keys = [find_event(entry).map(PostingKey::for_event), find_lifecycle_key(entry)];
         keys.into_iter().flatten().map(move |key| key.build_posting(sequence))
     };
-    Ok((first_sequence..).zip(entries).flat_map(build_postings).chain(arrival_postings).collect())
+    Ok((first_sequence..).zip(entries).flat_map(build_postings).collect())
 }

@@ -1,6 +1,6 @@
 //! Table `tickets`: where each sold ticket is now, and the listings of each event by price.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use mojave_types::{
     AccountId, Amount, Entry, EventId, Operation, ReceiptBody, Status, Step, TicketId, decode,
@@ -8,7 +8,7 @@ use mojave_types::{
 
 use crate::IndexError;
 use crate::database::{Connection, Parameter, Row, run_in_chunks};
-use crate::postings::{Posting, PostingKey, list_entry_tickets};
+use crate::postings::list_entry_tickets;
 use crate::returns::has_emitted_return;
 
 /// Its discriminant is stored.
@@ -150,29 +150,18 @@ impl Holding {
     }
 }
 
-/// Returns whether `entry` brings a ticket that `previous_state` does not show in transit. Only a gap causes that.
-pub(crate) fn is_unmatched_arrival(entry: &Entry, previous_state: Option<HoldingState>) -> bool {
-    let Step::Receipt(body) = &entry.step else { return false };
-    match (previous_state, body) {
-        (Some(HoldingState::InFlight), _)
-        | (Some(HoldingState::Returned), ReceiptBody::ReturnTicket { .. }) => false,
-        _ => body.get_seats().is_some(),
-    }
-}
-
-/// Each of `entries` has its sequence number. Returns the postings of unmatched arrivals, which the caller must insert.
 pub(crate) fn apply_entries<'a>(
     connection: &mut Connection,
-    entries: impl Iterator<Item = (u64, &'a Entry)>,
-) -> Result<BTreeSet<Posting>, IndexError> {
+    entries: impl Iterator<Item = &'a Entry>,
+) -> Result<(), IndexError> {
     let mut changes: BTreeMap<TicketId, Vec<_>> = BTreeMap::new();
-    for (sequence, entry) in entries {
+    for entry in entries {
         let Some(state) = find_new_state(entry) else { continue };
         list_entry_tickets(entry)
             .into_iter()
-            .for_each(|ticket| changes.entry(ticket).or_default().push((sequence, entry, state)));
+            .for_each(|ticket| changes.entry(ticket).or_default().push((entry, state)));
     }
-    if changes.is_empty() { Ok(BTreeSet::new()) } else { rewrite_rows(connection, &changes) }
+    if changes.is_empty() { Ok(()) } else { rewrite_rows(connection, &changes) }
 }
 
 /// `history` has all entries about `ticket`, oldest first.
@@ -194,8 +183,8 @@ pub(crate) fn recompute_resale_price<'a>(
 
 fn rewrite_rows(
     connection: &mut Connection,
-    changes: &BTreeMap<TicketId, Vec<(u64, &Entry, HoldingState)>>,
-) -> Result<BTreeSet<Posting>, IndexError> {
+    changes: &BTreeMap<TicketId, Vec<(&Entry, HoldingState)>>,
+) -> Result<(), IndexError> {
     let keys: Vec<_> = changes.keys().copied().map(encode_ticket_key).collect();
     let sql = connection.select_dialect(
         "DELETE FROM tickets WHERE ticket IN (SELECT unhex(value) FROM json_each($1)) \
@@ -210,17 +199,12 @@ fn rewrite_rows(
         })?);
         Ok(())
     })?;
-    let mut postings = BTreeSet::new();
     let build_row = |((ticket, entries), key): ((&TicketId, &Vec<_>), &Vec<u8>)| {
         let TicketId { event, seat } = *ticket;
-        let (mut holding, unsold) = (old_rows.get(key).copied(), Holding::create_unsold(*ticket));
-        for &(sequence, entry, state) in entries {
-            if is_unmatched_arrival(entry, holding.map(|holding| holding.state)) {
-                postings.insert(PostingKey::for_unmatched_arrival(event).build_posting(sequence));
-            }
-            holding.get_or_insert(unsold).apply_entry(entry, state);
+        let mut holding = old_rows.get(key).copied().unwrap_or(Holding::create_unsold(*ticket));
+        for &(entry, state) in entries {
+            holding.apply_entry(entry, state);
         }
-        let holding = holding.unwrap_or(unsold);
         let is_listed = holding.state == HoldingState::Listed;
         (holding, if is_listed { encode_listing_key(event, holding.listed_price, seat) } else { Vec::new() })
     };
@@ -240,7 +224,7 @@ fn rewrite_rows(
         ]
     });
     connection.insert_rows("tickets", rows)?;
-    Ok(postings)
+    Ok(())
 }
 
 /// Runs `sql`, which selects the keys above `$1` and below `$2`.

@@ -4,6 +4,7 @@
 //! postings and its progress in one transaction. [`IndexReader`] works on any database that a writer fills.
 
 mod archived_source;
+mod arrivals;
 mod books;
 mod chain;
 mod database;

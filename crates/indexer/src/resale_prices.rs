@@ -3,16 +3,17 @@
 //!
 //! Row 1 of table `books_progress` has the number of entries that need neither correction.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use mojave_types::{ReceiptBody, Step, TicketId};
+use mojave_types::{ReceiptBody, Step};
 
 use crate::IndexError;
+use crate::arrivals::ArrivalCheck;
 use crate::books::find_lifecycle_key;
 use crate::database::{Connection, Parameter};
 use crate::entries::{IndexedEntry, read_entry_range};
-use crate::holdings::{HoldingState, find_new_state, is_unmatched_arrival, recompute_resale_price};
+use crate::holdings::recompute_resale_price;
 use crate::key_search::KeySearch;
 use crate::postings::{PostingKey, list_entry_tickets};
 use crate::progress::Progress;
@@ -47,45 +48,6 @@ pub(crate) fn require_correct_prices(
     }
 }
 
-/// Returns the state of `ticket` after the entries below `end_sequence`.
-fn read_ticket_state(
-    connection: &mut Connection,
-    progress: &Progress,
-    ticket: TicketId,
-    end_sequence: u64,
-) -> Result<Option<HoldingState>, IndexError> {
-    let mut search = KeySearch { connection, progress, key: PostingKey::for_ticket(ticket) };
-    let entries =
-        search.read_selected(0..end_sequence, 1, |indexed| find_new_state(&indexed.entry).is_some())?;
-    Ok(entries.first().and_then(|indexed| find_new_state(&indexed.entry)))
-}
-
-/// Returns the key and the sequence number of each event's first unmatched arrival in `page`, which is contiguous.
-fn find_unmatched_arrivals(
-    connection: &mut Connection,
-    progress: &Progress,
-    page: &[IndexedEntry],
-) -> Result<Vec<(PostingKey, u64)>, IndexError> {
-    let (mut states, mut sequences) = (BTreeMap::new(), BTreeMap::new());
-    for IndexedEntry { sequence, entry, .. } in page {
-        let Some(state) = find_new_state(entry) else { continue };
-        for ticket in list_entry_tickets(entry) {
-            let previous_state = states.insert(ticket, state);
-            // Most departures are in `page`, so few arrivals need the query.
-            if !sequences.contains_key(&ticket.event)
-                && is_unmatched_arrival(entry, previous_state)
-                && is_unmatched_arrival(entry, read_ticket_state(connection, progress, ticket, *sequence)?)
-            {
-                sequences.insert(ticket.event, *sequence);
-            }
-        }
-    }
-    Ok(sequences
-        .into_iter()
-        .map(|(event, sequence)| (PostingKey::for_unmatched_arrival(event), sequence))
-        .collect())
-}
-
 /// Recomputes the price of each ticket that its holder has bought in `sequences`, and adds the missing postings of
 /// issues, cancellations and unmatched arrivals. The books must be current.
 pub(crate) fn correct_prices(
@@ -95,9 +57,8 @@ pub(crate) fn correct_prices(
 ) -> Result<(), IndexError> {
     let page = read_entry_range(connection, sequences.clone())?;
     let (mut tickets, mut keys, mut postings) = (BTreeSet::new(), Vec::new(), Vec::new());
-    if !progress.cut.gaps.is_empty() {
-        keys = find_unmatched_arrivals(connection, progress, &page)?;
-    }
+    let entries = page.iter().map(|indexed| (indexed.sequence, &indexed.entry));
+    ArrivalCheck::default().record_unmatched_arrivals(connection, progress, entries)?;
     for IndexedEntry { sequence, entry, .. } in page {
         keys.extend(find_lifecycle_key(&entry).map(|key| (key, sequence)));
         if matches!(entry.step, Step::Receipt(ReceiptBody::Order { .. }))

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use mojave_types::{CertifiedBlock, Height, Network, ShardId};
 
+use crate::arrivals::ArrivalCheck;
 use crate::books::{apply_entries, load_applied_count};
 use crate::database::{Connection, WriterLock};
 use crate::entries::{insert_entries, read_entry_range};
@@ -32,6 +33,7 @@ pub struct IndexWriter {
     applied_count: u64,
     has_correct_prices: bool,
     shard_changes: ShardChanges,
+    arrival_check: ArrivalCheck,
     max_id_lead_ms: u64,
     _lock: WriterLock,
 }
@@ -45,6 +47,7 @@ impl IndexWriter {
         let shard_changes = connection.read_snapshot(ShardChanges::load)?;
         Ok(Self {
             shard_changes,
+            arrival_check: ArrivalCheck::default(),
             _lock: lock,
             connection,
             revision,
@@ -120,6 +123,7 @@ impl IndexWriter {
         if has_current_books {
             self.applied_count = cut.entry_count;
         }
+        let mut arrival_check = std::mem::take(&mut self.arrival_check);
         self.commit_change(|connection, progress, shard_changes| {
             progress.cut = cut;
             if shard_changes.examined_count == first_sequence {
@@ -134,10 +138,14 @@ impl IndexWriter {
                     entries.clone().map(|(_, (_, entry))| entry),
                 )?);
             }
-            insert_returns(connection, entries.map(|(sequence, (_, entry))| (sequence, entry)))?;
+            let entries = entries.map(|(sequence, (_, entry))| (sequence, entry));
+            insert_returns(connection, entries.clone())?;
             progress.chain.append_blocks(connection, first_sequence, blocks)?;
-            progress.postings.insert_postings(connection, postings)
-        })
+            progress.postings.insert_postings(connection, postings)?;
+            arrival_check.record_unmatched_arrivals(connection, progress, entries)
+        })?;
+        self.arrival_check = arrival_check;
+        Ok(())
     }
 
     /// Makes every reader refuse the database, until the ledger continues the chain of `shard` after all.
@@ -169,9 +177,11 @@ impl IndexWriter {
         if first_sequence < end_sequence {
             self.commit_change(|connection, progress, _| {
                 let page = read_entry_range(connection, first_sequence..end_sequence)?;
-                let postings =
-                    apply_entries(connection, first_sequence, page.iter().map(|indexed| &indexed.entry))?;
-                progress.postings.insert_postings(connection, postings)
+                let entries = page.iter().map(|indexed| &indexed.entry);
+                let postings = apply_entries(connection, first_sequence, entries.clone())?;
+                progress.postings.insert_postings(connection, postings)?;
+                let entries = (first_sequence..).zip(entries);
+                ArrivalCheck::default().record_unmatched_arrivals(connection, progress, entries)
             })?;
             self.applied_count = end_sequence;
         }

@@ -9,7 +9,7 @@ use crate::holdings::{ISSUER, build_sale, build_ticket};
 
 const SKIP_GAPS: FollowerOptions = FollowerOptions { skip_gaps: true };
 
-fn build_issue(event_number: u32, first_seat: u32) -> Entry {
+pub fn build_issue(event_number: u32, first_seat: u32) -> Entry {
     let range = SeatRange { first_seat, seat_count: 1, terms: DERIVED_TICKET_TERMS, opens_at_ms: 0 };
     let request_number = 100 * event_number + first_seat;
     build_request(request_number.into(), ISSUER, Operation::IssueTickets { event_number, range }, Settled)
@@ -130,6 +130,61 @@ fn migration_finds_a_departure_in_an_earlier_page() {
     let _indexer = harness.start_indexer(SKIP_GAPS);
     wait_until(|| harness.open_reader().count_tracked_seats(build_ticket(1, 0).event).is_ok());
     assert_eq!(count_tracked_seats(&harness, 1), 1);
+}
+
+/// Returns the issue, the sale and three resales of one ticket. With `is_reordered`, the shard of accounts 2 and 4 lags,
+/// so that deliveries follow the orders of other requests.
+fn build_resales(is_reordered: bool) -> Vec<Entry> {
+    let ticket = build_ticket(1, 0);
+    let hops: Vec<_> =
+        (1..=3).flat_map(|seller| build_sale(seller + 1, ticket, seller, seller + 1).split_off(1)).collect();
+    let purchases = (1..=3).map(|seller| build_sale(seller + 1, ticket, seller, seller + 1).remove(0));
+    let indexes = if is_reordered { [0, 3, 4, 1, 2, 5] } else { [0, 1, 2, 3, 4, 5] };
+    let mut entries = [vec![build_issue(1, 0)], build_sale(1, ticket, ISSUER, 1)].concat();
+    entries.extend(purchases.chain(indexes.map(|index| hops[index].clone())));
+    entries
+}
+
+/// Indexes a gap, and then `entries` in one commit for each `block_size` of them.
+fn index_after_gap(entries: &[Entry], block_size: usize, restarts_indexer: bool) -> Harness {
+    let harness = Harness::new(1);
+    (0..2).for_each(|_| harness.append_block(0, vec![], vec![]));
+    harness.prune_blocks(0, 1);
+    let mut indexer = None;
+    for (height, block) in (3..).zip(entries.chunks(block_size)) {
+        harness.append_block(0, vec![], block.to_vec());
+        indexer.get_or_insert_with(|| harness.start_indexer(SKIP_GAPS));
+        harness.wait_for_heights(&[height]);
+        indexer.take_if(|_| restarts_indexer);
+    }
+    drop(indexer);
+    harness
+}
+
+#[test]
+fn event_is_tracked_only_if_each_arrival_follows_the_departure_of_its_request() {
+    for (block_size, restarts_indexer) in [(usize::MAX, false), (2, false), (2, true)] {
+        let seat_counts = [false, true].map(|is_reordered| {
+            count_tracked_seats(
+                &index_after_gap(&build_resales(is_reordered), block_size, restarts_indexer),
+                1,
+            )
+        });
+        assert_eq!(seat_counts, [1, 0], "block_size {block_size}, restarts_indexer {restarts_indexer}");
+    }
+}
+
+#[test]
+fn migration_finds_an_arrival_after_the_departure_of_another_request() {
+    let harness = index_after_gap(&build_resales(false), usize::MAX, false);
+    // It gives the order of `build_resales(true)`, without a posting of an unmatched arrival.
+    let sql = "CREATE TEMP TABLE hops AS SELECT sequence, entry FROM entries; \
+               UPDATE entries SET entry = (SELECT entry FROM hops WHERE hops.sequence = 8 + (entries.sequence + 2) % 4) \
+               WHERE sequence BETWEEN 8 AND 11; DELETE FROM books_progress WHERE id > 0";
+    harness.open_sqlite().execute_batch(sql).unwrap();
+    let _indexer = harness.start_indexer(SKIP_GAPS);
+    wait_until(|| harness.open_reader().count_tracked_seats(build_ticket(1, 0).event).is_ok());
+    assert_eq!(count_tracked_seats(&harness, 1), 0, "the resale price of reordered hops is served");
 }
 
 fn wait_for_gap_bounds(harness: &Harness) {

@@ -5,6 +5,7 @@ use mojave_indexer::*;
 use mojave_types::Status::{Rejected, Saved, Settled};
 use mojave_types::*;
 
+use crate::gap_answers::build_issue;
 use crate::harness::*;
 
 pub const ISSUER: u64 = 9;
@@ -266,34 +267,47 @@ fn event_that_was_cancelled_under_protocol_1_keeps_its_listings() {
 
 #[test]
 fn ticket_of_a_failed_refund_claim_is_in_flight_until_it_returns() {
-    assert_ticket_of_a_failed_claim_is_in_flight(DERIVED_TICKET_TERMS.face_price);
+    assert_states_of_a_failed_claim(DERIVED_TICKET_TERMS.face_price, vec![], (build_account(1), InFlight));
 }
 
 #[test]
 fn free_ticket_of_a_failed_refund_claim_is_in_flight_until_it_returns() {
-    assert_ticket_of_a_failed_claim_is_in_flight(0);
+    assert_states_of_a_failed_claim(0, vec![0], (build_account(1), InFlight));
 }
 
-fn assert_ticket_of_a_failed_claim_is_in_flight(face_price: Amount) {
+/// The entry equals that of a successful claim.
+#[test]
+fn free_ticket_of_a_failed_refund_claim_before_protocol_4_is_returned_until_it_is_held_again() {
+    assert_states_of_a_failed_claim(0, vec![], (build_account(ISSUER), Returned));
+}
+
+/// `seats` are those of the claim's entry, and `expected` is the holding between that entry and the `ReturnTicket`.
+/// The index has a gap, so that it checks whether each arrival has a departure.
+fn assert_states_of_a_failed_claim(face_price: Amount, seats: Vec<u32>, expected: (AccountId, HoldingState)) {
     let (harness, ticket) = (Harness::new(1), build_ticket(1, 0));
-    let mut seat = Seat { number: 0, terms: DERIVED_TICKET_TERMS };
+    let (event, mut seat) = (ticket.event, Seat { number: 0, terms: DERIVED_TICKET_TERMS });
     seat.terms.face_price = face_price;
-    let mut entries = build_sale(0, ticket, ISSUER, 1);
+    let mut entries = [vec![build_issue(1, 0)], build_sale(0, ticket, ISSUER, 1)].concat();
     entries.extend([
         build_request(1, 1, Operation::RefundTicket { ticket }, Saved),
         Entry {
-            seats: Vec::from_iter((face_price == 0).then_some(seat.number)),
-            ..build_entry(
-                1,
-                ISSUER,
-                Step::Receipt(ReceiptBody::RefundClaim { event: ticket.event, seat }),
-                Saved,
-            )
+            seats,
+            ..build_entry(1, ISSUER, Step::Receipt(ReceiptBody::RefundClaim { event, seat }), Saved)
         },
     ]);
+    harness.append_block(0, vec![], vec![]);
     harness.append_block(0, vec![], entries);
-    let _indexer = harness.start_indexer(FollowerOptions::default());
-    harness.wait_for_heights(&[1]);
-    let holding = harness.open_reader().list_holdings(ticket.event, None, 1).unwrap().holdings[0];
-    assert_eq!((holding.holder, holding.state), (build_account(1), InFlight));
+    harness.prune_blocks(0, 1);
+    let _indexer = harness.start_indexer(FollowerOptions { skip_gaps: true });
+    let read_holding = |height| {
+        harness.wait_for_heights(&[height]);
+        let holding = harness.open_reader().list_holdings(event, None, 1).unwrap().holdings[0];
+        (holding.holder, holding.state)
+    };
+    assert_eq!(read_holding(2), expected);
+    let code = RejectCode::InsufficientFunds;
+    let step = Step::Receipt(ReceiptBody::ReturnTicket { event, seat, code });
+    harness.append_block(0, vec![], vec![build_entry(1, 1, step, Rejected(code))]);
+    assert_eq!(read_holding(3), (build_account(1), Held));
+    assert_eq!(harness.open_reader().count_tracked_seats(event).unwrap(), 1);
 }
