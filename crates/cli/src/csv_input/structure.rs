@@ -161,14 +161,21 @@ impl ColumnStatistics {
             || (self.text_count + self.empty_count == 0 && !self.has_text_name)
     }
 
+    /// Returns whether all numbers may have shifted, and empty cells far outnumber all but one of them.
+    fn is_mostly_empty(&self) -> bool {
+        self.number_count == 0
+            && self.empty_count > (MAX_SHIFTED_RATIO * self.ambiguous_count.saturating_sub(1)).max(1)
+    }
+
     /// Returns whether `cell` is a number in a text column, other than an identifier among identifiers.
-    fn is_unexpected_number(&self, cell: &str) -> bool {
+    fn is_unexpected_number(&self, cell: &str, is_beside_amount: bool) -> bool {
         let is_mostly_numeric = !self.has_text_word
             && self.ambiguous_count
                 > self.text_count.max(MAX_SHIFTED_RATIO * (self.nonnumeric_count + self.empty_count));
         let is_mostly_text = self.text_count + usize::from(self.has_text_word) >= self.number_count.max(1);
-        let is_otherwise_empty = self.number_count == 0 && self.empty_count > 0;
-        let is_text = self.has_text_name || (!is_mostly_numeric && (is_mostly_text || is_otherwise_empty));
+        let is_text = self.has_text_name
+            || (!is_mostly_numeric && is_mostly_text)
+            || (is_beside_amount && self.is_mostly_empty());
         let is_expected_identifier = is_digits(cell)
             && cell.len() >= MIN_IDENTIFIER_DIGITS
             && 2 * self.identifier_count > self.number_count + self.text_count;
@@ -359,10 +366,9 @@ impl<'a> StructureCheck<'a> {
         let omitted_index =
             (0..amount_index).rev().take_while(|index| !account_indexes.contains(index)).find(|&index| {
                 has_leading_zero
-                    || self
-                        .statistics
-                        .get(index)
-                        .is_some_and(|column| column.is_unexpected_number(record.get_cell(index)))
+                    || self.statistics.get(index).is_some_and(|column| {
+                        column.is_unexpected_number(record.get_cell(index), index + 1 == amount_index)
+                    })
             });
         let Some(index) = omitted_index else { return Ok(()) };
         bail!(

@@ -350,12 +350,29 @@ fn column_with_few_text_cells_is_numeric() {
 #[test]
 fn split_amount_under_an_otherwise_empty_column_is_refused() {
     for amount in ["2,500", "1,250.50", "1250,50"] {
-        let text = format!("to,reason,amount\na,,700\nb,{amount}");
+        let text = format!("to,reason,amount\na,,700\nb,{amount}\nc,,80");
         assert_eq!(list_refused_lines(&text, 2), [3], "{text}");
     }
+    let text = format!("to,reason,amount\nb,2,500\nc,1,200\n{}", "a,,700\n".repeat(5));
+    assert_eq!(list_refused_lines(&text, 2), [2, 3]);
     for rows in ["b,2,500\nc,3,7.50".to_owned(), "b,2,500\n".repeat(5), "b,2,\"500\"".to_owned()] {
         let text = format!("to,quantity,amount\na,,700\n{rows}");
         assert_eq!(parse_payouts(text.as_bytes()).expect(&text)[1], ("b".to_owned(), 50_000));
+    }
+}
+
+#[test]
+fn numeric_column_with_empty_cells_is_read() {
+    let cases: [(_, &[u64]); 5] = [
+        ("to,invoice,amount\na,1001,50\nb,,20\nc,1002,75", &[5000, 2000, 7500]),
+        ("to,phone,amount\na,5551234567,50\nb,,20", &[5000, 2000]),
+        ("to,hours,amount\na,8,200.00\nb,,300.00\nc,4,100.00", &[20_000, 30_000, 10_000]),
+        ("to,hours,amount\na,8,20\nb,4,10\nc,,1\nd,,2\ne,,3\nf,,4", &[2000, 1000, 100, 200, 300, 400]),
+        ("to,overtime,hours,amount\na,,40,800.00\nb,2.5,40,875.00\nc,,20,400.00", &[80_000, 87_500, 40_000]),
+    ];
+    for (text, expected) in cases {
+        let rows = parse_payouts(text.as_bytes()).expect(text);
+        assert_eq!(Vec::from_iter(rows.iter().map(|(_, amount)| *amount)), expected, "{text}");
     }
 }
 
