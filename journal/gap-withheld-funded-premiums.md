@@ -11,6 +11,7 @@ Where the event's premiums count, each resale price is taken as the resale cap, 
 **Cost.** A scan of all accounts for each such event. The required balance can exceed the debt.
 
 **Open.** A high resale cap of such an event still blocks the premiums of later ones. The error names the event and two remedies: an index without gaps, or `mojave ticket recall` for its tickets.
+It names only events whose premiums count; at first it also named those with another policy.
 
 - No smaller bound is safe. Within a gap, a resale at the cap leaves the same index and the same tickets as one at the face price.
 - Its premiums cannot be left out. A concurrent run for that event, on another machine with a complete index, counts no premium of a later event.

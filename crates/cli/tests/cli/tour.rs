@@ -673,6 +673,7 @@ fn assert_premium_leaves_face_prices_after_a_gap(
         assert_eq!(shell.get_balance("bob"), 400, "the premium has used the face prices of event 1");
         let error = String::from_utf8_lossy(&output.stderr);
         assert!(error.contains(&format!("an available balance of {needed_amount},")), "{error}");
+        assert_eq!(error.contains("may hide resales of the events [1]"), resale_cap.is_some(), "{error}");
         fund_promoter(&shell, needed_amount);
     }
     shell.run(&refunds[1]);

@@ -137,7 +137,7 @@ impl Premiums {
             )?;
             Ok(amounts.is_some())
         })?;
-        let (needed_amount, available_balance) = amounts.with_context(|| {
+        let (needed_amount, available_balance, numbers) = amounts.with_context(|| {
             format!("the issuer moved during each read of its funds for {timeout:?}; nothing was refunded")
         })?;
         if needed_amount > available_balance.into() {
@@ -146,8 +146,6 @@ impl Premiums {
                  of the issuer needed an available balance of {needed_amount}, but it was {available_balance}, so no premium \
                  was paid. Fund the issuer, refund those events first, or lower the refunds with --max-refund."
             ));
-            let numbers = ledger_holdings.iter().map(|(other, _)| other.number);
-            let numbers: Vec<_> = numbers.filter(|number| *number < event.number).collect();
             if !numbers.is_empty() {
                 premiums.problems.push(format!(
                     "A gap in the index may hide resales of the events {numbers:?}. Under the policy resale-price, their \
@@ -169,6 +167,7 @@ impl Premiums {
     /// `cancelled_events`, without those that their escrows pay, and these premiums. The highest premiums of the
     /// events with lower numbers count too, so that of two concurrent runs one counts the premiums of both.
     /// The events of `ledger_holdings` count likewise, without credit for recalls, whose entries may be in a gap.
+    /// The third value has the numbers of those events whose premiums count.
     /// Returns `None` if a move of the issuer's bucket requires another read.
     fn read_needed_and_available(
         &self,
@@ -177,7 +176,7 @@ impl Premiums {
         refunded: EventId,
         cancelled_events: &[EventId],
         ledger_holdings: &[(EventId, Vec<Holding>)],
-    ) -> Result<Option<(u128, Amount)>> {
+    ) -> Result<Option<(u128, Amount, Vec<u32>)>> {
         let (mut events, mut tickets) = (Vec::new(), Vec::new());
         for &event in cancelled_events {
             let mut recalls = OpenRecalls::default();
@@ -194,8 +193,13 @@ impl Premiums {
         }
         let funds = read_funds(&session.client, refunded.issuer, &events)?;
         wait_for_block(&session.client, index, funds.shard, funds.height).context("nothing was refunded")?;
-        let mut needed_amount = 0;
+        let (mut needed_amount, mut estimated_numbers) = (0, Vec::new());
         for ((event, sale), (holdings, recalls)) in events.into_iter().zip(&funds.sales).zip(tickets) {
+            let counts_premiums =
+                event < refunded && sale.rules.refund_policy == Some(RefundPolicy::ResalePrice);
+            if counts_premiums && recalls.is_none() {
+                estimated_numbers.push(event.number);
+            }
             let paid_seats = match recalls {
                 Some(recalls) => recalls.read_paid_seats(index, event, &funds)?,
                 None => Some(BTreeMap::new()),
@@ -205,7 +209,7 @@ impl Premiums {
             for holding in &holdings {
                 let premium = if event == refunded {
                     self.find_premium(holding).unwrap_or(0)
-                } else if event < refunded && sale.rules.refund_policy == Some(RefundPolicy::ResalePrice) {
+                } else if counts_premiums {
                     holding.resale_price.saturating_sub(holding.face_price)
                 } else {
                     0
@@ -216,7 +220,7 @@ impl Premiums {
             }
             needed_amount += face_total.saturating_sub(sale.escrow.into());
         }
-        Ok(Some((needed_amount, funds.available_balance)))
+        Ok(Some((needed_amount, funds.available_balance, estimated_numbers)))
     }
 
     /// Returns `None` if the ticket must not be recalled now, since no later run could add its premium.
