@@ -6,8 +6,10 @@
 
 **Cause.** The [guard](handoff-brought-ended-hold.md) held back only bundles for an awaited bucket. A request was admitted before the handoff, and executed after it.
 
-**Fix.** Admission and voters treat a request other than a payment like its receipt, if its counterparty is in such a bucket.
+**Fix.** Admission and voters treat a request like its receipt, if its counterparty is in such a bucket.
 
-**Cost.** While a start's clock is unconfirmed, those requests are refused as `overloaded` until the move ends.
+**Open.** After a start with fast clocks, which [looks the same](fast-clock-start-hides-hold.md), those requests are refused as `overloaded` until the move ends, even while the source serves the bucket.
+Admitting them until the switch is unsafe, because the switch and the handoff can execute in one commit.
 
-**Test.** `local_purchase_awaits_the_handoff_of_its_seller`
+**Tests.** `local_purchase_awaits_the_handoff_of_its_seller` and `local_ticket_transfer_does_not_await_the_handoff_of_its_recipient`.
+`purchase_is_admitted_during_a_move_after_a_start_with_fast_clocks` is expected to fail.

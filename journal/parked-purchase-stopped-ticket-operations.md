@@ -6,9 +6,9 @@
 
 **Cause.** A parked receipt [may meet an ended hold](handoff-brought-ended-hold.md) of its bucket, and it activated the guard for the whole shard.
 
-**Fix.** It holds back only handoffs. A purchase that arrives after the start [is not parked](local-purchase-met-arriving-hold.md).
+**Fix.** It holds back only the handoff of its bucket. A first version held back all, which made a later move's bucket unavailable. A purchase that arrives after the start [is not parked](local-purchase-met-arriving-hold.md).
 
 **Open.** If the receipt was parked before the start, the bucket and the channel from its source still wait for the correction. The validators [cannot tell](fast-clock-start-hides-hold.md) that start from a long stop.
 They could release a bucket whose staged copy has no hold. That was rejected on paper: a delta that was undecided at the stop can add a hold after the handoff is admitted, so a wait would become a wrong capture.
 
-**Tests.** `parked_purchase_does_not_block_other_buckets_after_a_start_with_fast_clocks`. `parked_purchase_does_not_block_its_handoff_after_a_start_with_fast_clocks` is expected to fail.
+**Tests.** `parked_purchase_does_not_block_other_buckets_after_a_start_with_fast_clocks` and `parked_purchase_does_not_block_the_handoff_of_another_bucket`. `parked_purchase_does_not_block_its_handoff_after_a_start_with_fast_clocks` is expected to fail.

@@ -3,34 +3,43 @@
 //! Unlike the expiry ticks, they are complete after a move or a restore too, and are no part of the replicated state.
 
 use std::cell::OnceCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::BorshDeserialize;
 use mojave_ledger::{SaleKey, SeatBlock};
 use mojave_state::State;
 use mojave_state::keys::{RowKey, decode_row};
-use mojave_types::{AccountId, BucketId, EventId, Reserves};
+use mojave_types::{AccountId, BucketId, EventId, Height, Reserves};
 
-/// It is empty until the first call of `find_next_ms` reads the rows.
+/// It is empty until the first call of `iter_times_ms` reads the rows. A later end has the height after which it was added.
 #[derive(Default)]
-pub struct HoldEnds(OnceCell<BTreeSet<u64>>);
+pub struct HoldEnds(OnceCell<BTreeMap<u64, Option<Height>>>);
 
 impl HoldEnds {
-    /// Returns the first end after `ledger_time_ms`. A hold that was captured or released since the first call still counts.
-    pub fn find_next_ms(&self, state: &State, ledger_time_ms: u64) -> Option<u64> {
+    /// Returns the ascending ends after `ledger_time_ms`, except those that were added after `height` and the first call.
+    /// A hold that was captured or released since that call still counts.
+    pub fn iter_times_ms(
+        &self,
+        state: &State,
+        ledger_time_ms: u64,
+        height: Height,
+    ) -> impl Iterator<Item = u64> {
         let scan_bucket = |bucket| scan_hold_ends(state, bucket, ledger_time_ms);
-        self.0.get_or_init(|| state.buckets.list_active().flat_map(scan_bucket).collect()).first().copied()
+        let scan_shard =
+            || state.buckets.list_active().flat_map(scan_bucket).map(|time_ms| (time_ms, None)).collect();
+        let ends = self.0.get_or_init(scan_shard).iter();
+        ends.filter(move |(_, added_after)| **added_after < Some(height)).map(|(time_ms, _)| *time_ms)
     }
 
-    pub fn insert_time(&mut self, time_ms: u64) {
+    pub fn insert_time(&mut self, time_ms: u64, finished_height: Height) {
         if let Some(times_ms) = self.0.get_mut() {
-            times_ms.insert(time_ms);
+            times_ms.entry(time_ms).or_insert(Some(finished_height));
         }
     }
 
     pub fn remove_passed_times(&mut self, ledger_time_ms: u64) {
         if let Some(times_ms) = self.0.get_mut() {
-            times_ms.extract_if(..=ledger_time_ms, |_| true).for_each(drop);
+            times_ms.extract_if(..=ledger_time_ms, |_, _| true).for_each(drop);
         }
     }
 }

@@ -10,7 +10,7 @@ use std::ops::Range;
 use mojave_execution::{ChannelMessage, Executor, parse_segment};
 use mojave_types::storage::allow_blocking_reads;
 use mojave_types::{
-    Answer, BucketId, Bundle, Item, MoveId, Operation, Query, Receipt, ReceiptBody, Request, ShardId,
+    Answer, BucketId, Bundle, Height, Item, MoveId, Operation, Query, Receipt, ReceiptBody, Request, ShardId,
     VerifiedItems,
 };
 
@@ -28,7 +28,7 @@ fn is_payment(operation: &Operation) -> bool {
 struct TimeDependencies {
     /// Whether a message reads a hold or moves a bucket.
     uses_holds: bool,
-    has_handoff: bool,
+    handoff_ids: BTreeSet<MoveId>,
     /// The buckets whose holds a receipt reads.
     hold_buckets: BTreeSet<BucketId>,
     token_expiries_ms: BTreeSet<u64>,
@@ -44,7 +44,9 @@ impl TimeDependencies {
     }
 
     fn add_message(&mut self, message: ChannelMessage) {
-        self.has_handoff |= matches!(message, ChannelMessage::Handoff { .. });
+        if let ChannelMessage::Handoff { id, .. } = message {
+            self.handoff_ids.insert(id);
+        }
         self.uses_holds |= match message {
             ChannelMessage::Receipt(Receipt { account, body, .. })
             | ChannelMessage::FirstReceipt { account, body, .. } => {
@@ -87,15 +89,15 @@ pub(crate) struct UnconfirmedExpiries {
     pub hold_time_ms: Option<u64>,
     /// The buckets that may arrive with a hold that has ended.
     pub awaited_buckets: BTreeSet<BucketId>,
-    /// Whether a handoff would release a parked receipt that may meet such a hold.
-    pub blocks_handoffs: bool,
+    /// The moves whose handoff would release a parked receipt that may meet such a hold.
+    pub blocked_handoff_ids: BTreeSet<MoveId>,
 }
 
 impl UnconfirmedExpiries {
     fn is_independent_of(&self, dependencies: &TimeDependencies) -> bool {
         let next_expiry_ms = dependencies.token_expiries_ms.range(self.times_ms.start..).next();
-        !(self.hold_time_ms.is_some() && dependencies.uses_holds
-            || self.blocks_handoffs && dependencies.has_handoff)
+        !(self.hold_time_ms.is_some() && dependencies.uses_holds)
+            && self.blocked_handoff_ids.is_disjoint(&dependencies.handoff_ids)
             && self.awaited_buckets.is_disjoint(&dependencies.hold_buckets)
             && next_expiry_ms.is_none_or(|time_ms| *time_ms >= self.times_ms.end)
     }
@@ -114,6 +116,7 @@ pub(crate) fn can_order_request(request: &Request, hold_time_ms: u64, executor: 
 /// Returns whether the first receipt of `request` may meet a hold in one of `buckets`.
 pub(crate) fn can_meet_holds_in(request: &Request, buckets: &BTreeSet<BucketId>) -> bool {
     !is_payment(&request.operation)
+        && !matches!(request.operation, Operation::OpenAccount { .. } | Operation::TransferTicket { .. })
         && request.operation.get_counterparty().is_some_and(|account| buckets.contains(&account.bucket()))
 }
 
@@ -134,9 +137,9 @@ pub(crate) fn can_order_item(item: &Item, expiries: &UnconfirmedExpiries, execut
     }
 }
 
-/// It ends when an item from after the stop executes that it would have refused. The shard then serves holds at ledger time, as
-/// it does if its clocks are fast and it had no hold at the start. Buckets that were moving here until then stay guarded,
-/// because that item may have passed only while their holds had not arrived.
+/// It ends when an item from after the stop executes that it would have refused. The shard then serves new holds at ledger time, as
+/// it does if its clocks are fast and it had no hold at the start. Earlier holds and buckets that were moving here stay guarded,
+/// because that item may have passed only while their holds had not ended or arrived.
 #[derive(Default)]
 pub(crate) struct HoldGuard {
     /// The latest time that both such an item and its block have reached.
@@ -145,11 +148,15 @@ pub(crate) struct HoldGuard {
     awaited_buckets: BTreeSet<BucketId>,
     /// The ends of the holds with which such buckets have arrived.
     arrived_hold_ends_ms: BTreeSet<u64>,
+    /// The ends of the shard's holds from before its end.
+    earlier_hold_ends_ms: BTreeSet<u64>,
+    /// The executed height, until it has ended.
+    guarded_height: Option<Height>,
     /// The sequence numbers in each channel's early window, and their dependencies. Bundles are not verified yet, so without
     /// it a peer could have those segments read at will.
     early_dependencies: BTreeMap<ShardId, (Vec<Range<u64>>, TimeDependencies)>,
-    /// The pending moves when their parked receipts were last read, and whether one of those uses holds.
-    parked_dependency: RefCell<(Vec<(MoveId, u64)>, bool)>,
+    /// The pending moves when their parked receipts were last read, and the dependencies of those.
+    parked_dependency: RefCell<(Vec<(MoveId, u64)>, TimeDependencies)>,
 }
 
 impl HoldGuard {
@@ -191,13 +198,43 @@ impl HoldGuard {
     }
 
     /// Takes the state before and after each commit. `downtime_ms` is the result of `Consensus::find_downtime`.
-    pub fn observe_moves(&mut self, executor: &Executor, downtime_ms: Option<Range<u64>>) {
-        let Some(downtime_ms) = downtime_ms else { return self.arrived_hold_ends_ms.clear() };
+    pub fn observe_state(&mut self, executor: &Executor, downtime_ms: Option<Range<u64>>) {
+        let Some(downtime_ms) = downtime_ms else {
+            self.arrived_hold_ends_ms.clear();
+            self.earlier_hold_ends_ms.clear();
+            return;
+        };
         let awaited_buckets = self.list_awaited_buckets(&downtime_ms, executor);
         for bucket in self.awaited_buckets.difference(&awaited_buckets) {
             self.arrived_hold_ends_ms.extend(allow_blocking_reads(|| executor.list_hold_ends_ms(*bucket)));
         }
         self.awaited_buckets = awaited_buckets;
+
+        if let Some(height) = self.guarded_height.take()
+            && self.has_ended(&downtime_ms)
+        {
+            let ends_ms: BTreeSet<u64> =
+                allow_blocking_reads(|| executor.iter_hold_ends_ms(height).collect());
+            // If the item has passed long after a hold's end, the committee does not share this wall clock.
+            let is_contradicted = ends_ms
+                .first()
+                .is_some_and(|end_ms| end_ms.saturating_add(STOP_TIME_MARGIN_MS) < downtime_ms.end);
+            self.earlier_hold_ends_ms = if is_contradicted { BTreeSet::new() } else { ends_ms };
+        }
+        if self.has_retained_end_within(&downtime_ms, executor) {
+            // Reads now omit later holds too, so those must not return when ledger time passes that end.
+            self.item_time_ms = 0;
+        }
+        if !self.has_ended(&downtime_ms) {
+            self.guarded_height = Some(executor.get_height());
+        }
+    }
+
+    fn has_retained_end_within(&self, downtime_ms: &Range<u64>, executor: &Executor) -> bool {
+        let min_time_ms = executor.get_header().ledger_time_ms.saturating_add(1);
+        [&self.arrived_hold_ends_ms, &self.earlier_hold_ends_ms].iter().any(|ends_ms| {
+            ends_ms.range(min_time_ms..).next().is_some_and(|end_ms| *end_ms <= downtime_ms.end)
+        })
     }
 
     /// Takes the items of an executed commit.
@@ -226,28 +263,28 @@ impl HoldGuard {
 
     /// Returns whether a guarded hold ends within `downtime_ms`.
     pub fn is_active(&self, downtime_ms: &Range<u64>, executor: &Executor) -> bool {
-        let pending_times_ms = executor.get_header().ledger_time_ms.saturating_add(1)..;
-        let arrived_end_ms = self.arrived_hold_ends_ms.range(pending_times_ms).next();
         // Only the first call after a start, or after the arrival of a bucket, reads the disk.
-        arrived_end_ms.is_some_and(|end_ms| *end_ms <= downtime_ms.end)
+        self.has_retained_end_within(downtime_ms, executor)
             || !self.has_ended(downtime_ms)
                 && allow_blocking_reads(|| executor.has_hold_end_by(downtime_ms.end))
     }
 
-    /// Returns whether a parked receipt uses holds. It reads the disk if their number has changed.
-    pub fn has_parked_dependency(&self, executor: &Executor) -> bool {
-        let (moves, uses_holds) = &mut *self.parked_dependency.borrow_mut();
-        if !executor.iter_pending_moves().eq(moves.iter().copied()) {
-            let mut dependencies = TimeDependencies::default();
-            *moves = executor.iter_pending_moves().collect();
-            *uses_holds = allow_blocking_reads(|| {
-                executor.iter_parked_receipts().any(|receipt| {
-                    dependencies.add_message(ChannelMessage::Receipt(receipt));
-                    dependencies.uses_holds
-                })
-            });
+    /// Returns the moves of `awaited_buckets` with a parked receipt that uses holds. It reads the disk if the number of parked receipts has changed.
+    pub fn list_blocked_handoffs(
+        &self,
+        awaited_buckets: &BTreeSet<BucketId>,
+        executor: &Executor,
+    ) -> BTreeSet<MoveId> {
+        let (moves, dependencies) = &mut *self.parked_dependency.borrow_mut();
+        if !awaited_buckets.is_empty() && !executor.iter_pending_moves().eq(moves.iter().copied()) {
+            (*moves, *dependencies) = (executor.iter_pending_moves().collect(), TimeDependencies::default());
+            let messages = executor.iter_parked_receipts().map(ChannelMessage::Receipt);
+            allow_blocking_reads(|| messages.for_each(|message| dependencies.add_message(message)));
         }
-        *uses_holds
+        let is_blocked =
+            |bucket| awaited_buckets.contains(&bucket) && dependencies.hold_buckets.contains(&bucket);
+        let moves = executor.iter_pending_moves().zip(executor.iter_awaited_buckets());
+        moves.filter_map(|((id, _), bucket)| is_blocked(bucket).then_some(id)).collect()
     }
 
     /// Returns the buckets that are moving to this shard, by a move from before its end.

@@ -84,8 +84,13 @@ impl Executor {
 
     /// Returns whether a hold ends after ledger time and by `time_ms`. It may read the store.
     pub fn has_hold_end_by(&self, time_ms: u64) -> bool {
-        let next_end_ms = self.block.hold_ends.find_next_ms(&self.state, self.get_header().ledger_time_ms);
-        next_end_ms.is_some_and(|end_ms| end_ms <= time_ms)
+        self.iter_hold_ends_ms(self.get_height()).next().is_some_and(|end_ms| end_ms <= time_ms)
+    }
+
+    /// Returns the ascending ends of the pending holds that existed at `height`. If it was not called at that height, or a
+    /// bucket has arrived since, it includes later holds. It may read the store.
+    pub fn iter_hold_ends_ms(&self, height: Height) -> impl Iterator<Item = u64> {
+        self.block.hold_ends.iter_times_ms(&self.state, self.get_header().ledger_time_ms, height)
     }
 
     /// Returns the ends of the pending holds in `bucket`, or none if it is not active. It may read the store.

@@ -5,7 +5,7 @@ use mojave_execution::{ChannelMessage, parse_segment};
 use mojave_simulator::{Counter, Fault, get_account_id};
 use mojave_types::{
     Amount, Answer, ClientMessage, EventId, Operation, Query, RejectCode, SeatChoice, ShardEvent, ShardId,
-    SignedRequest, Status,
+    SignedRequest, Status, TicketId,
 };
 use mojave_validator::PeerMessage;
 
@@ -189,6 +189,11 @@ fn stop_during_handoff(script: &mut Script, operation: Operation) -> Result<Sign
     Ok(request)
 }
 
+fn start_destination(script: &mut Script) -> TestResult {
+    script.restart(8..12)?;
+    script.run_until("readiness", |world| (8..12).all(|node| world.is_ready(node)))
+}
+
 /// Submits `request` to shard 2 once, and returns whether it has executed 5 s later.
 fn execute_on_destination(script: &mut Script, request: &SignedRequest) -> Result<bool, String> {
     script.send_raw(0, get_validator_id(2, 0), &ClientMessage::Submit(request.clone()));
@@ -220,11 +225,21 @@ fn build_purchase() -> Operation {
 }
 
 #[test]
+fn local_ticket_transfer_does_not_await_the_handoff_of_its_recipient() -> TestResult {
+    let mut script = Script::start_quiet(3)?;
+    let ticket = TicketId { event: EventId { issuer: get_account_id(2), number: 77 }, seat: 1 };
+    let transfer =
+        stop_during_handoff(&mut script, Operation::TransferTicket { ticket, to: get_account_id(1) })?;
+    start_destination(&mut script)?;
+    assert!(execute_on_destination(&mut script, &transfer)?);
+    Ok(())
+}
+
+#[test]
 fn local_purchase_awaits_the_handoff_of_its_seller() -> TestResult {
     let mut script = Script::start_quiet(3)?;
     let purchase = stop_during_handoff(&mut script, build_purchase())?;
-    script.restart(8..12)?;
-    script.run_until("readiness", |world| (8..12).all(|node| world.is_ready(node)))?;
+    start_destination(&mut script)?;
     assert!(!execute_on_destination(&mut script, &purchase)?, "the purchase could follow the handoff");
     script.restart(0..8)?;
     assert_eq!(
@@ -239,8 +254,7 @@ fn restart_destination_with_fast_clocks(script: &mut Script) -> TestResult {
     (8..12).try_for_each(|node| script.inject_fault(Fault::SetClockLead(node, 30 * MINUTE)))?;
     script.run_for(15 * SECOND)?;
     script.set_filter(|_, _, _| true);
-    script.restart(8..12)?;
-    script.run_until("readiness", |world| (8..12).all(|node| world.is_ready(node)))?;
+    start_destination(script)?;
     script.transfer(2, 5, 1)?;
     Ok(())
 }
@@ -288,6 +302,65 @@ fn parked_purchase_does_not_block_its_handoff_after_a_start_with_fast_clocks() {
     let mut script = restart_with_parked_purchase().unwrap();
     script.run_for(30 * SECOND).unwrap();
     assert_eq!(script.get_count(Counter::Moves), 1, "the handoff waits");
+}
+
+#[test]
+fn parked_purchase_does_not_block_the_handoff_of_another_bucket() -> TestResult {
+    let mut script = restart_with_parked_purchase()?;
+    script.start_move(3, 0, 2);
+    script.run_for(30 * SECOND)?;
+    assert_eq!(script.get_count(Counter::Moves), 1);
+    Ok(())
+}
+
+/// See journal/local-purchase-met-arriving-hold.md.
+#[test]
+#[should_panic(expected = "the purchase is refused")]
+fn purchase_is_admitted_during_a_move_after_a_start_with_fast_clocks() {
+    let mut script = Script::start_quiet(3).unwrap();
+    withhold_handoff(&mut script).unwrap();
+    (4..8).try_for_each(|node| script.inject_fault(Fault::Crash(node))).unwrap();
+    restart_destination_with_fast_clocks(&mut script).unwrap();
+    let purchase = script.sign(2, build_purchase());
+    assert!(execute_on_destination(&mut script, &purchase).unwrap(), "the purchase is refused");
+}
+
+#[test]
+fn hold_that_ends_after_a_request_from_during_the_stop_is_omitted() -> TestResult {
+    let mut script = Script::start_quiet(1)?;
+    let until = script.get_time() + 31 * MINUTE;
+    hold_funds(&mut script, until)?;
+    (0..4).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
+    script.run_for(MINUTE)?;
+    let request = script.sign(2, Operation::CancelEvent { event_number: 77 });
+    stop_shard_for(&mut script, 29 * MINUTE)?;
+    script.submit(request.clone());
+    script.wait_for_outcome(request.request.key)?;
+    assert_eq!(read_held_amount(&mut script)?, 7);
+    script.run_for(2 * MINUTE)?;
+    assert_eq!(read_held_amount(&mut script)?, 0);
+    Ok(())
+}
+
+#[test]
+fn validator_that_alone_starts_with_a_fast_clock_admits_what_its_peers_order() -> TestResult {
+    let mut script = Script::start_quiet(3)?;
+    let until_ms = (script.get_time() + 10 * MINUTE) / 1000;
+    let sign_hold = |script: &mut Script| {
+        script.sign(2, Operation::HoldFunds { to: get_account_id(0), amount: 7, until_ms })
+    };
+    let hold = sign_hold(&mut script);
+    script.settle(&hold)?;
+    script.inject_fault(Fault::SetClockLead(8, 30 * MINUTE))?;
+    start_destination(&mut script)?;
+    script.run_for(15 * SECOND)?;
+    let hold = sign_hold(&mut script);
+    assert!(!execute_on_destination(&mut script, &hold)?);
+    script.settle(&hold)?;
+    script.run_for(SECOND)?;
+    let hold = sign_hold(&mut script);
+    assert!(execute_on_destination(&mut script, &hold)?);
+    Ok(())
 }
 
 /// Moves bucket 1 from shard 1 to shard 2, which does not receive the handoff.

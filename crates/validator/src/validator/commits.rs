@@ -82,7 +82,7 @@ impl Validator {
         let is_replaying = !self.readiness.is_ready;
         let is_stalled = self.certification_stall.is_stalled_at(self.pipeline.chain.get_height());
         self.roll_back_if_refuted(now);
-        self.observe_guarded_moves(now);
+        self.update_hold_guard(now);
         while self.pipeline.can_execute(&self.sync, is_stalled)
             && (self.pipeline.has_commit() || self.pull_commit(now))
             && let Some(batches) = self.pipeline.execute_commit(is_replaying, &mut self.outbox, now)
@@ -90,7 +90,7 @@ impl Validator {
             self.relay.observe_executed(batches.iter().flat_map(|items| items.iter()));
             let time_ms = self.pipeline.executor().get_header().ledger_time_ms;
             self.hold_guard.observe_commit(&batches, time_ms, self.consensus.find_downtime(now));
-            self.observe_guarded_moves(now);
+            self.update_hold_guard(now);
             self.follow_execution(now);
         }
         if self.pipeline.can_execute(&self.sync, is_stalled)
@@ -102,14 +102,14 @@ impl Validator {
         {
             self.relay.observe_executed(batches.iter().flat_map(|items| items.iter()));
             self.hold_guard.observe_commit(batches, time_ms, self.consensus.find_downtime(now));
-            self.observe_guarded_moves(now);
+            self.update_hold_guard(now);
         }
         self.roll_back_if_refuted(now);
     }
 
-    fn observe_guarded_moves(&mut self, now: Micros) {
+    fn update_hold_guard(&mut self, now: Micros) {
         if self.can_read_state() {
-            self.hold_guard.observe_moves(self.pipeline.executor(), self.consensus.find_downtime(now));
+            self.hold_guard.observe_state(self.pipeline.executor(), self.consensus.find_downtime(now));
         }
     }
 

@@ -368,8 +368,11 @@ impl Validator {
         UnconfirmedExpiries {
             times_ms: self.consensus.get_remaining_downtime(now),
             hold_time_ms: self.find_unconfirmed_hold_time_ms(now),
-            blocks_handoffs: !awaited_buckets.is_empty()
-                && (!self.can_read_state() || self.hold_guard.has_parked_dependency(executor)),
+            // Without a readable state, `hold_time_ms` blocks every handoff.
+            blocked_handoff_ids: match self.can_read_state() {
+                true => self.hold_guard.list_blocked_handoffs(&awaited_buckets, executor),
+                false => Default::default(),
+            },
             awaited_buckets,
         }
     }
