@@ -257,15 +257,27 @@ fn build_order_and_hold(seller_number: u8) -> [Operation; 2] {
 
 #[test]
 fn queues_of_hot_sellers_delay_no_order_or_hold_for_another_seller() {
+    assert_other_seller_is_not_queued(3);
+}
+
+/// The bug is open: `journal/hot-seller-filled-gateway-window.md`.
+#[test]
+#[should_panic(expected = "another seller's request is queued")]
+fn queue_of_a_fourth_hot_seller_delays_no_order_or_hold_for_another_seller() {
+    assert_other_seller_is_not_queued(4);
+}
+
+fn assert_other_seller_is_not_queued(hot_seller_count: u8) {
     let admission = create_admission();
     let mut crowd = Vec::new();
-    for operation in (0..3).flat_map(build_order_and_hold) {
+    for operation in (0..hot_seller_count).flat_map(build_order_and_hold) {
         crowd.extend((0..=FIRST_QUEUED_INDEX).map(|_| request_permit(&admission, 0, 0, operation.clone())));
         assert!(crowd.last().unwrap().is_queued());
     }
-    for operation in build_order_and_hold(3) {
+    for operation in build_order_and_hold(hot_seller_count) {
         let permit = request_permit(&admission, 0, 0, operation);
-        assert!(permit.has_window() && !permit.is_queued());
+        assert!(permit.has_window());
+        assert!(!permit.is_queued(), "another seller's request is queued");
     }
 }
 
