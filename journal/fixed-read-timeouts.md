@@ -11,6 +11,6 @@
 
 **Fix.** The gateway allows four times the latency of its periodic header reads, if that is longer. A command whose wait has expired waits again, for 15 measured round trips.
 
-**Cost.** Under such a delay, a stopped shard delays these calls by as much more.
+**Cost.** Under such a delay, a call that needs a stopped shard fails that much later. At first, a slow shard also [delayed other calls](slow-shard-delayed-other-statements.md).
 
 The other fixed timeouts decide only `/ready`, or lie between a caller and its gateway.

@@ -8,9 +8,9 @@ use mojave_indexer::IndexReader;
 use mojave_monitor::{Report, build_routes};
 
 use crate::access::Authentication;
-use crate::services::Services;
+use crate::services::{LAG_REPORT_TIMEOUT, Services};
 
-/// A probe must get its answer even while the database hangs or quorum reads are slow.
+/// A probe must get its answer even while the database hangs.
 const DATABASE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What the process is for.
@@ -35,7 +35,7 @@ async fn report_index(services: &Services, report: &mut Report) -> Option<String
     let Ok(Ok(status)) = status else {
         return Some("the index database does not answer, or has a broken chain".to_owned());
     };
-    let lags = services.monitor.measure_lags(&status.shards, Duration::MAX).await;
+    let lags = services.monitor.measure_lags(&status.shards, Duration::MAX, Duration::ZERO).await;
     for (index, (shard, lag)) in status.shards.iter().zip(lags).enumerate() {
         let labels = vec![("shard", index.to_string())];
         report.set_gauge(
@@ -57,12 +57,8 @@ async fn report_index(services: &Services, report: &mut Report) -> Option<String
         vec![],
         status.gaps.len() as f64,
     );
-    match tokio::time::timeout(DATABASE_TIMEOUT, services.require_current_index(&status.shards)).await {
-        Ok(result) => result.err().map(|error| error.into_message()),
-        Err(_) => {
-            Some(format!("the index may be behind, since a quorum read took over {DATABASE_TIMEOUT:?}"))
-        }
-    }
+    let result = services.require_current_index_within(&status.shards, LAG_REPORT_TIMEOUT).await;
+    result.err().map(|error| error.into_message())
 }
 
 async fn build_report(services: Arc<Services>, role: Role, authentication: Authentication) -> Report {

@@ -1,5 +1,6 @@
 //! The clients, the index and the monitor that the routes use.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -8,14 +9,14 @@ use axum::Json;
 use mojave_client::Client;
 use mojave_indexer::{IndexError, IndexReader, ShardProgress};
 use mojave_monitor::ServiceStatus;
-use mojave_types::{AccountId, Answer, Query};
+use mojave_types::{AccountId, Answer, Query, ShardId};
 use tokio::sync::Semaphore;
 
 use crate::access::CallerId;
 use crate::admission::Admission;
 use crate::error::{ApiError, Code};
 use crate::long_polls::LongPolls;
-use crate::overview::Monitor;
+use crate::overview::{Freshness, Monitor};
 use crate::page_reads::LightPageReads;
 
 /// Requests that need no slot in a window have clients of their own, since a client's backlog and a validator's limits
@@ -28,6 +29,8 @@ pub const BUSY_CLIENT_COUNT: usize = 4;
 const MAX_INDEX_QUERIES: usize = 16;
 /// How often a waiting call checks the database, which another process may write.
 pub const INDEX_POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// How long a call that only reports the index's lag waits for quorum reads. It then reports the samples' bound.
+pub const LAG_REPORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub type State = axum::extract::State<Arc<Services>>;
 pub type ApiResult<T> = Result<Json<T>, ApiError>;
@@ -125,18 +128,35 @@ impl Services {
     }
 
     /// Returns an upper bound of the age of the oldest block that an index at `shards` lacks, and its shard. See
-    /// [`Monitor::measure_lags`] for `tolerance`.
+    /// [`Monitor::measure_lags`] for `tolerance` and `max_wait`.
     pub async fn measure_index_lag(
         &self,
         shards: &[ShardProgress],
         tolerance: Duration,
+        max_wait: Duration,
     ) -> (Duration, usize) {
-        self.monitor.measure_lags(shards, tolerance).await.into_iter().zip(0..).max().unwrap_or_default()
+        let lags = self.monitor.measure_lags(shards, tolerance, max_wait).await;
+        lags.into_iter().zip(0..).max().unwrap_or_default()
+    }
+
+    pub async fn list_freshness(&self, shards: &[ShardProgress]) -> Vec<Freshness> {
+        self.monitor.list_freshness(shards, self.max_index_lag).await
     }
 
     pub async fn require_current_index(&self, shards: &[ShardProgress]) -> Result<(), ApiError> {
+        self.require_current_index_within(shards, Duration::MAX).await
+    }
+
+    pub async fn require_current_index_within(
+        &self,
+        shards: &[ShardProgress],
+        max_wait: Duration,
+    ) -> Result<(), ApiError> {
         let limit = self.max_index_lag;
-        let (lag, shard) = self.measure_index_lag(shards, limit).await;
+        // If one shard is outdated, no read of another changes the result.
+        let is_outdated = self.list_freshness(shards).await.contains(&Freshness::Outdated);
+        let max_wait = if is_outdated { Duration::ZERO } else { max_wait };
+        let (lag, shard) = self.measure_index_lag(shards, limit, max_wait).await;
         if lag <= limit {
             return Ok(());
         }
@@ -147,17 +167,50 @@ impl Services {
         Err(ApiError::new(Code::Unavailable, message))
     }
 
+    /// Succeeds as soon as an index at `shards` proves current, or the index has every entry on `account`. In the
+    /// second case it returns true, and the caller must repeat its query.
+    pub async fn require_account_entries(
+        &self,
+        account: AccountId,
+        shards: &[ShardProgress],
+    ) -> Result<bool, ApiError> {
+        let mut index_check = pin!(self.require_current_index(shards));
+        let mut account_check = pin!(self.wait_for_account_entries(account, shards));
+        tokio::select! {
+            biased;
+            result = &mut index_check => match result {
+                Err(_) if account_check.await => Ok(true),
+                result => result.map(|()| false),
+            },
+            has_entries = &mut account_check => match has_entries {
+                true => Ok(true),
+                false => index_check.await.map(|()| false),
+            },
+        }
+    }
+
     /// Waits until the index has every entry on `account`, which depends only on the shard that owns it. Returns
-    /// false if that shard is behind too.
-    pub async fn wait_for_account_entries(&self, account: AccountId, shards: &[ShardProgress]) -> bool {
-        let lags = self.monitor.measure_lags(shards, self.max_index_lag).await;
-        let read_timeout = self.monitor.get_read_timeout();
+    /// false if the index is outdated for that shard.
+    async fn wait_for_account_entries(&self, account: AccountId, shards: &[ShardProgress]) -> bool {
+        let freshness = self.list_freshness(shards).await;
+        let may_be_current =
+            |shard: &ShardId| freshness.get(shard.index()).is_some_and(|value| *value != Freshness::Outdated);
+        // The read may follow a move to any shard, but a slow shard must not prolong the wait for a stopped owner.
+        let timeouts = self
+            .client
+            .network()
+            .shards()
+            .filter(may_be_current)
+            .map(|shard| self.monitor.get_read_timeout(shard));
+        let Some(max_timeout) = timeouts.max() else { return false };
+        let outdated_owner =
+            self.monitor.get_topology().find_owner(account).filter(|owner| !may_be_current(owner));
+        let read_timeout = outdated_owner.map_or(max_timeout, |owner| self.monitor.get_read_timeout(owner));
         let wait = async {
-            lags.iter().find(|lag| **lag <= self.max_index_lag)?;
             let read = self.client.read(Query::Account(account));
             let read = tokio::time::timeout(read_timeout, read).await.ok()?.ok()?;
-            lags.get(read.shard.index()).filter(|lag| **lag <= self.max_index_lag)?;
-            while self.query_index(IndexReader::get_status).await.ok()?.shards[read.shard.index()].height
+            let owner = Some(read.shard).filter(may_be_current)?;
+            while self.query_index(IndexReader::get_status).await.ok()?.shards[owner.index()].height
                 < read.height
             {
                 tokio::time::sleep(INDEX_POLL_INTERVAL).await;

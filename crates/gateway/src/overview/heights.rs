@@ -22,6 +22,17 @@ struct Observation {
     is_ahead_of_clock: bool,
 }
 
+/// What the samples show about an index's lag behind one shard.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Freshness {
+    /// The lag is within the tolerance.
+    Current,
+    /// Its bound exceeds the tolerance, but a new quorum read may show that no block is missing.
+    Unconfirmed,
+    /// Its bound exceeds the tolerance, and a block is missing or no quorum answers.
+    Outdated,
+}
+
 #[derive(Default)]
 pub struct HeightHistory {
     /// Ascending heights.
@@ -85,8 +96,18 @@ impl HeightHistory {
             .unwrap_or_default()
     }
 
+    pub fn classify_index(&self, indexed: &ShardProgress, tolerance: Duration) -> Freshness {
+        if self.measure_lag(indexed) <= tolerance {
+            Freshness::Current
+        } else if self.may_be_newest(indexed.height) {
+            Freshness::Unconfirmed
+        } else {
+            Freshness::Outdated
+        }
+    }
+
     /// Returns whether a quorum answers and has shown no block above `height`.
-    pub fn may_be_newest(&self, height: Height) -> bool {
+    fn may_be_newest(&self, height: Height) -> bool {
         self.has_quorum() && self.observations.back().is_some_and(|newest| newest.height <= height)
     }
 

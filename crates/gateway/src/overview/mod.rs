@@ -16,19 +16,21 @@ mod topology;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use mojave_client::Client;
 use mojave_indexer::ShardProgress;
 use mojave_types::{Answer, CONTROL_SHARD, Ownership, Query, ShardId, ValidatorId};
 use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::timeout;
 use utoipa::ToSchema;
 
 use self::connection_error::ConnectionError;
 use self::conservation::Conservation;
 use self::control::{ControlOverview, PlanLoads};
 use self::false_replies::FalseReplies;
+pub use self::heights::Freshness;
 use self::leads::Leads;
 use self::move_log::MoveLog;
 use self::probe::SAMPLE_INTERVAL;
@@ -115,8 +117,8 @@ impl Monitor {
         topology.record_sample(sample);
     }
 
-    pub fn get_read_timeout(&self) -> Duration {
-        self.sampler.get_read_timeout()
+    pub fn get_read_timeout(&self, shard: ShardId) -> Duration {
+        self.sampler.get_read_timeout(shard)
     }
 
     pub fn get_topology(&self) -> Topology {
@@ -147,34 +149,39 @@ impl Monitor {
         self.lock_history().timelines.iter().map(|timeline| timeline.heights.has_quorum()).collect()
     }
 
+    /// Classifies an index at `shards` for each shard. It waits only for the gateway's first sample.
+    pub async fn list_freshness(&self, shards: &[ShardProgress], tolerance: Duration) -> Vec<Freshness> {
+        self.first_sample.wait().await;
+        let classify_index =
+            |(timeline, indexed): (&ShardTimeline, _)| timeline.heights.classify_index(indexed, tolerance);
+        self.lock_history().timelines.iter().zip(shards).map(classify_index).collect()
+    }
+
     /// Returns for each shard how outdated an index at `shards` can be. It waits for the gateway's first sample.
     ///
     /// The samples give a bound that includes their own age. If that exceeds `tolerance` and the index may be current,
-    /// a new quorum read decides whether it is.
-    pub async fn measure_lags(&self, shards: &[ShardProgress], tolerance: Duration) -> Vec<Duration> {
-        self.first_sample.wait().await;
-        let start_read = |((shard, timeline), indexed): ((_, &ShardTimeline), &ShardProgress)| {
-            let heights = &timeline.heights;
-            let is_needed = heights.measure_lag(indexed) > tolerance && heights.may_be_newest(indexed.height);
-            is_needed.then(|| self.client.read_shard(shard, Query::Header))
-        };
-        let reads: Vec<_> = self
-            .client
-            .network()
-            .shards()
-            .zip(&self.lock_history().timelines)
-            .zip(shards)
-            .map(start_read)
-            .collect();
-        let (deadline, mut are_current) = (Instant::now() + self.get_read_timeout(), Vec::new());
-        for (read, indexed) in reads.into_iter().zip(shards) {
-            are_current.push(match read {
-                Some(read) => {
-                    matches!(timeout_at(deadline, read).await, Ok(Ok(read)) if read.height <= indexed.height)
+    /// a new quorum read decides whether it is, unless it takes longer than `max_wait`.
+    pub async fn measure_lags(
+        &self,
+        shards: &[ShardProgress],
+        tolerance: Duration,
+        max_wait: Duration,
+    ) -> Vec<Duration> {
+        let freshness = self.list_freshness(shards, tolerance).await;
+        let heights: Vec<_> = shards.iter().map(|indexed| indexed.height).collect();
+        let reads = self.client.network().shards().zip(heights).zip(freshness).map(
+            |((shard, height), freshness)| async move {
+                if freshness != Freshness::Unconfirmed || max_wait.is_zero() {
+                    return false;
                 }
-                None => false,
-            });
-        }
+                let read = timeout(
+                    max_wait.min(self.get_read_timeout(shard)),
+                    self.client.read_shard(shard, Query::Header),
+                );
+                matches!(read.await, Ok(Ok(read)) if read.height <= height)
+            },
+        );
+        let are_current = join_all(reads).await;
         let measure_lag = |((timeline, indexed), is_current): ((&ShardTimeline, _), bool)| {
             if is_current { Duration::ZERO } else { timeline.heights.measure_lag(indexed) }
         };

@@ -123,9 +123,9 @@ impl Sampler {
         Self { started_at: Instant::now(), control, shards }
     }
 
-    /// Returns the timeout of a quorum read. It follows the latency of the slowest shard that answers.
-    pub fn get_read_timeout(&self) -> Duration {
-        self.shards.iter().map(|shard| shard.header.get_overdue_time()).max().unwrap_or_default()
+    /// Returns the timeout of a quorum read of `shard`, which follows its latency.
+    pub fn get_read_timeout(&self, shard: ShardId) -> Duration {
+        self.shards.get(shard.index()).map(|probes| probes.header.get_overdue_time()).unwrap_or_default()
     }
 
     /// Waits only in the gateway's first seconds, so that a pending first reply does not look like an outage.

@@ -15,7 +15,7 @@ const READS_PER_LATENCY_LIMIT: u32 = 10;
 /// The base latency follows a longer route by this factor per sample, which is too slow to follow an overload.
 const BASE_DRIFT_FACTOR: f64 = 1.02;
 
-/// It may be outdated, which affects only the order in which requests are sent.
+/// It may be outdated, which affects only timeouts and the order in which requests are sent.
 #[derive(Clone, Default)]
 pub struct Topology {
     ownership: Option<Arc<Ownership>>,
@@ -53,9 +53,13 @@ impl Topology {
         MIN_LATENCY_LIMIT.max(self.base_latency.unwrap_or_default() * READS_PER_LATENCY_LIMIT)
     }
 
+    pub fn find_owner(&self, account: AccountId) -> Option<ShardId> {
+        self.ownership.as_ref()?.owners.get(account.bucket().index()).copied()
+    }
+
     pub fn find_route(&self, request: &Request) -> Route {
         let find_end = |account: AccountId| {
-            let owner = *self.ownership.as_ref()?.owners.get(account.bucket().index())?;
+            let owner = self.find_owner(account)?;
             Some(RouteEnd { owner, handoff_source: self.handoff_sources.get(&account.bucket()).copied() })
         };
         let source = find_end(request.key.account).unwrap_or(RouteEnd::new(CONTROL_SHARD));

@@ -12,6 +12,7 @@ use super::tickets::EventId;
 use crate::access::CallerId;
 use crate::error::{ApiError, Code, ErrorResponses};
 use crate::extract::{Path, Query};
+use crate::overview::Freshness;
 use crate::services::{ApiResult, INDEX_POLL_INTERVAL, State};
 use crate::text::{AccountId, Decimal, LedgerTimeMs};
 
@@ -84,9 +85,7 @@ pub async fn get_past_balance(
     };
     // The index must be as new as that read, which has the balance of an account without entries.
     while shards[read.shard.index()].height < read.height {
-        if services.require_current_index(&shards).await.is_err()
-            && !services.wait_for_account_entries(id, &shards).await
-        {
+        if services.list_freshness(&shards).await[read.shard.index()] == Freshness::Outdated {
             return Err(ApiError::new(
                 Code::Unavailable,
                 format!("the index is behind the shard of account {id}"),

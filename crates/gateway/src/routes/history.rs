@@ -16,7 +16,8 @@ use super::tickets::{TicketId, TicketPath};
 use crate::access::CallerId;
 use crate::error::{ApiError, Code, ErrorResponses};
 use crate::extract::{Path, Query};
-use crate::services::{ApiResult, State};
+use crate::overview::Freshness;
+use crate::services::{ApiResult, LAG_REPORT_TIMEOUT, State};
 use crate::text::{AccountId, Decimal, OpaqueCursor, PageLimit, RequestId};
 
 type TextCursor = OpaqueCursor<Cursor>;
@@ -219,10 +220,7 @@ pub async fn get_statement(
     let read_page =
         || services.query_index(move |index| index.list_statement(account.0, range, cursor, limit));
     let mut page = read_page().await?;
-    if let Err(error) = services.require_current_index(&page.shards).await {
-        if !services.wait_for_account_entries(account.0, &page.shards).await {
-            return Err(error);
-        }
+    if services.require_account_entries(account.0, &page.shards).await? {
         page = read_page().await?;
     }
     Ok(Json(page.into()))
@@ -276,27 +274,33 @@ pub async fn wait_for_changes(
                 None => index.list_changes(cursor, limit),
             })
             .await?;
-        // A lag is the inner error: it concerns only empty pages, so it must not end other calls.
-        Ok::<_, ApiError>(match page.entries.is_empty() {
-            true => services.require_current_index(&page.shards).await.map(|()| page),
-            false => Ok(page),
-        })
+        // A lag concerns only empty pages.
+        let freshness = match page.entries.is_empty() {
+            true => services.list_freshness(&page.shards).await.into_iter().max(),
+            false => None,
+        };
+        Ok::<_, ApiError>((page, freshness.unwrap_or(Freshness::Current)))
     };
-    if duration.is_zero() {
-        return Ok(Json(read_page().await??.into()));
+    let (page, freshness) = if duration.is_zero() {
+        read_page().await?
+    } else {
+        let light_slot = services.light_long_polls.try_acquire_slot(caller);
+        services.long_polls[usize::from(light_slot.is_none())]
+            .repeat_query(
+                Instant::now() + duration,
+                read_page,
+                |(page, freshness)| page.entries.is_empty() && *freshness != Freshness::Outdated,
+                ApiError::is_unavailable,
+            )
+            .await?
+            .ok_or_else(|| {
+                ApiError::new(Code::Unavailable, "the index has no connection left for calls with wait_ms")
+            })?
+    };
+    // Only the last page awaits quorum reads, so a slow shard neither holds a slot nor delays new entries.
+    if freshness != Freshness::Current {
+        services.require_current_index(&page.shards).await?;
     }
-    let light_slot = services.light_long_polls.try_acquire_slot(caller);
-    let page = services.long_polls[usize::from(light_slot.is_none())]
-        .repeat_query(
-            Instant::now() + duration,
-            read_page,
-            |page| page.as_ref().is_ok_and(|page| page.entries.is_empty()),
-            ApiError::is_unavailable,
-        )
-        .await?
-        .ok_or_else(|| {
-            ApiError::new(Code::Unavailable, "the index has no connection left for calls with wait_ms")
-        })??;
     Ok(Json(page.into()))
 }
 
@@ -346,6 +350,10 @@ pub async fn get_index_status(services: State) -> ApiResult<IndexStatus> {
         end_cursor: OpaqueCursor(status.end_cursor),
         shards: shards.collect(),
         gaps: gaps.collect(),
-        lag_ms: services.measure_index_lag(&status.shards, Duration::ZERO).await.0.as_millis() as u64,
+        lag_ms: services
+            .measure_index_lag(&status.shards, Duration::ZERO, LAG_REPORT_TIMEOUT)
+            .await
+            .0
+            .as_millis() as u64,
     }))
 }

@@ -1,6 +1,6 @@
 //! History from an index that trails the ledger, on a gateway that has just started.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
 
 use mojave_client::{ClientConfig, ClientError};
@@ -10,7 +10,7 @@ use mojave_types::*;
 use tempfile::TempDir;
 
 use crate::fixture::{Fixture, wait_until};
-use crate::mock_committee::{start_committee, start_first_committee};
+use crate::mock_committee::{ShardState, start_committee, start_committees, start_first_committee};
 
 const MINUTE_MS: u64 = 60_000;
 
@@ -203,4 +203,54 @@ fn current_index_of_an_idle_ledger_is_served_if_reads_take_3_s() {
     state.lock().unwrap().read_delay = Duration::from_secs(3);
     let (fixture, _directory) = start_gateway(network, 0, 1);
     wait_until(|| fixture.get_path("/v1/changes").status == 200);
+}
+
+/// The index is current, and reads of shard 1 take 12 s, which exceeds a call's timeout. Any further shards are stopped.
+pub fn start_gateway_with_slow_shard(
+    shard_count: u16,
+    max_lag_s: u64,
+) -> (Fixture, TempDir, Arc<Mutex<ShardState>>) {
+    let (network, state) = start_committees(shard_count, &[ShardId(0), ShardId(1)]);
+    state.lock().unwrap().header.height = Height(0);
+    state.lock().unwrap().slow_shard = Some((ShardId(1), Duration::from_secs(12)));
+    let (fixture, directory) = start_gateway(network, 0, max_lag_s);
+    wait_until(|| fixture.get_path("/v1/overview").body["shards"][1]["height"] == 0);
+    // The gateway's next sample records that quorum.
+    std::thread::sleep(Duration::from_secs(2));
+    (fixture, directory, state)
+}
+
+#[test]
+fn slow_shard_fails_no_call_that_does_not_need_it() {
+    let (fixture, _directory, _state) = start_gateway_with_slow_shard(2, 10);
+    let paths = [format!("/v1/accounts/{}/statement", AccountId([0; 16])), "/v1/index".to_owned()];
+    assert_eq!(paths.map(|path| fixture.get_path(&path).status), [200; 2]);
+}
+
+#[test]
+fn stopped_shard_is_reported_without_a_wait_for_a_slow_shard() {
+    let (fixture, _directory, _state) = start_gateway_with_slow_shard(3, 10);
+    let owners = Ownership::for_genesis(3).owners;
+    let mut accounts = (0..=u8::MAX).map(|byte| AccountId([byte; 16]));
+    let account = accounts.find(|account| owners[account.bucket().index()] == ShardId(2)).unwrap();
+    assert_eq!(list_statuses(&fixture, account), [503; 3]);
+}
+
+#[test]
+fn past_balance_does_not_await_another_shard() {
+    let (fixture, _directory, state) = start_gateway_with_slow_shard(2, 1);
+    state.lock().unwrap().account = Some(Account::new(7, fixture.network.genesis.accounts[0].key, None));
+    state.lock().unwrap().header.height = Height(2);
+    let response = fixture.get_path(&format!("/v1/accounts/{}/balance?time_ms=1", AccountId([0; 16])));
+    assert!(response.body.to_string().contains("behind the shard of account"), "{}", response.body);
+}
+
+#[test]
+fn long_polls_hold_no_slot_while_they_await_a_slow_shard() {
+    let (fixture, _directory, _state) = start_gateway_with_slow_shard(2, 10);
+    let poll_feed = || fixture.get_path("/v1/changes?wait_ms=1&timeout_ms=25000").status;
+    let statuses = std::thread::scope(|scope| {
+        [(); 40].map(|()| scope.spawn(poll_feed)).map(|thread| thread.join().unwrap())
+    });
+    assert_eq!(statuses, [200; 40]);
 }

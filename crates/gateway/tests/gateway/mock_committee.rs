@@ -25,6 +25,8 @@ pub struct ShardState {
     pub read_delay: Duration,
     /// The delay of all remaining replies.
     pub default_delay: Duration,
+    /// Replaces the delay of all reads of one shard.
+    pub slow_shard: Option<(ShardId, Duration)>,
     pub event: Option<mojave_types::Event>,
     /// It answers with another header.
     pub liar: Option<ValidatorIndex>,
@@ -37,7 +39,12 @@ pub struct ShardState {
 }
 
 impl ShardState {
-    fn get_delay(&self, reply: &ServerMessage) -> Duration {
+    fn get_delay(&self, shard: ShardId, reply: &ServerMessage) -> Duration {
+        if let (Some((slow_shard, delay)), ServerMessage::Answers { .. }) = (self.slow_shard, reply)
+            && slow_shard == shard
+        {
+            return delay;
+        }
         match reply {
             ServerMessage::Answers { answers, .. } if answers.contains(&Answer::Account(self.account)) => {
                 self.account_delay
@@ -156,6 +163,7 @@ pub fn start_committees(shard_count: u16, shards: &[ShardId]) -> (Arc<Network>, 
         account_delay: Duration::ZERO,
         read_delay: Duration::ZERO,
         default_delay: Duration::ZERO,
+        slow_shard: None,
         liar: None,
         is_saving: false,
         submitted_keys: BTreeSet::new(),
@@ -175,15 +183,16 @@ pub fn start_committees(shard_count: u16, shards: &[ShardId]) -> (Arc<Network>, 
         std::thread::spawn(move || {
             let mut replies = Vec::new();
             while weak_state.strong_count() > 0 {
-                let result = endpoint.poll(Some(Duration::from_millis(100)), &mut |event| {
-                    if let (Event::Frame { from, bytes }, Some(state)) = (event, weak_state.upgrade()) {
-                        let mut state = state.lock().unwrap();
-                        let reply = state.build_reply(&network, id, from, decode(bytes).unwrap());
-                        replies.extend(
-                            reply.map(|reply| (Instant::now() + state.get_delay(&reply), from, reply)),
-                        );
-                    }
-                });
+                let result =
+                    endpoint.poll(Some(Duration::from_millis(100)), &mut |event| {
+                        if let (Event::Frame { from, bytes }, Some(state)) = (event, weak_state.upgrade()) {
+                            let mut state = state.lock().unwrap();
+                            let reply = state.build_reply(&network, id, from, decode(bytes).unwrap());
+                            replies.extend(reply.map(|reply| {
+                                (Instant::now() + state.get_delay(id.shard, &reply), from, reply)
+                            }));
+                        }
+                    });
                 result.unwrap();
                 for (_, client, reply) in replies.extract_if(.., |(due_at, ..)| *due_at <= Instant::now()) {
                     endpoint.send(client, Lane::Data, &encode(&reply));

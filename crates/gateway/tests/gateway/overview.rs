@@ -8,7 +8,10 @@ use mojave_types::*;
 use serde_json::{Value as Json, json};
 
 use crate::fixture::{Fixture, wait_until};
+use crate::index_lag::start_gateway_with_slow_shard;
 use crate::mock_committee::{start_committee, start_first_committee};
+
+const YEAR_2100_MS: u64 = 4_102_444_800_000;
 
 fn wait_for_field(fixture: &Fixture, pointer: &str, expected: Json) -> Json {
     wait_until(|| fixture.get_path("/v1/overview").body.pointer(pointer) == Some(&expected));
@@ -55,14 +58,30 @@ fn inherited_time_is_served_if_reads_take_6_s() {
     assert_inherited_time_is_served(Duration::from_secs(6));
 }
 
+#[test]
+fn inherited_times_are_updated_beside_a_slow_and_a_stopped_shard() {
+    let (fixture, _directory, state) = start_gateway_with_slow_shard(3, 10);
+    let mut update_count = 0;
+    wait_until(|| {
+        let time_ms = YEAR_2100_MS + update_count * 86_400_000;
+        state.lock().unwrap().inherited_times = build_inherited_time(&fixture.network, time_ms);
+        if fixture.get_path("/v1/network").body["ledger_leads"][0]["time_ms"] == time_ms {
+            update_count += 1;
+        }
+        update_count == 5
+    });
+}
+
+fn build_inherited_time(network: &Network, time_ms: u64) -> Answer {
+    let header = BlockHeader { shard: ShardId(1), ledger_time_ms: time_ms + 1, ..Default::default() };
+    let certificate = Some(Box::new(testing::certify_header(network, header)));
+    Answer::InheritedTimes { times_ms: vec![(BucketId(0), time_ms)], certificate }
+}
+
 fn assert_inherited_time_is_served(read_delay: Duration) {
-    const YEAR_2100_MS: u64 = 4_102_444_800_000;
     let (network, state) = start_first_committee(2);
     state.lock().unwrap().read_delay = read_delay;
-    let header = BlockHeader { shard: ShardId(1), ledger_time_ms: YEAR_2100_MS + 1, ..Default::default() };
-    let certificate = Some(Box::new(testing::certify_header(&network, header)));
-    state.lock().unwrap().inherited_times =
-        Answer::InheritedTimes { times_ms: vec![(BucketId(0), YEAR_2100_MS)], certificate };
+    state.lock().unwrap().inherited_times = build_inherited_time(&network, YEAR_2100_MS);
     let fixture = Fixture::connect(network, ClientConfig::default(), GatewayConfig::default()).unwrap();
     let read_first_lead = || fixture.get_path("/v1/network").body["ledger_leads"][0].clone();
     wait_until(|| read_first_lead()["time_ms"] == YEAR_2100_MS);
