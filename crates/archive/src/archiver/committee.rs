@@ -17,7 +17,7 @@ use mojave_types::{
 
 use crate::segments::{Certificates, verify_blocks};
 
-/// The timeout doubles whenever no validator has sent a volume's pages.
+/// The timeout doubles whenever no validator has sent a volume's pages or an uncertified block.
 const MIN_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
 /// It must be shorter than the 30 s for which step 1 of `docs/restore.md` watches the log.
@@ -38,6 +38,8 @@ pub struct Committee {
     uncertified_signatures: BTreeMap<ValidatorId, Vec<UncertifiedSignature>>,
     /// Each member's last one, unverified.
     prepared_certificates: BTreeMap<ValidatorId, PreparedCertificate>,
+    /// Those that have sent `ArchiveReply::ReceivingFromPeers` since the last `log_receiving_members`.
+    receiving_members: BTreeSet<ValidatorId>,
     /// When each member's `ArchiveReply::ReceivingFromPeers` was last logged.
     receiving_logged_at: BTreeMap<ValidatorId, Instant>,
 }
@@ -78,8 +80,13 @@ impl Committee {
             starting_members: BTreeSet::new(),
             uncertified_signatures: BTreeMap::new(),
             prepared_certificates: BTreeMap::new(),
+            receiving_members: BTreeSet::new(),
             receiving_logged_at: BTreeMap::new(),
         })
+    }
+
+    fn shorten_timeout(&mut self, reply_latency: Duration) {
+        self.timeout = (4 * reply_latency).clamp(MIN_TIMEOUT, self.timeout);
     }
 
     /// Receives messages until `extract` accepts one or `timeout` has passed.
@@ -123,11 +130,7 @@ impl Committee {
                         self.prepared_certificates.insert(from, *certificate);
                     }
                     Ok(ServerMessage::Archive(ArchiveReply::ReceivingFromPeers)) => {
-                        let logged_at = self.receiving_logged_at.get(&from);
-                        if logged_at.is_none_or(|time| time.elapsed() >= RECEIVING_LOG_INTERVAL) {
-                            tracing::info!("validator {from} is still receiving from its peers");
-                            self.receiving_logged_at.insert(from, Instant::now());
-                        }
+                        self.receiving_members.insert(from);
                     }
                     Ok(message) => replies.extend(extract(from, message)),
                     Err(_) => {}
@@ -171,6 +174,16 @@ impl Committee {
         Ok(std::mem::take(&mut self.backlogs))
     }
 
+    pub fn log_receiving_members(&mut self) {
+        for from in std::mem::take(&mut self.receiving_members) {
+            let logged_at = self.receiving_logged_at.get(&from);
+            if logged_at.is_none_or(|time| time.elapsed() >= RECEIVING_LOG_INTERVAL) {
+                tracing::info!("validator {from} is still receiving from its peers");
+                self.receiving_logged_at.insert(from, Instant::now());
+            }
+        }
+    }
+
     /// If a member waits for the start record, writes that with `record_start` and tells those that wait.
     pub fn confirm_start(&mut self, record_start: impl FnOnce() -> Result<()>) -> Result<()> {
         let members = std::mem::take(&mut self.starting_members);
@@ -198,17 +211,22 @@ impl Committee {
     pub fn fetch_uncertified_block(&mut self, id: BlockId, sources: ValidatorSet) -> Result<CertifiedBlock> {
         let frame = encode(&ClientMessage::Archive(ArchiveRequest::GetUncertifiedBlock(id.height)));
         for index in sources.iter() {
-            self.endpoint.send(Peer::Validator(ValidatorId { shard: id.shard, index }), Lane::Data, &frame);
-            let block = self.receive_reply(self.timeout, |_, message| {
+            let (source, started_at) = (ValidatorId { shard: id.shard, index }, Instant::now());
+            self.endpoint.send(Peer::Validator(source), Lane::Data, &frame);
+            let extract_block = |_, message| {
                 let ServerMessage::Archive(ArchiveReply::UncertifiedBlock(bytes)) = message else {
                     return None;
                 };
                 decode::<CertifiedBlock>(&bytes).ok().filter(|block| {
                     block.certificate.header.compute_id() == id && block.verify_contents().is_ok()
                 })
-            })?;
-            if let Some(block) = block {
-                return Ok(block);
+            };
+            while let Some(timeout) = self.timeout.checked_sub(started_at.elapsed()) {
+                if let Some(block) = self.receive_reply(timeout.min(RECEIVING_LOG_INTERVAL), extract_block)? {
+                    self.shorten_timeout(started_at.elapsed());
+                    return Ok(block);
+                }
+                tracing::warn!("validator {source} has not sent the uncertified block {} yet", id.height);
             }
         }
         self.timeout = (2 * self.timeout).min(MAX_TIMEOUT);
@@ -315,7 +333,7 @@ impl Committee {
             let page_time = started_at.elapsed().checked_div(new_page_count as u32);
             self.page_times.insert(source, page_time.unwrap_or(Duration::MAX));
             if !nodes.is_empty() {
-                self.timeout = (4 * started_at.elapsed()).clamp(MIN_TIMEOUT, self.timeout);
+                self.shorten_timeout(started_at.elapsed());
                 return Ok(nodes);
             }
         }

@@ -1,5 +1,5 @@
 //! The archiver. Per shard, one thread follows the blocks, another stores whatever validators report as unarchived, a third
-//! scrubs the stored blocks, and a fourth fills gaps. It keeps no state outside the archive.
+//! scrubs the stored blocks, a fourth fills gaps, and a fifth stores uncertified blocks. It keeps no state outside the archive.
 
 mod announcer;
 mod block_repairs;
@@ -83,7 +83,6 @@ fn prepare_backlog_round(
     let weak_quorum = context.get_network().committee_size.weak_quorum();
     let mut committee = context.connect_committee(emulation)?;
     let (mut volumes, mut repairs) = (VolumeCopies::new(context.clone()), BlockRepairs::new(context.clone()));
-    let mut uncertified = UncertifiedBlocks::new(context.clone());
     Ok(move || {
         let backlogs = committee.collect_backlogs(BACKLOG_INTERVAL)?;
         let mut heights = Vec::from_iter(backlogs.values().filter_map(|backlog| backlog.first_height));
@@ -93,11 +92,27 @@ fn prepare_backlog_round(
         *context.lock_reachable_validators() = backlogs.keys().copied().collect();
         committee.confirm_start(|| context.archive.record_start())?;
         // One failure must not block the other work.
-        (uncertified.run_round(&mut committee))
-            .and(volumes.run_round(&mut committee, &backlogs))
-            .and(repairs.run_round(&mut committee, &backlogs))?;
+        volumes.run_round(&mut committee, &backlogs).and(repairs.run_round(&mut committee, &backlogs))?;
         task.record_result(backlogs.len() >= weak_quorum);
         Ok(())
+    })
+}
+
+/// Returns one round of the work on uncertified blocks. Step 1 of `docs/restore.md` waits only 30 s for them, so it must
+/// not share a thread with the copy of a volume.
+fn prepare_uncertified_round(
+    context: Arc<ShardContext>,
+    emulation: Option<LinkEmulation>,
+    task: Task,
+) -> Result<impl FnMut() -> Result<()> + Send> {
+    let mut committee = context.connect_committee(emulation)?;
+    let mut uncertified = UncertifiedBlocks::new(context);
+    task.record_result(true);
+    Ok(move || {
+        // Validators send their reports with each backlog.
+        committee.collect_backlogs(BACKLOG_INTERVAL)?;
+        committee.log_receiving_members();
+        uncertified.run_round(&mut committee).map(|()| task.record_result(true))
     })
 }
 
@@ -216,6 +231,9 @@ pub fn run_archiver(
         let task = status.add_task(format!("repair_gaps_{shard}"), Duration::MAX);
         let run_round = prepare_gap_round(context.clone(), emulation, task.clone())?;
         spawn_worker("gaps", shard, task, sender.clone(), run_round)?;
+        let task = status.add_task(format!("store_uncertified_blocks_{shard}"), Duration::MAX);
+        let run_round = prepare_uncertified_round(context.clone(), emulation, task.clone())?;
+        spawn_worker("uncertified", shard, task, sender.clone(), run_round)?;
         // A round lasts as long as the copy of a volume does.
         let task = status.add_task(format!("store_backlog_{shard}"), Duration::MAX);
         let run_round = prepare_backlog_round(context, emulation, task.clone())?;

@@ -3,6 +3,7 @@
 use std::fs;
 
 use mojave_monitor::ServiceStatus;
+use mojave_types::archive::UncertifiedSignature;
 
 use super::*;
 
@@ -234,4 +235,49 @@ fn gap_is_filled_from_the_last_member_although_the_first_four_are_lost() {
     committee.endpoints.drain(..4);
     committee.first_holder_index = 2;
     committee.serve_until([1, 10], "the gap is filled", || has_first_block(&archive));
+}
+
+#[test]
+fn uncertified_block_is_stored_while_requests_for_a_volume_time_out() {
+    let (directory, (mut committee, network)) = (TempDir::new().unwrap(), MockCommittee::start());
+    committee.endpoints.truncate(2);
+    let (archive, _) = start_archiver(&directory, network.clone());
+    let block = committee.blocks[0].clone();
+    let BlockId { height, header_hash, .. } =
+        decode::<CertifiedBlock>(&block).unwrap().certificate.header.compute_id();
+    // No request for pages gets a reply. A connection that has sent one gets no other either, as during a long timeout.
+    let mut blocked_connections = Vec::new();
+    let deadline = Instant::now() + Duration::from_secs(120);
+    while !archive.read_unlinked_blocks(SHARD).is_ok_and(|blocks| blocks.contains_key(&height)) {
+        assert!(Instant::now() < deadline, "the uncertified block is not stored");
+        for (index, id) in network.validators().enumerate().take(2) {
+            for (client, message) in committee.receive_messages(index) {
+                let ClientMessage::Archive(request) = message else { continue };
+                let reply = match request {
+                    _ if blocked_connections.contains(&(index, client)) => continue,
+                    ArchiveRequest::GetPages { .. } => {
+                        blocked_connections.push((index, client));
+                        continue;
+                    }
+                    ArchiveRequest::GetBacklog if blocked_connections.is_empty() => {
+                        let roots = vec![network.id];
+                        ArchiveReply::Backlog(Backlog { has_archive: true, first_height: None, roots })
+                    }
+                    ArchiveRequest::GetBacklog => {
+                        let signature =
+                            derive_validator_key(id).sign(&network.uncertified_block_domain, &header_hash);
+                        ArchiveReply::UncertifiedSignatures(vec![UncertifiedSignature {
+                            height,
+                            header_hash,
+                            signature,
+                        }])
+                    }
+                    ArchiveRequest::GetUncertifiedBlock(_) => ArchiveReply::UncertifiedBlock(block.clone()),
+                    _ => continue,
+                };
+                committee.endpoints[index].send(client, Lane::Data, &encode(&ServerMessage::Archive(reply)));
+            }
+            committee.endpoints[index].flush();
+        }
+    }
 }
