@@ -7,7 +7,9 @@
 **Cause.** A shard without a segment counted as one without a block, and the check for a missing first block ran only without a snapshot.
 
 **Fix.** The check runs for each shard whose replay is at height 0. Without a segment, the command asks the validators, and waits for the archiver if f+1 have a block.
+Without f+1 equal answers, it fails if the archive has no block at all.
 
-**Cost.** Up to 5 s per shard without a segment, if a member does not answer. Without f+1 answers, the shard is still stored at height 0, which no longer affects later snapshots.
+**Cost.** Up to 5 s per shard without a segment, if a member does not answer. An unused shard has no block, and a complete archive must need no validator. So if another shard has archived blocks, a shard without
+answers is stored at height 0 with a warning, which does not affect later snapshots.
 
-**Test.** `snapshot_waits_for_the_first_segment_of_a_late_archive_also_after_an_empty_snapshot`.
+**Tests.** `snapshot_of_a_complete_archive_needs_no_validator_although_a_shard_has_no_block`, `snapshot_waits_for_the_first_segment_of_a_late_archive_also_after_an_empty_snapshot`.

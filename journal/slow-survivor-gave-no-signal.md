@@ -10,6 +10,6 @@ would have stopped it before it could sign an uncertified block.
 **Fix.** A validator that is not ready tells the archiver while it downloads or installs a snapshot, or a frame from its committee arrives. The archiver logs that every 10 s, and step 1 waits for its end.
 A survivor whose peers have deleted the rounds that it needs receives frames indefinitely, so frames count only for 5 minutes after the last change of its log or height.
 
-**Cost.** Step 1 lasts as long as the download, and up to 5 minutes longer. A link that delivers nothing new for 5 minutes gives no signal. A faulty validator can prolong it, as it can with false heights.
+**Cost.** Step 1 lasts as long as the download, and up to 5 minutes longer. A link that delivers nothing new for 5 minutes gives no signal, and counts as a partition. A faulty validator can prolong it, as it can with false heights.
 
 **Test.** `archiver_logs_a_survivor_that_is_still_receiving`.

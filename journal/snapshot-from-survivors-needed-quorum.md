@@ -10,6 +10,7 @@
 
 **Cost.** Up to 5 s per shard with a member that does not answer.
 
-**Limit.** Survivors cannot make another snapshot. If their last one has a message in transit to or from another shard, as is likely under load, the command still fails at its timeout.
+**Open.** Survivors cannot make another snapshot. If their last one has a message in transit to or from another shard, as is likely under load, the command waits 20 s for a quorum, and then fails and names the shard.
+The import accepts only a cut with empty channels. An import of channels, moves and epochs in transit was not attempted.
 
-**Test.** `last_snapshot_of_f_plus_1_survivors_replaces_lost_blocks`.
+**Tests.** `last_snapshot_of_f_plus_1_survivors_replaces_lost_blocks`. `last_snapshot_of_f_plus_1_survivors_is_stored_with_a_receipt_in_transit` is expected to fail, after it has checked that error.

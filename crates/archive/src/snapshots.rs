@@ -170,16 +170,23 @@ impl Archive {
     }
 
     /// Returns the headers of all snapshots from `min_time_ms` on that no restore has discarded, and the newest time from
-    /// then on that has a damaged manifest.
-    pub fn list_snapshot_headers(&self, min_time_ms: u64) -> Result<(Vec<BlockHeader>, Option<u64>)> {
+    /// then on that has a damaged manifest. An interrupted snapshot has no manifest, so a missing one counts as damaged only
+    /// after `replayed_time_ms`, where its directory proves a block that was not replayed.
+    pub fn list_snapshot_headers(
+        &self,
+        min_time_ms: u64,
+        replayed_time_ms: u64,
+    ) -> Result<(Vec<BlockHeader>, Option<u64>)> {
         let (mut headers, mut damaged_time_ms) = (Vec::new(), None);
         for time_ms in self.list_snapshot_times()?.into_iter().filter(|time_ms| *time_ms >= min_time_ms) {
             let mut damaged_manifests = Vec::new();
-            let snapshots = self.search_manifests(time_ms, &mut damaged_manifests, |confirmed| {
-                !self.is_snapshot_discarded(&confirmed.value)
-            })?;
-            headers.extend(snapshots.into_iter().flat_map(|snapshot| snapshot.headers));
-            damaged_time_ms = damaged_time_ms.max(damaged_manifests.first().map(|_| time_ms));
+            let snapshots = self.search_manifests(time_ms, &mut damaged_manifests, |_| true)?;
+            let is_damaged =
+                !damaged_manifests.is_empty() || snapshots.is_empty() && time_ms > replayed_time_ms;
+            let kept_snapshots =
+                snapshots.into_iter().filter(|snapshot| !self.is_snapshot_discarded(snapshot));
+            headers.extend(kept_snapshots.flat_map(|snapshot| snapshot.headers));
+            damaged_time_ms = damaged_time_ms.max(is_damaged.then_some(time_ms));
         }
         Ok((headers, damaged_time_ms))
     }

@@ -64,10 +64,13 @@ impl ValidatorSnapshots {
         )
     }
 
-    /// Returns whether f+1 members report a certified block within `STATUS_TIMEOUT`.
-    pub fn has_certified_block(&mut self) -> Result<bool> {
+    /// Returns whether f+1 members report a certified block within `STATUS_TIMEOUT`, or `None` if no f+1 agree.
+    pub fn has_certified_block(&mut self) -> Result<Option<bool>> {
         let statuses = self.committee.collect_statuses(STATUS_TIMEOUT)?;
-        Ok(statuses.values().filter(|status| status.certified_height > Height(0)).count() >= self.weak_quorum)
+        let count_members = |has_block| {
+            statuses.values().filter(|status| (status.certified_height > Height(0)) == has_block).count()
+        };
+        Ok([true, false].into_iter().find(|has_block| count_members(*has_block) >= self.weak_quorum))
     }
 
     /// Returns whether 2f+1 members report that they are ready within `STATUS_TIMEOUT`.

@@ -173,7 +173,7 @@ pub fn build_report(
         {
             presumed_block_count += 1;
             start.snapshot_errors.push(format!(
-                "snapshot {time_ms} has a damaged manifest, and may have had blocks of shard {shard} after {known_height}; \
+                "snapshot {time_ms} has a damaged manifest or none, and may have had blocks of shard {shard} after {known_height}; \
                  they count as 1 discarded block"
             ));
         }

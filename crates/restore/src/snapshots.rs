@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use mojave_archive::{Archive, ArchiveLocation};
 use mojave_crypto::PublicKey;
 use mojave_execution::{Replay, ReplayError};
-use mojave_types::archive::ArchiveError;
+use mojave_types::archive::{ArchiveError, ArchiveReader};
 use mojave_types::{BlockHeader, ClientCredential, Height, Network};
 use serde::Serialize;
 
@@ -111,14 +111,15 @@ pub fn start_replay(
 }
 
 /// Returns each shard's greatest height in the snapshots that may be ahead of `replay`, and the newest time among them that
-/// has a damaged manifest. A snapshot that a replay cannot use still shows that its blocks have existed.
+/// has a damaged manifest, or none although it is ahead. A snapshot that a replay cannot use still shows that its blocks have existed.
 pub fn find_snapshot_heights(
     archive: &Archive,
     network: &Network,
     replay: &Replay,
 ) -> Result<(Vec<Height>, Option<u64>)> {
-    let min_time_ms = network.shards().map(|shard| replay.get_header(shard).ledger_time_ms).min();
-    let (headers, damaged_time_ms) = archive.list_snapshot_headers(min_time_ms.unwrap_or(0))?;
+    let iter_times = || network.shards().map(|shard| replay.get_header(shard).ledger_time_ms);
+    let (headers, damaged_time_ms) =
+        archive.list_snapshot_headers(iter_times().min().unwrap_or(0), iter_times().max().unwrap_or(0))?;
     let find_height = |shard| {
         headers
             .iter()
@@ -199,8 +200,15 @@ pub fn store_snapshot(
         tracing::warn!("{text}");
     }
     let lacks_first_block = |replay: &Replay| -> Result<bool> {
+        let mut is_archive_empty = true;
+        for shard in network.shards() {
+            is_archive_empty = is_archive_empty
+                && replay.get_header(shard).height == Height(0)
+                && archive.find_next_segment(shard, Height(0))?.is_none();
+        }
         for shard in network.shards().filter(|shard| replay.get_header(*shard).height == Height(0)) {
-            if wait_for_first_height(&archive, network, (credential, shard), show_progress)? > Some(Height(1))
+            if wait_for_first_height(&archive, network, (credential, shard), is_archive_empty, show_progress)?
+                > Some(Height(1))
             {
                 return Ok(true);
             }

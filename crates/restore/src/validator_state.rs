@@ -21,6 +21,8 @@ use crate::replayed_store::{ImportedRows, ReplayedStore};
 /// The operator has this long, and some snapshot intervals, to pause the clients.
 const QUIESCENCE_TIMEOUT: Duration = Duration::from_secs(600);
 const TIMEOUT_INTERVAL_COUNT: u32 = 8;
+/// A shard that has no quorum at the start has this long to regain it, if a new snapshot is needed.
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(20);
 const ARCHIVER_TIMEOUT: Duration = Duration::from_secs(60);
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(120);
 /// Validators keep a snapshot only from its first read on, so that read may come too late.
@@ -51,11 +53,12 @@ fn read_chunks(
     Ok(())
 }
 
-/// Waits for quiescent snapshots from `min_heights` on.
+/// Waits for quiescent snapshots from `min_heights` on. `stalled_shards` had no quorum at the start.
 fn choose_snapshots(
     network: &Arc<Network>,
     sources: &mut [ValidatorSnapshots],
     mut min_heights: Vec<Height>,
+    mut stalled_shards: Vec<ShardId>,
     show_progress: ProgressSink<'_>,
 ) -> Result<StateImport> {
     let interval = Duration::from_millis(network.genesis.parameters.snapshot_interval_ms);
@@ -65,8 +68,18 @@ fn choose_snapshots(
         show_progress(&state)?;
         let heights =
             sources.iter_mut().zip(&min_heights).map(|(source, height)| source.find_height(*height));
-        let heights: Option<Vec<_>> = heights.collect::<Result<Vec<_>>>()?.into_iter().collect();
-        let Some(heights) = heights else {
+        let heights = heights.collect::<Result<Vec<_>>>()?;
+        let is_overdue =
+            |shard: &mut ShardId| heights[shard.index()].is_none() && started_at.elapsed() >= QUORUM_TIMEOUT;
+        for shard in stalled_shards.extract_if(.., is_overdue) {
+            ensure!(
+                sources[shard.index()].has_quorum()?,
+                "a new snapshot needs {} ready validators of shard {shard}, and the last ones are unusable ({state}); start more of \
+                 them, or copy the missing blocks back to the archive",
+                network.committee_size.quorum()
+            );
+        }
+        let Some(heights) = heights.into_iter().collect::<Option<Vec<_>>>() else {
             std::thread::sleep(POLL_INTERVAL);
             continue;
         };
@@ -177,16 +190,30 @@ fn wait_for_certificate(
 }
 
 /// Returns the first archived height of `shard`. If there is none although its validators have blocks, it waits for one.
+/// If `is_archive_empty`, it fails unless f+1 of them agree on whether they have any.
 pub fn wait_for_first_height(
     archive: &Archive,
     network: &Arc<Network>,
     (credential, shard): (&ClientCredential, ShardId),
+    is_archive_empty: bool,
     show_progress: ProgressSink<'_>,
 ) -> Result<Option<Height>> {
     let (mut height, started_at) = (archive.find_next_segment(shard, Height(0))?, Instant::now());
-    if height.is_none()
-        && ValidatorSnapshots::connect(network.clone(), shard, credential.clone())?.has_certified_block()?
-    {
+    if height.is_some() {
+        return Ok(height);
+    }
+    let has_block =
+        ValidatorSnapshots::connect(network.clone(), shard, credential.clone())?.has_certified_block()?;
+    if has_block.is_none() {
+        let message = format!(
+            "the archive has no block of shard {shard}, and fewer than {} of its validators confirm that it has none",
+            network.committee_size.weak_quorum()
+        );
+        // An unused shard has no block, which must not prevent a snapshot of the others.
+        ensure!(!is_archive_empty, "{message}; start them and the archiver");
+        tracing::warn!("{message}");
+    }
+    if has_block == Some(true) {
         tracing::info!("waiting for the first archived block of shard {shard}");
         while height.is_none() {
             ensure!(
@@ -204,8 +231,13 @@ pub fn wait_for_first_height(
 
 /// Returns the height after the archive's end, and so after all its gaps. A committee without a quorum makes no new block, so
 /// there it is that of the newest snapshot, if its block is archived. The replay from it then fails at any later gap.
-fn choose_min_height(archive: &Archive, shard: ShardId, source: &mut ValidatorSnapshots) -> Result<Height> {
-    if !source.has_quorum()? {
+fn choose_min_height(
+    archive: &Archive,
+    shard: ShardId,
+    source: &mut ValidatorSnapshots,
+    has_quorum: bool,
+) -> Result<Height> {
+    if !has_quorum {
         tracing::warn!("shard {shard} has no quorum, so only the last snapshot of its survivors can be used");
         if let Some(height) = source.find_height(Height(1))?
             && !read_blocks(archive, shard, height)?.is_empty()
@@ -225,9 +257,13 @@ pub fn download_state(
 ) -> Result<ReplayedStore> {
     let connect = |shard| ValidatorSnapshots::connect(network.clone(), shard, credential.clone());
     let mut sources: Vec<_> = network.shards().map(connect).collect::<Result<_>>()?;
-    let choose_height = |(shard, source)| choose_min_height(archive, shard, source);
-    let min_heights = network.shards().zip(&mut sources).map(choose_height).collect::<Result<_>>()?;
-    let mut import = choose_snapshots(network, &mut sources, min_heights, show_progress)?;
+    let (mut min_heights, mut stalled_shards) = (Vec::new(), Vec::new());
+    for (shard, source) in network.shards().zip(&mut sources) {
+        let has_quorum = source.has_quorum()?;
+        stalled_shards.extend((!has_quorum).then_some(shard));
+        min_heights.push(choose_min_height(archive, shard, source, has_quorum)?);
+    }
+    let mut import = choose_snapshots(network, &mut sources, min_heights, stalled_shards, show_progress)?;
     tracing::info!("the download has started, so clients may continue");
     let mut rows = ImportedRows::create(network, workspace)?;
     import_snapshots(&mut sources, &mut import, &mut rows, show_progress)?;

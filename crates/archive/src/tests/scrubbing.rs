@@ -131,7 +131,7 @@ fn headers_of_older_snapshots_are_listed() {
         let header = BlockHeader { height: Height(height), ledger_time_ms, ..Default::default() };
         fixture.archive.create_snapshot(vec![header]).finish(&credential).unwrap();
     }
-    let (headers, damaged_time_ms) = fixture.archive.list_snapshot_headers(2).unwrap();
+    let (headers, damaged_time_ms) = fixture.archive.list_snapshot_headers(2, 2).unwrap();
     assert_eq!(Vec::from_iter(headers.iter().map(|header| header.height.0)), [5, 10]);
     assert_eq!(damaged_time_ms, None);
 }

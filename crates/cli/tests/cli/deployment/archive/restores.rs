@@ -76,6 +76,13 @@ impl Fixture {
         self.requests.extend(requests);
     }
 
+    /// Waits until the validators of `host` answer, which needs no quorum.
+    fn wait_for_statuses(&self, host: usize) {
+        for id in self.client.network().validators().skip(host - 1).step_by(4) {
+            wait_until("the validator answers", || self.client.get_validator_status(id).wait().is_ok());
+        }
+    }
+
     fn kill_hosts(&self) {
         let pids: Vec<_> = self.hosts.iter().flat_map(HostProcess::list_started_pids).collect();
         self.hosts.iter().for_each(|host| send_signal(host.child.id(), Signal::STOP));

@@ -106,7 +106,13 @@ fn snapshot_that_dies_at_a_write_leaves_no_files() {
 /// It needs user namespaces, in which it mounts a small file system.
 #[test]
 fn snapshot_stops_before_it_uses_the_disk_reserve_of_validators() {
+    let _lock = lock_machine();
     let mut fixture = Fixture::create(false);
+    // They confirm that the empty archive lacks no block.
+    for host in 2..=3 {
+        fixture.hosts.push(fixture.deployment.start_host(host));
+        fixture.wait_for_statuses(host);
+    }
     fixture.restart_archiver("");
     wait_until("the archive has its marker", || {
         list_files(&fixture.get_path("storage")).iter().any(|path| path.ends_with("format-2"))
@@ -222,6 +228,23 @@ fn blocks_of_a_damaged_manifest_are_not_discarded_without_consent() {
         .unwrap();
     fixture.deployment.assert_command_fails(&format!("{RESTORE} h1"), "has a damaged manifest");
     fixture.restore_hosts(1..=1, "--max-discarded-blocks 1000");
+}
+
+#[test]
+fn snapshot_without_a_manifest_needs_consent_only_if_its_blocks_are_lost() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_with_wallets();
+    fixture.settle_transfer(0, 1);
+    fixture.stop_archived_network();
+    fixture.run_with_archive(SNAPSHOT).unwrap();
+    let paths = list_files(&fixture.get_path("storage"));
+    fs::remove_file(paths.iter().find(|path| path.parent().unwrap().ends_with("manifest")).unwrap()).unwrap();
+    (1..=2).for_each(|host| fixture.delete_data(host, ""));
+    fixture.restore_hosts(2..=2, "");
+
+    (0..2).flat_map(|shard| fixture.list_segments(shard)).for_each(|path| fs::remove_file(path).unwrap());
+    fixture.deployment.assert_command_fails(&format!("{RESTORE} h1"), "has a damaged manifest or none");
+    fixture.restore_hosts(1..=1, "--max-discarded-blocks 2");
 }
 
 #[test]

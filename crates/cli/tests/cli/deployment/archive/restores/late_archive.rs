@@ -112,6 +112,11 @@ fn snapshot_waits_for_the_first_segment_of_a_late_archive_also_after_an_empty_sn
         list_files(&fixture.get_path("storage")).iter().any(|path| path.ends_with("format-2"))
     });
     fixture.archiver = None;
+    for host in 1..=2 {
+        fixture.deployment.assert_command_fails(SNAPSHOT, "the archive has no block of shard 0");
+        fixture.hosts.push(fixture.deployment.start_host(host));
+        fixture.wait_for_statuses(host);
+    }
     assert_eq!(Shell(&fixture.get_path("")).run(SNAPSHOT)["heights"], serde_json::json!([0, 0]));
     fixture.restart_hosts(false);
     wait_until("both shards have sealed twice", || {
@@ -130,6 +135,18 @@ fn snapshot_waits_for_the_first_segment_of_a_late_archive_also_after_an_empty_sn
     fixture.restart_archiver("");
     let (exit_status, log) = (process.child.wait().unwrap(), read_log());
     assert!(exit_status.success() && log.contains("from the validators' state"), "{exit_status}: {log}");
+}
+
+#[test]
+fn snapshot_of_a_complete_archive_needs_no_validator_although_a_shard_has_no_block() {
+    let _lock = lock_machine();
+    let mut fixture = create_fixture();
+    fixture.restart_hosts(true);
+    fixture.restart_archiver("");
+    fixture.settle_transfer(0, 2);
+    fixture.stop_archived_network();
+    let heights = &Shell(&fixture.get_path("")).run(SNAPSHOT)["heights"];
+    assert!(heights[0] != 0 && heights[1] == 0, "{heights}");
 }
 
 #[test]
@@ -163,6 +180,34 @@ fn last_snapshot_of_f_plus_1_survivors_replaces_lost_blocks() {
     fixture.restore_hosts(1..=4, &options);
     fixture.start_restored_network();
     fixture.assert_each_request_is_paid_once();
+}
+
+#[test]
+#[should_panic(expected = "the state of the survivors is not stored")]
+fn last_snapshot_of_f_plus_1_survivors_is_stored_with_a_receipt_in_transit() {
+    let _lock = lock_machine();
+    let mut fixture = create_fixture();
+    fixture.restart_hosts(true);
+    fixture.restart_archiver("");
+    fixture.settle_transfer(0, 1);
+    let command = format!("{SNAPSHOT} --from-validators");
+    Shell(&fixture.get_path("")).run(&command);
+    fixture.wait_until_archived();
+    // Shard 0 keeps 3 validators, and shard 1 keeps 2.
+    fixture.hosts.pop().unwrap().stop_gracefully();
+    let paused_pid = fixture.hosts[2].list_started_pids()[1];
+    send_signal(paused_pid, Signal::STOP);
+    let read_balance = || fixture.client.get_account(fixture.get_wallet(2)).wait().unwrap().unwrap().balance;
+    let _submission = fixture.client.submit(fixture.sign_transfer(2, 1, 5));
+    wait_until("shard 0 has sent the receipt", || read_balance() < INITIAL_BALANCE);
+
+    let mut process = fixture.start_script("snapshot", &format!(r#"exec "$0" {command}"#));
+    wait_until("the command has ended", || process.child.try_wait().unwrap().is_some());
+    send_signal(paused_pid, Signal::CONT);
+    let (exit_status, log) = (process.child.wait().unwrap(), fs::read_to_string(&process.log_path).unwrap());
+    let is_explained = log.contains("needs 3 ready validators of shard 1") && log.contains("are in transit");
+    assert!(exit_status.success() || is_explained, "{log}");
+    assert!(exit_status.success(), "the state of the survivors is not stored");
 }
 
 #[test]
