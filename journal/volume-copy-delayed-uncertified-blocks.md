@@ -6,7 +6,7 @@
 
 **Cause.** Volumes, repairs and uncertified blocks shared one thread and one timeout.
 
-**Fix.** Uncertified blocks have their own thread and connections. While it waits for a block, it logs a warning at least every 10 s.
+**Fix.** Uncertified blocks have their own thread and connections. While it waits for a block, it logs a warning every 3 s.
 
 **Cost.** One more thread per shard, and per validator one more connection and one more backlog query every 2 s.
 

@@ -200,11 +200,10 @@ pub fn store_snapshot(
         tracing::warn!("{text}");
     }
     let lacks_first_block = |replay: &Replay| -> Result<bool> {
-        let mut is_archive_empty = true;
+        let mut is_archive_empty = network.shards().all(|shard| replay.get_header(shard).height == Height(0))
+            && find_snapshot_heights(&archive, network, replay)?.0.iter().all(|height| *height == Height(0));
         for shard in network.shards() {
-            is_archive_empty = is_archive_empty
-                && replay.get_header(shard).height == Height(0)
-                && archive.find_next_segment(shard, Height(0))?.is_none();
+            is_archive_empty = is_archive_empty && archive.find_next_segment(shard, Height(0))?.is_none();
         }
         for shard in network.shards().filter(|shard| replay.get_header(*shard).height == Height(0)) {
             if wait_for_first_height(&archive, network, (credential, shard), is_archive_empty, show_progress)?

@@ -22,7 +22,7 @@ use crate::replayed_store::{ImportedRows, ReplayedStore};
 const QUIESCENCE_TIMEOUT: Duration = Duration::from_secs(600);
 const TIMEOUT_INTERVAL_COUNT: u32 = 8;
 /// A shard that has no quorum at the start has this long to regain it, if a new snapshot is needed.
-const QUORUM_TIMEOUT: Duration = Duration::from_secs(20);
+const QUORUM_TIMEOUT: Duration = Duration::from_secs(30);
 const ARCHIVER_TIMEOUT: Duration = Duration::from_secs(60);
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(120);
 /// Validators keep a snapshot only from its first read on, so that read may come too late.
@@ -74,8 +74,8 @@ fn choose_snapshots(
         for shard in stalled_shards.extract_if(.., is_overdue) {
             ensure!(
                 sources[shard.index()].has_quorum()?,
-                "a new snapshot needs {} ready validators of shard {shard}, and the last ones are unusable ({state}); start more of \
-                 them, or copy the missing blocks back to the archive",
+                "a new snapshot needs {} ready validators of shard {shard}; start more of them, or copy the missing \
+                 blocks back to the archive: {state}",
                 network.committee_size.quorum()
             );
         }
@@ -229,8 +229,20 @@ pub fn wait_for_first_height(
     Ok(height)
 }
 
+/// Returns whether the archive has block `first_height` of `shard`, and no gap after it.
+fn has_blocks_from(archive: &Archive, shard: ShardId, first_height: Height) -> Result<bool> {
+    let (mut height, last_height) = (first_height, archive.find_last_height(shard)?.max(first_height));
+    while height <= last_height {
+        match read_blocks(archive, shard, height)?.len() {
+            0 => return Ok(false),
+            block_count => height += block_count as u64,
+        }
+    }
+    Ok(true)
+}
+
 /// Returns the height after the archive's end, and so after all its gaps. A committee without a quorum makes no new block, so
-/// there it is that of the newest snapshot, if its block is archived. The replay from it then fails at any later gap.
+/// there it is that of the newest snapshot, if no gap follows it.
 fn choose_min_height(
     archive: &Archive,
     shard: ShardId,
@@ -240,7 +252,7 @@ fn choose_min_height(
     if !has_quorum {
         tracing::warn!("shard {shard} has no quorum, so only the last snapshot of its survivors can be used");
         if let Some(height) = source.find_height(Height(1))?
-            && !read_blocks(archive, shard, height)?.is_empty()
+            && has_blocks_from(archive, shard, height)?
         {
             return Ok(height);
         }

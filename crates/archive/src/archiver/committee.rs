@@ -20,6 +20,8 @@ use crate::segments::{Certificates, verify_blocks};
 /// The timeout doubles whenever no validator has sent a volume's pages or an uncertified block.
 const MIN_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
+/// An incomplete frame has stalled after this long without a byte.
+const PARTIAL_FRAME_TIMEOUT: Duration = Duration::from_secs(10);
 /// It must be shorter than the 30 s for which step 1 of `docs/restore.md` watches the log.
 const RECEIVING_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -96,6 +98,27 @@ impl Committee {
         extract: impl Fn(ValidatorId, ServerMessage) -> Option<T>,
     ) -> Result<Option<T>> {
         Ok(self.receive_replies(timeout, extract)?.into_iter().next())
+    }
+
+    /// Waits for `self.timeout`, or up to `MAX_TIMEOUT` while bytes of a frame from `source` arrive. It logs the wait, since
+    /// step 1 of `docs/restore.md` ends once the log is silent.
+    fn receive_block_reply<T>(
+        &mut self,
+        source: ValidatorId,
+        extract: impl Fn(ValidatorId, ServerMessage) -> Option<T>,
+    ) -> Result<Option<T>> {
+        let started_at = Instant::now();
+        loop {
+            let reply = self.receive_reply(MIN_TIMEOUT, &extract)?;
+            let read_at = self.endpoint.get_partial_frame_time(source, Lane::Data);
+            let is_receiving = read_at.is_some_and(|time| time.elapsed() < PARTIAL_FRAME_TIMEOUT);
+            if reply.is_some()
+                || started_at.elapsed() >= if is_receiving { MAX_TIMEOUT } else { self.timeout }
+            {
+                return Ok(reply);
+            }
+            tracing::warn!("still waiting for blocks from validator {source}");
+        }
     }
 
     /// Like [`Self::receive_reply`], but also returns those that have arrived together with the first.
@@ -221,12 +244,9 @@ impl Committee {
                     block.certificate.header.compute_id() == id && block.verify_contents().is_ok()
                 })
             };
-            while let Some(timeout) = self.timeout.checked_sub(started_at.elapsed()) {
-                if let Some(block) = self.receive_reply(timeout.min(RECEIVING_LOG_INTERVAL), extract_block)? {
-                    self.shorten_timeout(started_at.elapsed());
-                    return Ok(block);
-                }
-                tracing::warn!("validator {source} has not sent the uncertified block {} yet", id.height);
+            if let Some(block) = self.receive_block_reply(source, extract_block)? {
+                self.shorten_timeout(started_at.elapsed());
+                return Ok(block);
             }
         }
         self.timeout = (2 * self.timeout).min(MAX_TIMEOUT);
@@ -289,7 +309,7 @@ impl Committee {
     ) -> Result<(Vec<Vec<u8>>, Option<Height>)> {
         let frame = encode(&ClientMessage::GetBlocks { id: first_height.0, first_height });
         self.endpoint.send(Peer::Validator(source), Lane::Data, &frame);
-        let reply = self.receive_reply(self.timeout, |from, message| {
+        let reply = self.receive_block_reply(source, |from, message| {
             let (id, reply) = match message {
                 ServerMessage::Blocks { id, blocks } => (id, (blocks, None)),
                 ServerMessage::BlocksUnavailable { id, next_height } => (id, (Vec::new(), next_height)),
@@ -339,5 +359,70 @@ impl Committee {
         }
         self.timeout = (2 * self.timeout).min(MAX_TIMEOUT);
         bail!("no validator has sent the pages of volume {root}")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{Read, Write};
+    use std::net::{TcpListener, TcpStream};
+
+    use mojave_types::testing::{build_genesis, derive_key, derive_validator_key};
+
+    use super::*;
+
+    /// Forwards the connections of `proxy` to `address`, with replies at up to 160 kB/s.
+    fn run_slow_proxy(proxy: &TcpListener, address: &str) -> std::io::Result<()> {
+        loop {
+            let (mut client, mut server) = (proxy.accept()?.0, TcpStream::connect(address)?);
+            let (mut reader, mut writer) = (client.try_clone()?, server.try_clone()?);
+            std::thread::spawn(move || std::io::copy(&mut reader, &mut writer));
+            std::thread::spawn(move || {
+                let mut buffer = [0; 16_000];
+                while let Ok(byte_count @ 1..) = server.read(&mut buffer)
+                    && client.write_all(&buffer[..byte_count]).is_ok()
+                {
+                    std::thread::sleep(Duration::from_millis(100));
+                }
+            });
+        }
+    }
+
+    #[test]
+    fn page_of_blocks_is_awaited_while_its_bytes_arrive() {
+        let [listener, proxy] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let [address, proxy_address] =
+            [&listener, &proxy].map(|socket| socket.local_addr().unwrap().to_string());
+        std::thread::spawn(move || run_slow_proxy(&proxy, &address));
+        let mut genesis = build_genesis(1, 4);
+        genesis.committees[0].validators[0].address = proxy_address;
+        let network = Arc::new(Network::new(genesis).unwrap());
+        let source = network.validators().next().unwrap();
+        let config = EndpointConfig {
+            network: network.clone(),
+            identity: Identity::Validator(source, derive_validator_key(source)),
+            listener: Some(listener),
+            emulation: None,
+            limits: Limits { uses_datagrams: false, ..Limits::default() },
+        };
+        let mut endpoint = Endpoint::new(config).unwrap();
+        let request = std::thread::spawn(move || {
+            let credential = ClientCredential { secret_key: derive_key("operator"), signed: None };
+            Committee::connect(network, source.shard, Some(credential), None)?
+                .find_first_block(source, Height(1))
+        });
+        let reply = encode(&ServerMessage::Blocks { id: 1, blocks: vec![vec![0; 1 << 20]] });
+        while !request.is_finished() {
+            let mut clients = Vec::new();
+            let mut collect_client = |event: Event<'_>| {
+                if let Event::Frame { from, .. } = event {
+                    clients.push(from);
+                }
+            };
+            endpoint.poll(Some(Duration::from_millis(10)), &mut collect_client).unwrap();
+            clients.into_iter().for_each(|client| endpoint.send(client, Lane::Data, &reply));
+            endpoint.flush();
+        }
+        assert_eq!(request.join().unwrap().unwrap(), Some(Height(1)));
     }
 }

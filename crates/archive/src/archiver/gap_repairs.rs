@@ -126,6 +126,18 @@ impl GapRepairs {
             return Ok(());
         };
         let (first_height, sources) = (gap.first_height, gap.restart_due_timers(now));
+        let result = self.repair_gap(first_height..end_height, sources);
+        // An error does not show that the validators lack the blocks, so it must not increase their delays.
+        if result.is_err()
+            && let Some(gap) = self.gaps.get_mut(&end_height)
+        {
+            gap.timers.clear();
+        }
+        result
+    }
+
+    fn repair_gap(&mut self, heights: Range<Height>, sources: Vec<ValidatorId>) -> Result<()> {
+        let Range { start: first_height, end: end_height } = heights;
         // A repair of a backlog, another archiver or the operator may have stored some of its blocks.
         let segments = self.context.get_segments();
         let mut has_changed = segments.read_header_hash(first_height)?.is_some()

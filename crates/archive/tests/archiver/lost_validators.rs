@@ -53,6 +53,7 @@ impl MockCommittee {
                             ServerMessage::Archive(ArchiveReply::Backlog(backlog))
                         }
                         ClientMessage::GetBlocks { id, first_height } if first_height.0 < oldest_height => {
+                            self.gap_query_count.update(|count| count + usize::from(first_height.0 == 1));
                             ServerMessage::BlocksUnavailable { id, next_height }
                         }
                         ClientMessage::GetBlocks { id, first_height } if first_height.0 <= LAST_HEIGHT => {
@@ -280,4 +281,25 @@ fn uncertified_block_is_stored_while_requests_for_a_volume_time_out() {
             committee.endpoints[index].flush();
         }
     }
+}
+
+#[test]
+fn gap_is_retried_without_backoff_while_the_store_fails() {
+    let (directory, (mut committee, network)) = (TempDir::new().unwrap(), MockCommittee::start());
+    let (archive, status) = start_archiver(&directory, network.clone());
+    committee.serve_until([8; 2], "the blocks after the gap are stored", || has_last_block(&archive));
+    // Only the worker for gaps asks for block 1 from now on.
+    committee
+        .serve_until([5, 10], "a part of the gap is filled", || count_consecutive_blocks(&archive, 5) > 0);
+    let query_count = committee.gap_query_count.clone();
+    query_count.set(0);
+    committee.serve_until([5, 10], "the rest of the gap is requested", || query_count.get() > 0);
+    // A symbolic link to itself fails each operation.
+    let path = directory.path().join(format!("{}/segments", network.id));
+    fs::rename(&path, path.with_extension("moved")).unwrap();
+    std::os::unix::fs::symlink(&path, &path).unwrap();
+    // With a delay that doubles, these attempts take over 300 s.
+    committee.serve_until([1, 10], "6 attempts have failed", || {
+        read_metric(&status, r#"task_failures_total{task="repair_gaps_0"}"#) >= Some(6.0)
+    });
 }

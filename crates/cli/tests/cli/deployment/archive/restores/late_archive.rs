@@ -183,6 +183,25 @@ fn last_snapshot_of_f_plus_1_survivors_replaces_lost_blocks() {
 }
 
 #[test]
+fn last_snapshot_of_survivors_is_not_chosen_if_a_gap_follows_it() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_with_wallets_and_settings(
+        "[parameters]\nsnapshot_interval_ms = 86400000\nsnapshot_interval_entries = 100\nload_report_interval_ms = 86400000",
+    );
+    for transfer_count in [220, 2, 2] {
+        (0..transfer_count).for_each(|index| fixture.settle_transfer(index, index + 2));
+        fixture.wait_until_archived();
+    }
+    fixture.archiver = None;
+    fixture.hosts.drain(2..).for_each(HostProcess::stop_gracefully);
+    fs::remove_file(fixture.list_segments(0).iter().nth_back(1).unwrap()).unwrap();
+    fixture.deployment.assert_command_fails(
+        &format!("{SNAPSHOT} --from-validators"),
+        "back to the archive: waiting for a snapshot of each shard",
+    );
+}
+
+#[test]
 #[should_panic(expected = "the state of the survivors is not stored")]
 fn last_snapshot_of_f_plus_1_survivors_is_stored_with_a_receipt_in_transit() {
     let _lock = lock_machine();
