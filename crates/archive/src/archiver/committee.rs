@@ -23,7 +23,7 @@ const MAX_TIMEOUT: Duration = Duration::from_secs(120);
 /// An incomplete frame has stalled after this long without a byte.
 const PARTIAL_FRAME_TIMEOUT: Duration = Duration::from_secs(10);
 /// It must be shorter than the 30 s for which step 1 of `docs/restore.md` watches the log.
-const RECEIVING_LOG_INTERVAL: Duration = Duration::from_secs(10);
+pub const RECEIVING_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Committee {
     network: Arc<Network>,
@@ -40,6 +40,8 @@ pub struct Committee {
     uncertified_signatures: BTreeMap<ValidatorId, Vec<UncertifiedSignature>>,
     /// Each member's last one, unverified.
     prepared_certificates: BTreeMap<ValidatorId, PreparedCertificate>,
+    /// Each member's last one, unverified.
+    certified_heights: BTreeMap<ValidatorId, Height>,
     /// Those that have sent `ArchiveReply::ReceivingFromPeers` since the last `log_receiving_members`.
     receiving_members: BTreeSet<ValidatorId>,
     /// When each member's `ArchiveReply::ReceivingFromPeers` was last logged.
@@ -82,6 +84,7 @@ impl Committee {
             starting_members: BTreeSet::new(),
             uncertified_signatures: BTreeMap::new(),
             prepared_certificates: BTreeMap::new(),
+            certified_heights: BTreeMap::new(),
             receiving_members: BTreeSet::new(),
             receiving_logged_at: BTreeMap::new(),
         })
@@ -155,7 +158,12 @@ impl Committee {
                     Ok(ServerMessage::Archive(ArchiveReply::ReceivingFromPeers)) => {
                         self.receiving_members.insert(from);
                     }
-                    Ok(message) => replies.extend(extract(from, message)),
+                    Ok(message) => {
+                        if let ServerMessage::Status { status, .. } = &message {
+                            self.certified_heights.insert(from, status.certified_height);
+                        }
+                        replies.extend(extract(from, message));
+                    }
                     Err(_) => {}
                 }
             })?;
@@ -195,6 +203,13 @@ impl Committee {
         self.send_to_all(ArchiveRequest::GetBacklog);
         self.receive_reply(duration, |_, _| None::<()>)?;
         Ok(std::mem::take(&mut self.backlogs))
+    }
+
+    /// Asks every member for its status, and returns those whose reply to the previous call had reached `height`.
+    pub fn poll_members_at_height(&mut self, height: Height) -> Vec<ValidatorId> {
+        self.broadcast_message(&ClientMessage::GetStatus { id: 0 });
+        let heights = std::mem::take(&mut self.certified_heights).into_iter();
+        heights.filter(|(_, certified_height)| *certified_height >= height).map(|(id, _)| id).collect()
     }
 
     pub fn log_receiving_members(&mut self) {

@@ -22,6 +22,7 @@ use mojave_types::{ClientCredential, CredentialError, Height, ShardId};
 
 use self::announcer::Announcer;
 use self::block_repairs::BlockRepairs;
+use self::committee::RECEIVING_LOG_INTERVAL;
 use self::follower::BlockFollower;
 use self::gap_repairs::GapRepairs;
 use self::shard::ShardContext;
@@ -106,12 +107,20 @@ fn prepare_uncertified_round(
     task: Task,
 ) -> Result<impl FnMut() -> Result<()> + Send> {
     let mut committee = context.connect_committee(emulation)?;
-    let mut uncertified = UncertifiedBlocks::new(context);
+    let mut uncertified = UncertifiedBlocks::new(context.clone());
+    let mut status_due_at = Instant::now();
     task.record_result(true);
     Ok(move || {
         // Validators send their reports with each backlog.
         committee.collect_backlogs(BACKLOG_INTERVAL)?;
         committee.log_receiving_members();
+        if status_due_at <= Instant::now() {
+            status_due_at = Instant::now() + RECEIVING_LOG_INTERVAL;
+            let height = Height(context.next_height.load(Ordering::Relaxed).max(1));
+            for id in committee.poll_members_at_height(height) {
+                tracing::warn!("still waiting for block {height}, which validator {id} has certified");
+            }
+        }
         uncertified.run_round(&mut committee).map(|()| task.record_result(true))
     })
 }

@@ -34,3 +34,37 @@ fn archiver_logs_a_survivor_that_is_still_receiving() {
         log.contains(&format!("validator {survivor} is still receiving from its peers"))
     });
 }
+
+#[test]
+fn archiver_logs_a_certified_block_that_it_has_not_received() {
+    let mut fixture = Fixture::create(false);
+    let (directory, network) = (HostDirectory(fixture.get_path("h1")), fixture.client.network().clone());
+    let id = directory.list_validators().unwrap()[0];
+    let config = EndpointConfig {
+        listener: Some(std::net::TcpListener::bind(&network.get_validator(id).unwrap().address).unwrap()),
+        network,
+        identity: Identity::Validator(
+            id,
+            ValidatorKeys::load(directory.get_key_path(id)).unwrap().secret_key,
+        ),
+        emulation: None,
+        limits: Limits { uses_datagrams: false, ..Limits::default() },
+    };
+    let mut endpoint = Endpoint::new(config).unwrap();
+    let status = Box::new(ValidatorStatus { certified_height: Height(1), ..Default::default() });
+    let reply = mojave_types::encode(&mojave_types::ServerMessage::Status { id: 0, status });
+    fixture.restart_archiver("");
+    // Every request gets that status as its reply, so no block arrives.
+    wait_until("the archiver has logged the block", || {
+        let mut clients = Vec::new();
+        let mut collect_client = |event: mojave_network::Event<'_>| {
+            if let mojave_network::Event::Frame { from, .. } = event {
+                clients.push(from);
+            }
+        };
+        endpoint.poll(Some(Duration::ZERO), &mut collect_client).unwrap();
+        clients.into_iter().for_each(|client| endpoint.send(client, Lane::Data, &reply));
+        endpoint.flush();
+        fs::read_to_string(fixture.get_path("archiver.log")).unwrap().contains("still waiting for block 1,")
+    });
+}
