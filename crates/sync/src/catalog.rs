@@ -149,6 +149,21 @@ impl Catalog {
         }
     }
 
+    /// A restart loses the height in `unlisted_since`. Given the tasks of the flushed height, this lowers it to that of the
+    /// oldest recent snapshot, except for a bucket that became live after that snapshot.
+    pub fn recover_unlisted_heights(&mut self) {
+        let scopes: Vec<_> =
+            self.list_recent_heights().map(|height| &self.snapshots[&height].record.scope).collect();
+        let [newest, .., oldest] = scopes[..] else { return };
+        for (id, copy) in &mut self.copies {
+            let [is_live, was_live] = [newest, oldest]
+                .map(|scope| scope.live_partitions.binary_search(&Partition::for_move(*id)).is_ok());
+            if let Some((height, _)) = copy.unlisted_since.as_mut().filter(|_| was_live || !is_live) {
+                *height = oldest.height;
+            }
+        }
+    }
+
     /// Forgets a copy once every recent snapshot is past its task, so that a laggard can sync past it instead.
     /// A task may also be missing because a replay has not reached it yet, which `listed_height` covers.
     /// With `has_leases`, the newest copies stay for as long as the log whose replay needs them.

@@ -32,6 +32,13 @@ pub struct SyncService {
     state_sync: StateSync,
     executed_height: Height,
     tasks: Vec<MoveTask>,
+    has_received_tasks: bool,
+    /// When the copies from before the start are released, unless a peer has renewed its lease.
+    startup_release_at: Option<Micros>,
+    /// Whether the last `DiskBudget::optional_bytes` was 0.
+    has_disk_pressure: bool,
+    /// Whether the last release of copies may have kept some for a lease.
+    has_leased_copies: bool,
 }
 
 impl SyncService {
@@ -51,6 +58,10 @@ impl SyncService {
             state_sync: StateSync::new(config.clone(), store, height),
             executed_height: height,
             tasks: Vec::new(),
+            has_received_tasks: false,
+            startup_release_at: None,
+            has_disk_pressure: false,
+            has_leased_copies: false,
             config,
         }
     }
@@ -113,9 +124,13 @@ impl SyncService {
         self.stager.list_ids().filter_map(find_size_bytes).sum()
     }
 
-    /// Limits what downloads write from now until the next call.
+    /// Limits what downloads write from now until the next call. While `optional_bytes` is 0, a lease keeps no copy.
     pub fn set_disk_budget(&mut self, budget: DiskBudget) {
         self.downloader.set_disk_budget(budget, &mut self.outbox);
+        self.has_disk_pressure = budget.optional_bytes == 0;
+        if self.has_disk_pressure && self.has_leased_copies {
+            self.outbox.schedule_poll(0);
+        }
     }
 
     /// Stores the changes atomically with their certificate, and keeps a snapshot.
@@ -134,6 +149,9 @@ impl SyncService {
             self.catalog.observe_stage_tasks(|id| self.stager.is_listed(id), executed_height, now);
             self.tasks = tasks;
             self.outbox.schedule_poll(now);
+        }
+        if !std::mem::replace(&mut self.has_received_tasks, true) {
+            self.schedule_startup_release(now);
         }
     }
 
@@ -262,6 +280,10 @@ impl SyncService {
         }
         downloader.poll(pacer, now, outbox);
         pacer.poll(now, outbox);
+        let is_release_due = self.startup_release_at.take_if(|time| outbox.poll_timer(*time, now)).is_some();
+        if is_release_due || (self.has_leased_copies && !self.may_keep_leased_copies()) {
+            self.release_checkpoints(now);
+        }
     }
 
     pub fn next_deadline(&self) -> Option<Micros> {
@@ -274,7 +296,31 @@ impl SyncService {
 
     fn release_unused(&mut self, now: Micros) {
         self.catalog.observe_stage_tasks(|id| self.stager.is_listed(id), self.executed_height, now);
-        self.catalog.release_copies(self.server.has_leases(), &self.config.tuning, now);
+        self.release_checkpoints(now);
+    }
+
+    /// A validator with a full disk never flushes, so a timer releases the copies that a lease kept before the start.
+    fn schedule_startup_release(&mut self, now: Micros) {
+        let has_flushed_tasks =
+            self.executed_height == self.catalog.get_flushed_height() && !self.state_sync.blocks_execution();
+        if has_flushed_tasks && !self.catalog.copies.is_empty() {
+            self.catalog.observe_stage_tasks(|id| self.stager.is_listed(id), self.executed_height, now);
+            self.catalog.recover_unlisted_heights();
+            let tuning = &self.config.tuning;
+            let release_at = now.saturating_add(tuning.lease_timeout.max(tuning.min_retention));
+            self.startup_release_at = Some(release_at);
+            self.outbox.schedule_poll(release_at);
+        }
+    }
+
+    fn may_keep_leased_copies(&self) -> bool {
+        self.server.has_leases() && !self.has_disk_pressure
+    }
+
+    /// Uses the tasks as last observed, because `stager` lists none between an installation and the next tasks.
+    fn release_checkpoints(&mut self, now: Micros) {
+        self.has_leased_copies = self.may_keep_leased_copies();
+        self.catalog.release_copies(self.has_leased_copies, &self.config.tuning, now);
         self.server.release_unused(&mut self.catalog, now, &mut self.outbox);
     }
 

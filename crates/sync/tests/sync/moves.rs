@@ -235,8 +235,15 @@ fn stage_during_lease(max_leased_log_bytes: u64) -> (Cluster, Exports) {
     let mut cluster = Cluster::new(4, tuning, 1);
     let exports = Exports::new(&mut cluster, &[200]);
     let members = cluster.list_members(DESTINATION);
+    exports.stage(&mut cluster, &members[1..]);
+    flush_during_lease(&mut cluster);
+    (cluster, exports)
+}
+
+/// Ends the destination's Stage tasks, and flushes heights 6 to 11 while its first validator renews a lease.
+fn flush_during_lease(cluster: &mut Cluster) {
+    let members = cluster.list_members(DESTINATION);
     let (laggard, others) = members.split_first().unwrap();
-    exports.stage(&mut cluster, others);
     cluster.set_tasks(others, Height(6), &[]);
     for height in 6..12 {
         cluster.run_for(20 * SECOND);
@@ -248,7 +255,6 @@ fn stage_during_lease(max_leased_log_bytes: u64) -> (Cluster, Exports) {
         cluster.flush_all(others, &Flush::new(Height(height), &[Partition::for_move(MoveId(0))], 100));
     }
     cluster.silent_ids.extend(cluster.list_members(SOURCE));
-    (cluster, exports)
 }
 
 #[test]
@@ -260,9 +266,85 @@ fn a_lease_keeps_the_bucket_that_its_log_needs_until_it_expires() {
     assert_eq!(cluster.get_node(laggard).replacement_count, 0);
 
     cluster.run_for(120 * SECOND);
-    cluster.flush_all(&[server], &Flush::new(Height(12), &[Partition::for_move(MoveId(0))], 100));
-    cluster.run_for(SECOND);
     assert_eq!(cluster.get_node(server).store.list_checkpoints().len(), 2);
+}
+
+#[test]
+fn disk_pressure_releases_a_leased_bucket_without_a_flush() {
+    let (mut cluster, _) = stage_during_lease(1 << 30);
+    let server = get_id(DESTINATION, 1);
+    for (optional_bytes, expected_count) in [(1, 3), (0, 2)] {
+        let budget = DiskBudget { optional_bytes, urgent_bytes: u64::MAX };
+        cluster.call(server, |service, _| service.set_disk_budget(budget));
+        cluster.run_for(SECOND);
+        assert_eq!(cluster.get_node(server).store.list_checkpoints().len(), expected_count);
+    }
+}
+
+#[test]
+fn a_restart_releases_a_leased_bucket_unless_the_lease_is_renewed() {
+    for (is_renewed, expected_count) in [(true, 3), (false, 2)] {
+        let (mut cluster, _) = stage_during_lease(1 << 30);
+        let [laggard, server] = [0, 1].map(|index| get_id(DESTINATION, index));
+        cluster.restart_node(server);
+        cluster.set_tasks(&[server], Height(11), &[]);
+        cluster.run_for(30 * SECOND);
+        if is_renewed {
+            cluster.call(server, |service, now| {
+                service.handle_message(laggard, Message::RenewLease { height: None }, now)
+            });
+        }
+        cluster.run_for(40 * SECOND);
+        assert_eq!(cluster.get_node(server).store.list_checkpoints().len(), expected_count);
+    }
+}
+
+#[test]
+fn a_restart_keeps_a_bucket_that_is_listed_or_only_in_the_newest_snapshot() {
+    for is_listed in [false, true] {
+        let mut cluster = Cluster::new(4, create_tuning(), 1);
+        let exports = Exports::new(&mut cluster, &[200]);
+        let server = get_id(DESTINATION, 1);
+        exports.stage(&mut cluster, &[server]);
+        cluster.flush_all(&[server], &Flush::new(Height(6), &[], 0));
+        let (tasks, partitions) = match is_listed {
+            true => (exports.list_stage_tasks(false), vec![]),
+            false => (vec![], vec![Partition::for_move(MoveId(0))]),
+        };
+        cluster.set_tasks(&[server], Height(7), &tasks);
+        cluster.flush_all(&[server], &Flush::new(Height(7), &partitions, 0));
+        cluster.restart_node(server);
+        cluster.set_tasks(&[server], Height(7), &tasks);
+        cluster.run_for(120 * SECOND);
+        assert_eq!(cluster.get_node(server).store.list_checkpoints().len(), 3);
+    }
+}
+
+/// The bug is open: `journal/state-sync-repeated-during-moves.md`.
+#[test]
+#[should_panic(expected = "the replay lacks the first of 33 buckets")]
+fn a_lease_keeps_33_separately_staged_buckets() {
+    let tuning = Tuning { lease_timeout: 60 * SECOND, max_leased_log_bytes: 1 << 30, ..create_tuning() };
+    for move_count in [32, 33] {
+        let mut cluster = Cluster::new(4, tuning.clone(), 1);
+        let tasks = Exports::new(&mut cluster, &vec![1; move_count]).list_stage_tasks(true);
+        let members = cluster.list_members(DESTINATION);
+        let (laggard, others) = members.split_first().unwrap();
+        for task_count in 1..=move_count {
+            cluster.set_tasks(others, Height(5), &tasks[..task_count]);
+            cluster.run_until(|cluster| {
+                others.iter().all(|id| cluster.get_node(*id).attestations.len() == task_count)
+            });
+        }
+        flush_during_lease(&mut cluster);
+        cluster.set_tasks(&[*laggard], Height(5), &tasks[..1]);
+        cluster.run_until(|cluster| {
+            let node = cluster.get_node(*laggard);
+            !node.attestations.is_empty() || node.replacement_count > 0
+        });
+        let replacement_count = cluster.get_node(*laggard).replacement_count;
+        assert_eq!(replacement_count, 0, "the replay lacks the first of {move_count} buckets");
+    }
 }
 
 #[test]
