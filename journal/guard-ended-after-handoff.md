@@ -7,7 +7,7 @@ Reads of the moved account showed no hold and then one, and a capture took it 11
 
 **Cause.** No item could end the [guard](handoff-brought-ended-hold.md) for 10 s of ledger time after a handoff. But an unconfirmed clock follows request ids, so the next commit could be minutes later.
 
-**Fix.** The guard keeps the buckets that were moving to the shard before it ended, and then the ends of the holds that they brought. No item removes those. That replaces the margin.
+**Fix.** The guard keeps the buckets that were moving to the shard before it ended, and then the ends of the holds that they brought. [One item](guard-ended-before-hold.md) does not remove those. That replaces the margin.
 
 **Cost.** One more scan of the holds of each such bucket.
 

@@ -10,8 +10,8 @@ use std::ops::Range;
 use mojave_execution::{ChannelMessage, Executor, parse_segment};
 use mojave_types::storage::allow_blocking_reads;
 use mojave_types::{
-    Answer, BucketId, Bundle, Height, Item, MoveId, Operation, Query, Receipt, ReceiptBody, Request, ShardId,
-    VerifiedItems,
+    Answer, BUCKET_COUNT, BucketId, Bundle, Height, Item, MoveId, Operation, Query, Receipt, ReceiptBody,
+    Request, ShardId, VerifiedItems,
 };
 
 use crate::cost::{Cost, estimate_message};
@@ -152,6 +152,8 @@ pub(crate) struct HoldGuard {
     earlier_hold_ends_ms: BTreeSet<u64>,
     /// The executed height, until it has ended.
     guarded_height: Option<Height>,
+    /// The wall clock when an item first executed although one of those holds had ended.
+    first_pass_time_ms: Option<u64>,
     /// The sequence numbers in each channel's early window, and their dependencies. Bundles are not verified yet, so without
     /// it a peer could have those segments read at will.
     early_dependencies: BTreeMap<ShardId, (Vec<Range<u64>>, TimeDependencies)>,
@@ -199,34 +201,52 @@ impl HoldGuard {
 
     /// Takes the state before and after each commit. `downtime_ms` is the result of `Consensus::find_downtime`.
     pub fn observe_state(&mut self, executor: &Executor, downtime_ms: Option<Range<u64>>) {
-        let Some(downtime_ms) = downtime_ms else {
-            self.arrived_hold_ends_ms.clear();
-            self.earlier_hold_ends_ms.clear();
-            return;
-        };
+        let Some(downtime_ms) = downtime_ms else { return self.clear_hold_ends() };
         let awaited_buckets = self.list_awaited_buckets(&downtime_ms, executor);
         for bucket in self.awaited_buckets.difference(&awaited_buckets) {
             self.arrived_hold_ends_ms.extend(allow_blocking_reads(|| executor.list_hold_ends_ms(*bucket)));
         }
         self.awaited_buckets = awaited_buckets;
 
-        if let Some(height) = self.guarded_height.take()
-            && self.has_ended(&downtime_ms)
-        {
-            let ends_ms: BTreeSet<u64> =
-                allow_blocking_reads(|| executor.iter_hold_ends_ms(height).collect());
-            // If the item has passed long after a hold's end, the committee does not share this wall clock.
-            let is_contradicted = ends_ms
-                .first()
-                .is_some_and(|end_ms| end_ms.saturating_add(STOP_TIME_MARGIN_MS) < downtime_ms.end);
-            self.earlier_hold_ends_ms = if is_contradicted { BTreeSet::new() } else { ends_ms };
+        let height_before_item = self.guarded_height.take().filter(|_| self.has_ended(&downtime_ms));
+        if let Some(height) = height_before_item {
+            self.earlier_hold_ends_ms = allow_blocking_reads(|| executor.iter_hold_ends_ms(height).collect());
+        }
+        if self.has_ended(&downtime_ms) && self.has_retained_end_within(&downtime_ms, executor) {
+            match self.first_pass_time_ms {
+                None => {
+                    self.remove_released_holds(executor);
+                    self.first_pass_time_ms = height_before_item.map(|_| downtime_ms.end);
+                }
+                // One item may have been in flight, or execute late. If they keep passing, the peers have other clocks.
+                Some(time_ms) if time_ms.saturating_add(STOP_TIME_MARGIN_MS) < downtime_ms.end => {
+                    self.clear_hold_ends()
+                }
+                Some(_) => {}
+            }
         }
         if self.has_retained_end_within(&downtime_ms, executor) {
             // Reads now omit later holds too, so those must not return when ledger time passes that end.
             self.item_time_ms = 0;
+        } else {
+            self.first_pass_time_ms = None;
         }
         if !self.has_ended(&downtime_ms) {
             self.guarded_height = Some(executor.get_height());
+        }
+    }
+
+    fn clear_hold_ends(&mut self) {
+        self.arrived_hold_ends_ms.clear();
+        self.earlier_hold_ends_ms.clear();
+    }
+
+    fn remove_released_holds(&mut self, executor: &Executor) {
+        let pending_ends_ms =
+            (0..BUCKET_COUNT as u16).flat_map(|index| executor.list_hold_ends_ms(BucketId(index)));
+        let pending_ends_ms: BTreeSet<u64> = allow_blocking_reads(|| pending_ends_ms.collect());
+        for ends_ms in [&mut self.arrived_hold_ends_ms, &mut self.earlier_hold_ends_ms] {
+            ends_ms.retain(|end_ms| pending_ends_ms.contains(end_ms));
         }
     }
 
@@ -371,6 +391,47 @@ mod tests {
             });
             assert_eq!(results, [(is_allowed, true), (is_allowed, false)], "after segment {sequence}");
         }
+    }
+
+    /// Each item is executed at one of `item_ages_ms` after the end of the shard's only hold.
+    fn is_active_after_items(has_arrived: bool, item_ages_ms: &[u64]) -> bool {
+        let (config, stop_time_ms) = (create_config(), START / 1000);
+        let store = MemoryDisk::new(genesis::plan_rows(&config.network, ShardId(1))).open().store;
+        let mut executor = Executor::open(config.network.clone(), ShardId(1), store, CacheConfig::default());
+        let (mut hold, until_ms) = (sign_transfer(&config, 1), stop_time_ms + 600_000);
+        hold.request.operation =
+            Operation::HoldFunds { to: mojave_types::AccountId([9; 16]), amount: 1, until_ms };
+        let items = accept_item(Some(Item::Request(hold)));
+        let items = Vec::from_iter(items.iter().map(|item| (config.id.index, item)));
+        let eligible = config.network.committee_size.members();
+        executor.execute(BlockInput { timestamp_ms: stop_time_ms, eligible, position: &[], items: &items });
+        assert!(executor.has_hold_end_by(until_ms));
+        let mut guard = HoldGuard {
+            arrived_hold_ends_ms: has_arrived.then_some(until_ms).into_iter().collect(),
+            ..Default::default()
+        };
+        guard.observe_state(&executor, Some(stop_time_ms..until_ms - 1));
+        for age_ms in item_ages_ms {
+            guard.item_time_ms = stop_time_ms + 60_000;
+            guard.observe_state(&executor, Some(stop_time_ms..until_ms + age_ms));
+        }
+        guard.is_active(&(stop_time_ms..until_ms + 60_000), &executor)
+    }
+
+    #[test]
+    fn items_that_execute_late_do_not_revive_an_ended_hold() {
+        assert_eq!(
+            [false, true].map(|has_arrived| is_active_after_items(has_arrived, &[20_000, 21_000])),
+            [true; 2]
+        );
+    }
+
+    #[test]
+    fn items_that_keep_passing_end_the_guard_of_every_hold() {
+        assert_eq!(
+            [false, true].map(|has_arrived| is_active_after_items(has_arrived, &[20_000, 31_000])),
+            [false; 2]
+        );
     }
 
     #[test]

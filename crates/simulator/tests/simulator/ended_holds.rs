@@ -357,9 +357,30 @@ fn validator_that_alone_starts_with_a_fast_clock_admits_what_its_peers_order() -
     let hold = sign_hold(&mut script);
     assert!(!execute_on_destination(&mut script, &hold)?);
     script.settle(&hold)?;
+    script.run_for(11 * SECOND)?;
+    let hold = sign_hold(&mut script);
+    script.settle(&hold)?;
     script.run_for(SECOND)?;
     let hold = sign_hold(&mut script);
     assert!(execute_on_destination(&mut script, &hold)?);
+    Ok(())
+}
+
+#[test]
+fn end_of_a_captured_hold_hides_no_other_hold_after_a_start_with_fast_clocks() -> TestResult {
+    let mut script = Script::start_quiet(3)?;
+    let hold_until = |script: &mut Script, duration: u64| {
+        let until_ms = (script.get_time() + duration) / 1000;
+        let hold = script.sign(2, Operation::HoldFunds { to: get_account_id(0), amount: 7, until_ms });
+        script.settle(&hold).map(|_| hold.request.key.id)
+    };
+    let hold = hold_until(&mut script, 32 * MINUTE)?;
+    restart_destination_with_fast_clocks(&mut script)?;
+    hold_until(&mut script, 10 * MINUTE)?;
+    let capture = script.sign(0, Operation::CaptureFunds { payer: get_account_id(2), hold, amount: 7 });
+    script.settle(&capture)?;
+    script.run_for(3 * MINUTE)?;
+    assert_eq!(count_holds(&mut script, 2)?, 1);
     Ok(())
 }
 
