@@ -57,11 +57,13 @@ pub struct Agenda {
     pub now: Micros,
     events: BTreeMap<(Micros, u64), Event>,
     pub scheduled_count: u64,
+    /// How many of those deliver a message from one faulty validator to another.
+    pub faulty_delivery_count: u64,
 }
 
 impl Agenda {
     pub fn new() -> Self {
-        Self { now: START_TIME, events: BTreeMap::new(), scheduled_count: 0 }
+        Self { now: START_TIME, events: BTreeMap::new(), scheduled_count: 0, faulty_delivery_count: 0 }
     }
 
     pub fn schedule_at(&mut self, time: Micros, event: Event) {

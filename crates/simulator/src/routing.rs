@@ -76,6 +76,9 @@ impl Cluster {
                 let is_open = self.links.is_open(sender, recipient);
                 for delay in self.links.draw_deliveries().filter(|_| is_open) {
                     reached.insert(index);
+                    let is_between_faulty =
+                        [sender, recipient].iter().all(|node| !self.nodes[*node].is_honest());
+                    self.agenda.faulty_delivery_count += u64::from(is_between_faulty);
                     let queue_delay = self.links.queue_frame(sender, recipient, frame.len(), self.agenda.now);
                     let input = Input::Peer(from, frame.clone());
                     self.agenda.schedule_after(

@@ -25,7 +25,7 @@ use crate::step_faults::StepFaults;
 use crate::summary::Counter;
 use crate::workload::Workload;
 
-/// A run that needs more events than this has lost liveness.
+/// A run that needs more events than this has lost liveness. Messages between faulty validators count separately.
 const MAX_EVENT_COUNT: u64 = 6_000_000;
 /// Testing a goal costs more than most events, so it is done at most this often.
 const GOAL_TEST_INTERVAL: Micros = 5000;
@@ -97,7 +97,7 @@ impl World {
     ) -> Result<bool, String> {
         let deadline = self.cluster.agenda.now + timeout;
         let mut next_test_at = 0;
-        while self.cluster.agenda.scheduled_count < MAX_EVENT_COUNT {
+        while self.has_event_budget() {
             if self.cluster.agenda.now >= next_test_at {
                 if is_reached(self) {
                     return Ok(true);
@@ -115,6 +115,11 @@ impl World {
             }
         }
         Err(self.describe_stall(&format!("the run to end within {MAX_EVENT_COUNT} events")))
+    }
+
+    fn has_event_budget(&self) -> bool {
+        let faulty_count = self.cluster.agenda.faulty_delivery_count;
+        faulty_count.max(self.cluster.agenda.scheduled_count - faulty_count) < MAX_EVENT_COUNT
     }
 
     fn handle_event(&mut self, event: Event) -> Result<(), String> {
