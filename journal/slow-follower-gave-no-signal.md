@@ -4,12 +4,15 @@
 
 **Symptom.** At 2 Mbit/s, the archiver stored no block for 129 s and logged nothing. Step 1 ended, and the restore could only discard the rest.
 
-**Cause.** The client's `Follower` repeats its request without backoff while a page is arriving, and the duplicates delay the next page.
+**Cause.** The client's `Follower` repeated its request while a page was arriving, and the duplicates delayed the next page.
 
-**Partial fix.** Every 10 s, the archiver warns if it still lacks a block that a validator had certified at its previous check. Step 1 waits for the end of those warnings.
+**Fix.** A validator gets no further request until it replies, its connection closes, or 30 s pass. The follower still turns to the next validator after 1 s, so a silent or trickling one delays it no longer than before.
+Every 10 s, the archiver warns if it still lacks a block that a validator had certified at its previous check. Step 1 waits for the end of those warnings.
 
-**Cost.** One status query per validator every 10 s. A faulty validator can cause the warning.
+**Cost.** If every validator that has a block drops the request without a disconnect, or refuses the credential, the follower waits up to 30 s and one cycle through the committee.
+One status query per validator every 10 s. A faulty validator can cause the warning.
 
-**Open.** The duplicates remain, so a catch-up over such a link is slow and may not end. No test shows that.
+**Tests.** `duplicates_do_not_delay_pages_that_take_17_s`, `lost_page_requests_are_repeated_after_a_timeout_or_a_disconnect`, `deferred_page_request_is_sent_when_the_duplicate_arrives` and `archiver_logs_a_certified_block_that_it_has_not_received`.
 
-**Test.** `archiver_logs_a_certified_block_that_it_has_not_received`.
+**Open.** A page that takes over 30 s is still requested again, and each validator sends its own copy, so a catch-up over a slower or shared link may not end. The client core sees only whole frames, and cannot tell such a page from a lost request. A ping would not tell either, since a validator may serve blocks while it answers no height probe.
+`duplicates_do_not_delay_pages_that_take_70_s` is expected to fail.

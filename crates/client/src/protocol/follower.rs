@@ -1,5 +1,7 @@
 //! Follows one shard's certified blocks, a page at a time and from each validator in turn.
 
+use std::collections::BTreeMap;
+
 use mojave_types::{
     CertifiedBlock, ClientMessage, Height, Micros, ShardId, ValidatorId, ValidatorIndex, ValidatorSet, decode,
 };
@@ -11,6 +13,9 @@ use crate::{CallId, ClientError};
 
 /// The pause before the next validator is asked, once all have been asked for one height.
 const CYCLE_DELAY: Micros = 250_000;
+/// A validator that has not replied gets no further request for this long, since its page may still be arriving.
+/// It keeps a request for a future block while the shard is idle.
+const REPLY_TIMEOUT: Micros = 30_000_000;
 
 pub struct Follower {
     call: CallId,
@@ -19,6 +24,10 @@ pub struct Follower {
     /// The validator asked last, and when the next one is. It is `None` while the caller has not taken a page.
     request: Option<(ValidatorIndex, Micros)>,
     is_resumed: bool,
+    /// When each validator's unanswered request counts as lost.
+    reply_deadlines: BTreeMap<ValidatorId, Micros>,
+    /// The validator of `request`, if its message waits for the reply to an earlier one.
+    deferred_validator: Option<ValidatorId>,
     /// The validators asked for `next_height` in this cycle through the committee.
     tried: ValidatorSet,
     unavailable: ValidatorSet,
@@ -34,6 +43,8 @@ impl Follower {
             next_height: first_height,
             request: None,
             is_resumed: false,
+            reply_deadlines: BTreeMap::new(),
+            deferred_validator: None,
             tried: ValidatorSet::default(),
             unavailable: ValidatorSet::default(),
             next_available_height: None,
@@ -45,10 +56,18 @@ impl Follower {
         let preferred = ValidatorSet(state.eligible.0 & !state.avoided_block_sources.0);
         let index = state.read_health.choose(preferred, self.tried).unwrap_or_default();
         self.tried.insert(index);
-        let message = ClientMessage::GetBlocks { id: self.call.0, first_height: self.next_height };
-        context.send(ValidatorId { shard: self.shard, index }, &message);
+        self.send_request(ValidatorId { shard: self.shard, index }, context);
         let timeout = context.config.initial_retry_timeout.min(MAX_RETRY_TIMEOUT);
         self.wait_until(index, context.compute_resend_time(self.shard, timeout, 1), context);
+    }
+
+    fn send_request(&mut self, to: ValidatorId, context: &mut Context) {
+        let is_awaited = self.reply_deadlines.get(&to).is_some_and(|deadline| context.now < *deadline);
+        self.deferred_validator = is_awaited.then_some(to);
+        if !is_awaited {
+            self.reply_deadlines.insert(to, context.add_to_now(REPLY_TIMEOUT));
+            context.send(to, &ClientMessage::GetBlocks { id: self.call.0, first_height: self.next_height });
+        }
     }
 
     /// Requests the next page at the next timer tick.
@@ -99,6 +118,7 @@ impl Follower {
 
     /// Moves on without waiting for the timeout, if `validator` is the one asked last.
     pub fn handle_failure(&mut self, validator: ValidatorId, context: &mut Context) {
+        self.reply_deadlines.remove(&validator);
         if validator.shard == self.shard && self.request.is_some_and(|(index, _)| index == validator.index) {
             let is_cycle_complete = self.tried == context.network.committee_size.members();
             let delay = if is_cycle_complete { CYCLE_DELAY } else { 0 };
@@ -112,6 +132,7 @@ impl Follower {
         next_height: Option<Height>,
         context: &mut Context,
     ) {
+        self.reply_deadlines.remove(&from);
         if from.shard == self.shard && self.tried.contains(from.index) && self.unavailable.insert(from.index)
         {
             let claimed = next_height.filter(|height| *height > self.next_height);
@@ -127,6 +148,7 @@ impl Follower {
         encoded_blocks: Vec<Vec<u8>>,
         context: &mut Context,
     ) -> Option<Vec<CertifiedBlock>> {
+        self.reply_deadlines.remove(&from);
         if from.shard != self.shard || self.request.is_none() {
             return None;
         }
@@ -147,6 +169,9 @@ impl Follower {
             };
             self.next_height += 1;
             blocks.push(block);
+        }
+        if blocks.is_empty() && self.deferred_validator == Some(from) {
+            self.send_request(from, context);
         }
         blocks.last()?;
         self.request = None;

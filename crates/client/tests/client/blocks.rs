@@ -1,7 +1,7 @@
 //! Following certified blocks.
 
 use mojave_client::{ClientError, ClientEvent};
-use mojave_types::{ClientMessage, Height, ShardId};
+use mojave_types::{ClientMessage, Height, Micros, ServerMessage, ShardId, encode};
 
 use crate::world::{Behavior, World};
 
@@ -74,4 +74,61 @@ fn silent_validator_is_asked_at_most_once_across_calls() {
         matches!(message, ClientMessage::GetBlocks { first_height: Height(1), .. }) && to.index.index() < 3
     });
     assert!((1..=3).contains(&silent_count), "the 3 silent validators were asked {silent_count} times");
+}
+
+/// Follows two surviving validators, and requires one page per `page_transfer_time` plus 3 s.
+fn assert_pages_are_not_delayed(page_transfer_time: Micros) {
+    let mut world = World::new();
+    world.run_transfers(1500);
+    world.set_behavior(8, Behavior::Down);
+    world.page_transfer_time = page_transfer_time;
+    world.core.follow_blocks(ShardId(0), Height(1), world.now).unwrap();
+    world.run_for(5 * (page_transfer_time + 3_000_000));
+    let page_count = world.events.len();
+    assert!(page_count >= 5, "duplicates delayed the next page: {page_count} of 5 pages arrived");
+}
+
+#[test]
+fn duplicates_do_not_delay_pages_that_take_17_s() {
+    assert_pages_are_not_delayed(17_000_000);
+}
+
+/// The bug is open: `journal/slow-follower-gave-no-signal.md`.
+#[test]
+#[should_panic(expected = "duplicates delayed the next page")]
+fn duplicates_do_not_delay_pages_that_take_70_s() {
+    assert_pages_are_not_delayed(70_000_000);
+}
+
+#[test]
+fn lost_page_requests_are_repeated_after_a_timeout_or_a_disconnect() {
+    for (behavior, max_delay) in [(Behavior::Silent, 21_000_000), (Behavior::Down, 1_000_000)] {
+        let mut world = World::new();
+        world.run_transfers(500);
+        world.set_behavior(10, behavior);
+        world.core.follow_blocks(ShardId(0), Height(1), world.now).unwrap();
+        world.run_for(10_500_000);
+        world.behaviors.clear();
+        world.run_for(max_delay);
+        assert!(!world.events.is_empty(), "no page arrived after {behavior:?}");
+    }
+}
+
+#[test]
+fn deferred_page_request_is_sent_when_the_duplicate_arrives() {
+    let mut world = World::new();
+    world.run_transfers(500);
+    world.set_behavior(10, Behavior::Silent);
+    let call = world.core.follow_blocks(ShardId(0), Height(1), world.now).unwrap();
+    world.run_for(10_500_000);
+    world.behaviors.clear();
+    let blocks = vec![encode(&world.ledgers[0].blocks[0])];
+    let frame = encode(&ServerMessage::Blocks { id: call.0, blocks });
+    for validator in world.network.clone().validators().filter(|id| id.shard == ShardId(0)) {
+        world.core.handle_frame(validator, &frame, world.now);
+        world.run_for(2000);
+    }
+    let request_count = world
+        .count_sent(|_, message| matches!(message, ClientMessage::GetBlocks { first_height: Height(2), .. }));
+    assert_eq!(request_count, 1);
 }

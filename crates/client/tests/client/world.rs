@@ -45,6 +45,9 @@ pub struct World {
     pub now: Micros,
     pub one_way_delay: Micros,
     pub links: Links,
+    /// How long a page of blocks occupies its connection. Later pages queue behind it.
+    pub page_transfer_time: Micros,
+    page_arrival_times: BTreeMap<ValidatorId, Micros>,
     /// Whether a watch of an existing record is answered at once, without ordering a proof.
     pub proves_from_recent_blocks: bool,
     pub ownership: Ownership,
@@ -99,6 +102,8 @@ impl World {
             now: 1_000_000_000,
             one_way_delay: ONE_WAY_DELAY,
             links: Links::new(0),
+            page_transfer_time: 0,
+            page_arrival_times: BTreeMap::new(),
             proves_from_recent_blocks: false,
             ownership: Ownership::for_genesis(shard_count),
             migrating_bucket: None,
@@ -237,7 +242,12 @@ impl World {
     fn reply(&mut self, from: ValidatorId, message: ServerMessage) {
         let lead = if self.behaviors.contains_key(&from) { TICK } else { 0 };
         let link = (from, Direction::ToClient);
-        let arrival = self.links.transmit(link, encode(&message).len(), self.one_way_delay, self.now);
+        let mut arrival = self.links.transmit(link, encode(&message).len(), self.one_way_delay, self.now);
+        if self.page_transfer_time > 0 && matches!(message, ServerMessage::Blocks { .. }) {
+            let previous_arrival = self.page_arrival_times.entry(from).or_default();
+            arrival = arrival.max(*previous_arrival) + self.page_transfer_time;
+            *previous_arrival = arrival;
+        }
         self.to_client.entry(arrival - lead).or_default().push((from, Some(message)));
     }
 
