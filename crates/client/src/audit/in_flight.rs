@@ -46,6 +46,24 @@ fn find_matching_prefix(unmatched: &[UnmatchedValue], mut remainder: Value) -> O
     None
 }
 
+/// Returns how many of `unmatched` were sent at least `WINDOW_MARGIN_MS` after `start_time_ms`.
+fn count_recent_values(unmatched: &[UnmatchedValue], start_time_ms: u64) -> usize {
+    unmatched.partition_point(|item| item.started_at_ms >= start_time_ms.saturating_add(WINDOW_MARGIN_MS))
+}
+
+/// Returns the value that the blocks of `window` show as sent inside `cut` and not received inside `end`.
+fn sum_outstanding_value(
+    window: &BlockWindow<'_, impl AuditSource>,
+    cut: &[Height],
+    end: &[Height],
+) -> Value {
+    let mut unmatched = window.flows.list_unmatched(cut, end);
+    if let Some(start_time_ms) = window.find_start_time_ms() {
+        unmatched.truncate(count_recent_values(&unmatched, start_time_ms));
+    }
+    unmatched.iter().map(|item| item.value).fold(Value::default(), Value::wrapping_add)
+}
+
 struct StalledValue {
     requests: Vec<(RequestKey, Value)>,
     /// The value of the handoffs that were asked for, if the blocks determine it.
@@ -69,8 +87,7 @@ fn find_stalled_value(
         }
         let mut unmatched = window.flows.list_unmatched(cut, end);
         let Some(start_time_ms) = window.find_start_time_ms() else { break unmatched };
-        let recent_count = unmatched
-            .partition_point(|item| item.started_at_ms >= start_time_ms.saturating_add(WINDOW_MARGIN_MS));
+        let recent_count = count_recent_values(&unmatched, start_time_ms);
         let prefix_length = find_matching_prefix(&unmatched[..recent_count], remainder);
         let is_last_read = !window.has_earlier_blocks() || window.flows.count_requests() > MAX_REQUEST_COUNT;
         if is_last_read || prefix_length.is_some() {
@@ -92,8 +109,10 @@ fn find_stalled_value(
     Ok(StalledValue { requests: stalled.into_iter().map(assign_ticket).collect(), moving })
 }
 
-/// The channels after `ARRIVAL_TIMEOUT`. What was executed by then is in the blocks of the next read.
+/// The channels after `ARRIVAL_TIMEOUT`, or once the arrivals add up. What was executed by then is in the blocks of the
+/// next read.
 struct ChannelStatus {
+    has_timed_out: bool,
     has_backlog: bool,
     is_delivered: bool,
     counts: Option<SegmentCountTable>,
@@ -136,16 +155,21 @@ pub fn itemize_in_flight<S: AuditSource>(
         |counts: Option<SegmentCountTable>| Some(list_unexecuted_ranges(cut_counts.as_ref()?, &counts?));
     window.read_earlier_blocks(FIRST_BLOCK_COUNT)?;
     let expected = report.parked.wrapping_add(report.in_flight);
-    let (mut values, mut remainder) = (Vec::new(), expected);
+    let mut remainder = expected;
+    let mut values;
     let (mut progressed_at, mut channel_status) = (Instant::now(), None);
     let mut accepts_earlier_value = false;
-    while remainder != Value::default() {
+    // Created value lowers `expected`, so a `remainder` of zero is final only if nothing else can arrive.
+    loop {
+        let is_matched = remainder == Value::default();
+        let has_timed_out = progressed_at.elapsed() >= S::ARRIVAL_TIMEOUT;
         // `end` comes from the previous read, so only a timeout before that one counts.
         let previous_status = channel_status.take();
-        if previous_status.is_none() && progressed_at.elapsed() >= S::ARRIVAL_TIMEOUT {
-            let (has_backlog, is_delivered) = (has_channel_backlog(source), wait_for_delivery(source)?);
+        if previous_status.is_none() && (has_timed_out || (is_matched && cut_counts.is_some())) {
+            let has_backlog = !is_matched && has_channel_backlog(source);
+            let is_delivered = wait_for_delivery(source)?;
             let counts = source.read_segment_counts(None)?;
-            channel_status = Some(ChannelStatus { has_backlog, is_delivered, counts });
+            channel_status = Some(ChannelStatus { has_timed_out, has_backlog, is_delivered, counts });
         }
         let end = window.list_last_heights();
         window.read_later_blocks()?;
@@ -156,7 +180,9 @@ pub fn itemize_in_flight<S: AuditSource>(
         let next_remainder = parts.fold(expected, Value::wrapping_sub);
         if std::mem::replace(&mut remainder, next_remainder) != next_remainder {
             (progressed_at, channel_status) = (Instant::now(), None);
-        } else if let Some(ChannelStatus { has_backlog, is_delivered, counts }) = previous_status {
+        } else if let Some(ChannelStatus { has_timed_out, has_backlog, is_delivered, counts }) =
+            previous_status
+        {
             // Before protocol 4 there are no `counts`, so any backlog may be older than the cut.
             let has_counts = counts.is_some();
             let may_be_stalled = if has_counts { !is_delivered } else { has_backlog };
@@ -165,17 +191,38 @@ pub fn itemize_in_flight<S: AuditSource>(
             if ranges.is_some() && ranges != list_ranges(source.read_segment_counts(None)?) {
                 continue;
             }
+            let headers = [window.list_headers(cut)?, window.list_headers(&end)?];
+            let parked = headers[1]
+                .iter()
+                .map(|header| header.totals.parked)
+                .fold(Value::default(), Value::wrapping_add);
+            if is_matched {
+                if parked != Value::default() && !has_timed_out {
+                    continue;
+                } else if parked != Value::default()
+                    && !has_later_activation(&window.handoffs, cut, switched_ids)
+                {
+                    // A parked receipt may be from inside the cut. The next cut counts it in `expected`.
+                    return Err(AuditError::NoConsistentCut);
+                } else if let Some(ranges) = ranges {
+                    let stored = sum_segment_values(source, &ranges, &mut report.broken_channels)?;
+                    report.missing = remainder.wrapping_sub(stored);
+                } else if !is_delivered {
+                    let outstanding = sum_outstanding_value(&window, cut, &end);
+                    if outstanding != Value::default() && has_channel_backlog(source) {
+                        report.unverified = outstanding;
+                        report.unverified_reason =
+                            Some("the totals at the cut do not count them as in flight");
+                    }
+                }
+                break;
+            }
             let stalled_ids: Vec<_> =
                 switched_ids.iter().copied().filter(|id| !handoffs.resolved_ids.contains(id)).collect();
             let has_stalled_move = !stalled_ids.is_empty();
             if has_stalled_move && !has_backlog {
                 return Err(AuditError::NoConsistentCut);
             }
-            let headers = [window.list_headers(cut)?, window.list_headers(&end)?];
-            let parked = headers[1]
-                .iter()
-                .map(|header| header.totals.parked)
-                .fold(Value::default(), Value::wrapping_add);
             let has_activation = has_later_activation(&window.handoffs, cut, &stalled_ids);
             // Otherwise a receipt or a bucket can have left `ranges` without reducing `remainder`.
             let is_comparable = headers.iter().flatten().all(|header| header.epoch == report.epoch)

@@ -125,6 +125,12 @@ impl ScriptedLedger {
         self.push_hop(shard, number, Step::Receipt(body), Value::default());
     }
 
+    /// Selects protocol 4, and stalls the channel from shard 0 to shard 1 with `value` on it.
+    fn stall_channel(&mut self, value: Value) {
+        self.has_channel_backlog = true;
+        (self.stalled_channels, self.segment_values) = (Some(vec![(0, 1)]), vec![value]);
+    }
+
     fn push_empty_blocks(&mut self, shard: usize, block_count: usize) {
         (0..block_count).for_each(|_| self.push_block(shard, Vec::new(), |_| {}));
     }
@@ -228,9 +234,15 @@ fn has_discrepancy(report: &AuditReport) -> bool {
     !report.list_discrepancies().is_empty()
 }
 
-/// Accepts `unverified` value, which every stall has without `stalled_channels`.
 #[track_caller]
 fn assert_balanced(report: &AuditReport, expected: &[(u128, Value)]) {
+    assert!(report.is_balanced(), "{report}");
+    assert_itemized(report, expected);
+}
+
+/// Accepts `unverified` value, which every stall has before protocol 4.
+#[track_caller]
+fn assert_itemized(report: &AuditReport, expected: &[(u128, Value)]) {
     assert!(!has_discrepancy(report), "{report}");
     let actual: Vec<_> = report.requests.iter().map(|request| (request.key, request.value)).collect();
     assert_eq!(
@@ -278,7 +290,7 @@ fn transfer_that_arrived_in_a_deleted_block_is_not_in_flight_whatever_the_clocks
         ledger.first_heights[1] = 2;
         assert_balanced(&ledger.audit_last_blocks(), &[]);
         ledger.push_transfer(0, 2);
-        ledger.has_channel_backlog = true;
+        ledger.stall_channel(make_value(100, 0));
         let report = ledger.audit_last_blocks();
         let is_listed = destination_time_ms < HOUR_MS - 60_000;
         assert_balanced(&report, &[(2, make_value(100, 0))][..usize::from(is_listed)]);
@@ -295,7 +307,7 @@ fn settled_transfer_is_not_listed_for_a_stalled_one_of_the_same_amount() {
     ledger.push_empty_blocks(2, 1);
     ledger.first_heights = [2, 1, 2];
     assert!(has_discrepancy(&ledger.audit_last_blocks()), "no channel holds the value");
-    ledger.has_channel_backlog = true;
+    ledger.stall_channel(make_value(100, 0));
     let report = ledger.audit_last_blocks();
     assert_balanced(&report, &[]);
     assert_eq!(report.sent_before_window, make_value(100, 0));
@@ -304,7 +316,7 @@ fn settled_transfer_is_not_listed_for_a_stalled_one_of_the_same_amount() {
 #[test]
 fn value_that_is_stalled_behind_a_million_requests_balances() {
     let mut ledger = ScriptedLedger::new();
-    ledger.has_channel_backlog = true;
+    ledger.stall_channel(make_value(100, 0));
     ledger.push_transfer(0, 1);
     ledger.push_request(0, 2, Operation::FreezeAccount, Value::default());
     let entry = ledger.chains[0][2].entries[0].clone();
@@ -325,6 +337,7 @@ fn stalled_transfer_is_found_before_newer_ones_of_the_same_amount() {
     ledger.push_transfer(0, 2);
     ledger.push_last_hop(1, 2, ReceiptBody::Credit { amount: 100 });
     ledger.push_empty_blocks(1, 500);
+    ledger.stall_channel(make_value(100, 0));
     assert_balanced(&ledger.audit_last_blocks(), &[(1, make_value(100, 0))]);
 }
 
@@ -336,12 +349,12 @@ fn value_that_was_sent_in_a_deleted_block_balances_if_it_arrives_or_a_channel_is
     ledger.first_heights[0] = 2;
     assert!(has_discrepancy(&ledger.audit_last_blocks()), "no channel holds the value");
 
-    ledger.has_channel_backlog = true;
+    ledger.stall_channel(make_value(100, 0));
     let report = ledger.audit_last_blocks();
     assert_balanced(&report, &[]);
     assert_eq!(report.sent_before_window, make_value(100, 0));
 
-    ledger.has_channel_backlog = false;
+    (ledger.stalled_channels, ledger.has_channel_backlog) = (None, false);
     ledger.push_last_hop(1, 1, ReceiptBody::Credit { amount: 100 });
     *ledger.first_reads.lock().unwrap() = vec![[3, 0, 0]; 2];
     assert_balanced(&ledger.audit_last_blocks(), &[(1, make_value(100, 0))]);
@@ -406,7 +419,7 @@ fn lost_receipt_fails_the_audit_while_a_handoff_is_stalled() {
         ledger.segment_values = vec![make_value(5100 - lost_amount, 0)];
         let report = ledger.audit_moves(1, &[1]).unwrap();
         assert_eq!((report.missing.money, report.unverified.money), (lost_amount, 0));
-        assert_eq!(!has_discrepancy(&report), lost_amount == 0, "{report}");
+        assert_eq!(report.is_balanced(), lost_amount == 0, "{report}");
     }
 }
 
@@ -540,7 +553,7 @@ fn audit_before_protocol_4(is_busy: bool) -> AuditReport {
 fn value_that_a_backlog_can_hold_is_unverified_before_protocol_4() {
     for report in [false, true].map(audit_before_protocol_4) {
         assert!(report.to_string().contains("INCONCLUSIVE: money 100 "), "{report}");
-        assert_balanced(&report, &[]);
+        assert_itemized(&report, &[]);
         assert_eq!([report.sent_before_window, report.unverified], [make_value(100, 0); 2]);
     }
 }
@@ -575,7 +588,9 @@ fn refund_of_zero_balances_before_and_after_its_last_hop() {
         ledger.push_transfer(1, 2);
         let expected = [(1, value), (2, make_value(100, 0))];
         let expected = &expected[usize::from(value.tickets == 0)..];
+        ledger.stall_channel(make_value(100, value.tickets));
         assert_balanced(&ledger.audit_last_blocks(), expected);
+        ledger.stall_channel(make_value(100, 0));
         ledger.push_last_hop(0, 1, last_hop);
         assert_balanced(&ledger.audit_at([1, 2, 0]), expected);
     }
@@ -608,7 +623,7 @@ fn overlapping_handoffs_balance_only_if_each_value_arrives_whole() {
         ledger.push_handoffs(0, 3, &[(3, 70)], &[]);
         let report = ledger.audit_switched_move().unwrap();
         assert_eq!(report.moving.money, 5000 + first_excess + second_excess);
-        assert_eq!(!has_discrepancy(&report), first_excess + second_excess == 0, "{report}");
+        assert_eq!(report.is_balanced(), first_excess + second_excess == 0, "{report}");
     }
 }
 
@@ -637,7 +652,10 @@ fn handoff_on_a_stalled_channel_balances_only_with_the_value_that_left_its_sourc
         let report = ledger.audit_moves(2, &[1, 3]).unwrap();
         assert_eq!((report.moving, report.sent_before_window), (make_value(5070, 0), Value::default()));
         assert_eq!(report.requests[0].value, make_value(100, 0));
-        assert_eq!(!has_discrepancy(&report), lost_amount == 0, "{report}");
+        assert_eq!(has_discrepancy(&report), lost_amount > 0, "{report}");
+        ledger.stall_channel(make_value(5170, 0));
+        let report = ledger.audit_moves(2, &[1, 3]).unwrap();
+        assert_eq!(report.is_balanced(), lost_amount == 0, "{report}");
     }
 }
 
@@ -647,10 +665,13 @@ fn stalled_handoff_balances_beside_one_that_arrives_after_the_cut() {
     ledger.push_handoffs(0, 1, &[(1, 5000), (2, 300)], &[]);
     (1..3).for_each(|shard| ledger.push_handoffs(shard, 1, &[], &[]));
     ledger.push_handoffs(1, 1, &[], &[(2, 300)]);
+    ledger.stall_channel(make_value(5000, 0));
     *ledger.first_reads.lock().unwrap() = vec![[3; 3]; 2];
     let report = ledger.audit_moves(1, &[1, 2]).unwrap();
-    assert_balanced(&report, &[]);
+    assert_itemized(&report, &[]);
     assert_eq!((report.moving.money, report.sent_before_window.money), (5300, 0));
+    // The next cut includes the activation.
+    assert_balanced(&ledger.audit_moves(1, &[1, 2]).unwrap(), &[]);
 }
 
 #[test]
@@ -694,6 +715,7 @@ fn stalled_handoff_from_a_deleted_block_is_not_listed() {
     (1..3).for_each(|shard| ledger.push_handoffs(shard, 1, &[], &[]));
     ledger.push_empty_blocks(0, 2);
     ledger.first_heights[0] = 4;
+    ledger.stall_channel(make_value(5000, 0));
     let report = ledger.audit_moves(1, &[1]).unwrap();
     assert_balanced(&report, &[]);
     assert_eq!((report.moving.money, report.sent_before_window.money), (0, 5000));
@@ -705,6 +727,7 @@ fn shard_that_a_stalled_channel_keeps_in_an_earlier_epoch_is_audited_there() {
     // Shard 1 has not got the marker, so it has not handed off move 2.
     ledger.push_handoffs(0, 1, &[(1, 5000)], &[]);
     ledger.push_handoffs(2, 1, &[], &[]);
+    ledger.stall_channel(make_value(5000, 0));
     let report = ledger.audit_moves(1, &[1, 2]).unwrap();
     assert_balanced(&report, &[]);
     assert_eq!(report.moving.money, 5000);
@@ -759,4 +782,54 @@ fn ledger_with_wrong_totals_fails() {
         ledger.push_block(0, Vec::new(), corrupt_totals);
         assert!(has_discrepancy(&ledger.audit_last_blocks()), "corruption {index}");
     }
+}
+
+/// Returns a ledger in which shard 2 has got a credit of 100 that no shard sent, and shard 0 sends transfers of 100.
+fn create_ledger_with_excess(transfer_count: usize) -> ScriptedLedger {
+    let mut ledger = ScriptedLedger::new();
+    ledger.push_last_hop(2, 99, ReceiptBody::Credit { amount: 100 });
+    (0..transfer_count).for_each(|number| ledger.push_transfer(0, number as u128));
+    ledger
+}
+
+#[test]
+fn created_money_fails_the_audit_although_the_first_arrivals_add_up() {
+    for (transfer_count, stalled_channels) in [(1, None), (2, None), (1, Some(vec![])), (2, Some(vec![]))] {
+        let mut ledger = ScriptedLedger { stalled_channels, ..create_ledger_with_excess(transfer_count) };
+        for number in 0..transfer_count {
+            ledger.push_last_hop(1, number as u128, ReceiptBody::Credit { amount: 100 });
+        }
+        let cut = [transfer_count, 0, 1];
+        *ledger.first_reads.lock().unwrap() = vec![[transfer_count, transfer_count - 1, 1], cut, cut];
+        let report = ledger.audit_last_blocks();
+        assert!(has_discrepancy(&report), "{report}");
+    }
+}
+
+#[test]
+fn created_money_fails_the_audit_although_a_stalled_channel_holds_the_same_amount() {
+    let mut ledger = create_ledger_with_excess(1);
+    ledger.stall_channel(make_value(100, 0));
+    assert_eq!(ledger.audit_last_blocks().missing.money.cast_signed(), -100);
+    ledger.stalled_channels = None;
+    assert_inconclusive(|| ledger.audit_moves(0, &[]), "do not count them");
+}
+
+#[test]
+fn created_money_fails_the_audit_although_the_same_amount_is_parked() {
+    for stalled_channels in [None, Some(vec![])] {
+        let mut ledger = ScriptedLedger { stalled_channels, ..create_ledger_with_excess(1) };
+        ledger.push_block(1, Vec::new(), |totals| (totals.received.money, totals.parked.money) = (100, 100));
+        assert!(matches!(ledger.audit_moves(0, &[]), Err(AuditError::NoConsistentCut)));
+    }
+}
+
+/// The bug is open: `journal/audit-passed-created-money.md`.
+#[test]
+#[should_panic(expected = "the audit passed created money")]
+fn created_money_fails_the_audit_beside_an_old_stall_of_the_same_amount_before_protocol_4() {
+    let mut ledger = ScriptedLedger { has_channel_backlog: true, ..create_ledger_with_excess(1) };
+    ledger.push_empty_blocks(0, 2);
+    ledger.first_heights[0] = 2;
+    assert!(!ledger.audit_last_blocks().is_balanced(), "the audit passed created money");
 }
