@@ -7,7 +7,7 @@
 **Cause.** The client's `Follower` repeated its request while a page was arriving, and the duplicates delayed the next page.
 
 **Fix.** A validator gets no further request until it replies, its connection closes, or 30 s pass. The follower still turns to the next validator after 1 s, so a silent or trickling one delays it no longer than before.
-Every 10 s, the archiver warns if it still lacks a block that a validator had certified at its previous check. Step 1 waits for the end of those warnings.
+Every 10 s, the archiver warns if it still lacks a block that a validator had certified at its previous check, unless that validator [lacks it too](step-1-waited-for-unavailable-block.md). Step 1 waits for the end of those warnings.
 
 **Cost.** If every validator that has a block drops the request without a disconnect, or refuses the credential, the follower waits up to 30 s and one cycle through the committee.
 One status query per validator every 10 s. A faulty validator can cause the warning.

@@ -146,6 +146,9 @@ impl BlockFollower {
             self.call = Some(self.driver.core.follow_blocks(self.context.shard, next_height, now)?);
         }
         self.driver.run_once(timeout)?;
+        if let Some(heights) = self.call.and_then(|call| self.driver.core.get_unavailable_heights(call)) {
+            self.context.lock_unavailable_heights().extend(heights);
+        }
         if let Some(cause) = self.driver.take_credential_refusal() {
             return Err(cause.into());
         }

@@ -118,7 +118,9 @@ fn prepare_uncertified_round(
             status_due_at = Instant::now() + RECEIVING_LOG_INTERVAL;
             let height = Height(context.next_height.load(Ordering::Relaxed).max(1));
             for id in committee.poll_members_at_height(height) {
-                tracing::warn!("still waiting for block {height}, which validator {id} has certified");
+                if context.lock_unavailable_heights().get(&id) != Some(&height) {
+                    tracing::warn!("still waiting for block {height}, which validator {id} has certified");
+                }
             }
         }
         uncertified.run_round(&mut committee).map(|()| task.record_result(true))

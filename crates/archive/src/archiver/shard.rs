@@ -1,6 +1,6 @@
 //! What the threads of a shard share.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
@@ -31,6 +31,8 @@ pub struct ShardContext {
     pub unarchived_height: AtomicU64,
     /// Those that have answered the last request for backlogs.
     reachable_validators: Mutex<BTreeSet<ValidatorId>>,
+    /// The last height for which each validator has answered the follower with `BlocksUnavailable`.
+    unavailable_heights: Mutex<BTreeMap<ValidatorId, Height>>,
     /// The start and end of each range of heights that may have gaps, until `GapRepairs` takes it.
     unchecked_ranges: Mutex<BTreeSet<(Height, Height)>>,
     /// Set by a repair. It ends the follower's wait at a gap.
@@ -60,6 +62,7 @@ impl ShardContext {
             next_height: 0.into(),
             unarchived_height: 0.into(),
             reachable_validators: Mutex::default(),
+            unavailable_heights: Mutex::default(),
             unchecked_ranges: Mutex::default(),
             has_repaired: false.into(),
             is_stopping: false.into(),
@@ -83,6 +86,10 @@ impl ShardContext {
 
     pub fn lock_reachable_validators(&self) -> MutexGuard<'_, BTreeSet<ValidatorId>> {
         self.reachable_validators.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn lock_unavailable_heights(&self) -> MutexGuard<'_, BTreeMap<ValidatorId, Height>> {
+        self.unavailable_heights.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn add_unchecked_range(&self, heights: Range<Height>) {

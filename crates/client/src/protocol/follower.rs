@@ -24,8 +24,10 @@ pub struct Follower {
     /// The validator asked last, and when the next one is. It is `None` while the caller has not taken a page.
     request: Option<(ValidatorIndex, Micros)>,
     is_resumed: bool,
-    /// When each validator's unanswered request counts as lost.
-    reply_deadlines: BTreeMap<ValidatorId, Micros>,
+    /// When each validator's unanswered request counts as lost, and its `first_height`.
+    reply_deadlines: BTreeMap<ValidatorId, (Micros, Height)>,
+    /// The last height for which each validator has answered `BlocksUnavailable`.
+    pub unavailable_heights: BTreeMap<ValidatorId, Height>,
     /// The validator of `request`, if its message waits for the reply to an earlier one.
     deferred_validator: Option<ValidatorId>,
     /// The validators asked for `next_height` in this cycle through the committee.
@@ -44,6 +46,7 @@ impl Follower {
             request: None,
             is_resumed: false,
             reply_deadlines: BTreeMap::new(),
+            unavailable_heights: BTreeMap::new(),
             deferred_validator: None,
             tried: ValidatorSet::default(),
             unavailable: ValidatorSet::default(),
@@ -62,10 +65,10 @@ impl Follower {
     }
 
     fn send_request(&mut self, to: ValidatorId, context: &mut Context) {
-        let is_awaited = self.reply_deadlines.get(&to).is_some_and(|deadline| context.now < *deadline);
+        let is_awaited = self.reply_deadlines.get(&to).is_some_and(|(deadline, _)| context.now < *deadline);
         self.deferred_validator = is_awaited.then_some(to);
         if !is_awaited {
-            self.reply_deadlines.insert(to, context.add_to_now(REPLY_TIMEOUT));
+            self.reply_deadlines.insert(to, (context.add_to_now(REPLY_TIMEOUT), self.next_height));
             context.send(to, &ClientMessage::GetBlocks { id: self.call.0, first_height: self.next_height });
         }
     }
@@ -132,7 +135,9 @@ impl Follower {
         next_height: Option<Height>,
         context: &mut Context,
     ) {
-        self.reply_deadlines.remove(&from);
+        if let Some((_, requested_height)) = self.reply_deadlines.remove(&from) {
+            self.unavailable_heights.insert(from, requested_height);
+        }
         if from.shard == self.shard && self.tried.contains(from.index) && self.unavailable.insert(from.index)
         {
             let claimed = next_height.filter(|height| *height > self.next_height);

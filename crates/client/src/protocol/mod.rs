@@ -30,7 +30,7 @@ use context::Context;
 use follower::Follower;
 use liveness::PING_ID;
 use mojave_types::{
-    Answer, BucketId, Micros, Network, Query, Refusal, RequestId, ServerMessage, ShardId, ValidatorId,
+    Answer, BucketId, Height, Micros, Network, Query, Refusal, RequestId, ServerMessage, ShardId, ValidatorId,
 };
 use procedures::{Continuation, Procedure};
 use reads::{Reads, Target};
@@ -108,6 +108,11 @@ impl ClientCore {
         let internal_count = self.context.routes.get_refreshes().len() + self.ledger_time_reads.len();
         self.submissions.len() + self.reads.calls.len() + self.followers.len() + self.status_calls.len()
             - internal_count
+    }
+
+    /// Returns the last height for which each validator has answered the follower `call` with `BlocksUnavailable`.
+    pub fn get_unavailable_heights(&self, call: CallId) -> Option<&BTreeMap<ValidatorId, Height>> {
+        self.followers.get(&call).map(|follower| &follower.unavailable_heights)
     }
 
     /// Returns whether `call` needs an answer of `shard` next.

@@ -3,7 +3,7 @@
 use mojave_network::{Endpoint, EndpointConfig, Identity, Limits, Peer};
 use mojave_node::ValidatorKeys;
 use mojave_node::deployment::HostDirectory;
-use mojave_types::{Lane, MAX_PEER_FRAME_BYTES};
+use mojave_types::{ClientMessage, Lane, MAX_PEER_FRAME_BYTES, ServerMessage};
 
 use super::*;
 
@@ -35,9 +35,8 @@ fn archiver_logs_a_survivor_that_is_still_receiving() {
     });
 }
 
-#[test]
-fn archiver_logs_a_certified_block_that_it_has_not_received() {
-    let mut fixture = Fixture::create(false);
+/// Listens with the address and the key of the first validator of host 1.
+fn create_validator_endpoint(fixture: &Fixture) -> Endpoint {
     let (directory, network) = (HostDirectory(fixture.get_path("h1")), fixture.client.network().clone());
     let id = directory.list_validators().unwrap()[0];
     let config = EndpointConfig {
@@ -50,9 +49,15 @@ fn archiver_logs_a_certified_block_that_it_has_not_received() {
         emulation: None,
         limits: Limits { uses_datagrams: false, ..Limits::default() },
     };
-    let mut endpoint = Endpoint::new(config).unwrap();
+    Endpoint::new(config).unwrap()
+}
+
+#[test]
+fn archiver_logs_a_certified_block_that_it_has_not_received() {
+    let mut fixture = Fixture::create(false);
+    let mut endpoint = create_validator_endpoint(&fixture);
     let status = Box::new(ValidatorStatus { certified_height: Height(1), ..Default::default() });
-    let reply = mojave_types::encode(&mojave_types::ServerMessage::Status { id: 0, status });
+    let reply = mojave_types::encode(&ServerMessage::Status { id: 0, status });
     fixture.restart_archiver("");
     // Every request gets that status as its reply, so no block arrives.
     wait_until("the archiver has logged the block", || {
@@ -67,4 +72,44 @@ fn archiver_logs_a_certified_block_that_it_has_not_received() {
         endpoint.flush();
         fs::read_to_string(fixture.get_path("archiver.log")).unwrap().contains("still waiting for block 1,")
     });
+}
+
+#[test]
+fn archiver_does_not_wait_for_a_certified_block_that_is_unavailable() {
+    let mut fixture = Fixture::create(false);
+    let mut endpoint = create_validator_endpoint(&fixture);
+    let status = Box::new(ValidatorStatus { certified_height: Height(1), ..Default::default() });
+    let (mut block_request_count, mut status_reply_count) = (0, 0);
+    fixture.restart_archiver("");
+    // The archiver logs the warning for one status before it sends the next `GetStatus`.
+    for expected_count in 1..=2 {
+        wait_until("the archiver has requested the status", || {
+            let mut requests = Vec::new();
+            let mut collect_request = |event: mojave_network::Event<'_>| {
+                if let mojave_network::Event::Frame { from, bytes } = event {
+                    requests.push((from, mojave_types::decode(bytes).unwrap()));
+                }
+            };
+            endpoint.poll(Some(Duration::ZERO), &mut collect_request).unwrap();
+            for (client, request) in requests {
+                let reply = match request {
+                    ClientMessage::GetBlocks { id, .. } => {
+                        block_request_count += 1;
+                        ServerMessage::BlocksUnavailable { id, next_height: None }
+                    }
+                    // By its third request, the follower has published the first reply to the other threads.
+                    ClientMessage::GetStatus { id } if block_request_count >= 3 => {
+                        status_reply_count += 1;
+                        ServerMessage::Status { id, status: status.clone() }
+                    }
+                    _ => continue,
+                };
+                endpoint.send(client, Lane::Data, &mojave_types::encode(&reply));
+            }
+            endpoint.flush();
+            status_reply_count >= expected_count
+        });
+    }
+    let log = fs::read_to_string(fixture.get_path("archiver.log")).unwrap();
+    assert!(!log.contains("still waiting for block 1,"), "{log}");
 }
