@@ -13,4 +13,4 @@
 
 **Cost.** Under such a delay, a call that needs a stopped shard fails that much later. At first, a slow shard also [delayed other calls](slow-shard-delayed-other-statements.md).
 
-The other fixed timeouts decide only `/ready`, or lie between a caller and its gateway.
+Except for [a follower's](slow-follower-gave-no-signal.md), the other fixed timeouts decide only `/ready` and the reported lag, or lie between a caller and its gateway.

@@ -172,4 +172,4 @@ candidates.
 We repeated the run and lifted the cap of 1 Gbit/s in the middle of the copy. The p99 fell from 1,689 and 1,395 ms to 646 and 741, while the
 destinations went on downloading 800 Mbit/s each. The busiest sources had been sending at the cap, and then sent up to 1,250 Mbit/s. So it is the
 sources' link. **Not fixed.** The mean source needs 800 Mbit/s for the 60 s target, so a fix must spread the downloads evenly and keep each
-source below its link's rate, or send fewer bytes.
+source below its link's rate, or send fewer bytes. From protocol 3, a destination's validators [share one download](../docs/storage.md#staging-a-moving-bucket).

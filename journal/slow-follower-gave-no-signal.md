@@ -16,3 +16,5 @@ One status query per validator every 10 s. A faulty validator can cause the warn
 
 **Open.** A page that takes over 30 s is still requested again, and each validator sends its own copy, so a catch-up over a slower or shared link may not end. The client core sees only whole frames, and cannot tell such a page from a lost request. A ping would not tell either, since a validator may serve blocks while it answers no height probe.
 `duplicates_do_not_delay_pages_that_take_70_s` is expected to fail.
+
+**Further cost.** Validators do not reply after an error of the archive. After an outage of the store, an indexer that needed archived blocks therefore resumed in 24 s instead of 0.2 s.

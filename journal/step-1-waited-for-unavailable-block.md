@@ -10,4 +10,6 @@
 
 **Cost.** No further request. If that validator obtains the block later, its download causes no warning.
 
+**Open.** The restore names the discarded range, but says "this host has them" although the host cannot serve all of it. That has no test.
+
 **Test.** `archiver_does_not_wait_for_a_certified_block_that_is_unavailable`.

@@ -200,7 +200,12 @@ impl HoldGuard {
     }
 
     /// Takes the state before and after each commit. `downtime_ms` is the result of `Consensus::find_downtime`.
-    pub fn observe_state(&mut self, executor: &Executor, downtime_ms: Option<Range<u64>>) {
+    pub fn observe_state(
+        &mut self,
+        executor: &Executor,
+        downtime_ms: Option<Range<u64>>,
+        stall_duration_ms: u64,
+    ) {
         let Some(downtime_ms) = downtime_ms else { return self.clear_hold_ends() };
         let awaited_buckets = self.list_awaited_buckets(&downtime_ms, executor);
         for bucket in self.awaited_buckets.difference(&awaited_buckets) {
@@ -213,13 +218,14 @@ impl HoldGuard {
             self.earlier_hold_ends_ms = allow_blocking_reads(|| executor.iter_hold_ends_ms(height).collect());
         }
         if self.has_ended(&downtime_ms) && self.has_retained_end_within(&downtime_ms, executor) {
+            let margin_ms = STOP_TIME_MARGIN_MS.max(stall_duration_ms.saturating_mul(3));
             match self.first_pass_time_ms {
                 None => {
                     self.remove_released_holds(executor);
                     self.first_pass_time_ms = height_before_item.map(|_| downtime_ms.end);
                 }
                 // One item may have been in flight, or execute late. If they keep passing, the peers have other clocks.
-                Some(time_ms) if time_ms.saturating_add(STOP_TIME_MARGIN_MS) < downtime_ms.end => {
+                Some(time_ms) if time_ms.saturating_add(margin_ms) < downtime_ms.end => {
                     self.clear_hold_ends()
                 }
                 Some(_) => {}
@@ -394,7 +400,7 @@ mod tests {
     }
 
     /// Each item is executed at one of `item_ages_ms` after the end of the shard's only hold.
-    fn is_active_after_items(has_arrived: bool, item_ages_ms: &[u64]) -> bool {
+    fn is_active_after_items(has_arrived: bool, item_ages_ms: &[u64], stall_duration_ms: u64) -> bool {
         let (config, stop_time_ms) = (create_config(), START / 1000);
         let store = MemoryDisk::new(genesis::plan_rows(&config.network, ShardId(1))).open().store;
         let mut executor = Executor::open(config.network.clone(), ShardId(1), store, CacheConfig::default());
@@ -410,10 +416,10 @@ mod tests {
             arrived_hold_ends_ms: has_arrived.then_some(until_ms).into_iter().collect(),
             ..Default::default()
         };
-        guard.observe_state(&executor, Some(stop_time_ms..until_ms - 1));
+        guard.observe_state(&executor, Some(stop_time_ms..until_ms - 1), stall_duration_ms);
         for age_ms in item_ages_ms {
             guard.item_time_ms = stop_time_ms + 60_000;
-            guard.observe_state(&executor, Some(stop_time_ms..until_ms + age_ms));
+            guard.observe_state(&executor, Some(stop_time_ms..until_ms + age_ms), stall_duration_ms);
         }
         guard.is_active(&(stop_time_ms..until_ms + 60_000), &executor)
     }
@@ -421,15 +427,20 @@ mod tests {
     #[test]
     fn items_that_execute_late_do_not_revive_an_ended_hold() {
         assert_eq!(
-            [false, true].map(|has_arrived| is_active_after_items(has_arrived, &[20_000, 21_000])),
+            [false, true].map(|has_arrived| is_active_after_items(has_arrived, &[20_000, 21_000], 3000)),
             [true; 2]
         );
     }
 
     #[test]
+    fn items_in_flight_at_a_long_round_trip_do_not_revive_an_ended_hold() {
+        assert!(is_active_after_items(false, &[20_000, 50_000], 40_000));
+    }
+
+    #[test]
     fn items_that_keep_passing_end_the_guard_of_every_hold() {
         assert_eq!(
-            [false, true].map(|has_arrived| is_active_after_items(has_arrived, &[20_000, 31_000])),
+            [false, true].map(|has_arrived| is_active_after_items(has_arrived, &[20_000, 31_000], 3000)),
             [false; 2]
         );
     }

@@ -243,13 +243,18 @@ impl Consensus {
     /// Returns the times in milliseconds that have passed since a long stop, if the unconfirmed wall clock is right. It ends before
     /// the time of any block that is not proposed yet.
     pub fn find_downtime(&self, now: Micros) -> Option<Range<u64>> {
-        let margin_ms = self.context.timeouts.get_stall_duration() / 1000;
+        let margin_ms = self.get_stall_duration_ms();
         Some(self.clock.find_stop_time_ms(now)?..self.clock.get_wall_time_ms(now).saturating_sub(margin_ms))
+    }
+
+    /// Returns the duration above which a round has stalled, which follows the round trip.
+    pub fn get_stall_duration_ms(&self) -> u64 {
+        self.context.timeouts.get_stall_duration() / 1000
     }
 
     /// Returns the part of the downtime that the next block's time may not reach, which is empty without a long stop.
     pub fn get_remaining_downtime(&self, now: Micros) -> Range<u64> {
-        let margin_ms = self.context.timeouts.get_stall_duration() / 1000;
+        let margin_ms = self.get_stall_duration_ms();
         let start_ms = self.clock.get_timestamp_ms(now).saturating_sub(margin_ms);
         self.find_downtime(now).map_or(0..0, |downtime_ms| start_ms..downtime_ms.end)
     }

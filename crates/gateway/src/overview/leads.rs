@@ -1,10 +1,11 @@
 //! Certificates of the shards whose ledger time is ahead of the wall clock, by which the SDKs date their request ids.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use mojave_client::{Client, LedgerLead};
-use mojave_types::{Answer, Certificate, Query, ShardId};
+use mojave_types::{Answer, BucketId, Certificate, Query, ShardId};
 use tokio::runtime::Handle;
 
 use super::probe::SAMPLE_INTERVAL;
@@ -74,12 +75,43 @@ impl Leads {
                 current.push(CertifiedLead { lead, certificate });
             } else {
                 // The buckets keep their previous lead until the certificate arrives.
-                let previous = published.iter().find(|known| known.lead.buckets == lead.buckets);
-                current.extend(previous.cloned());
+                current.extend(select_buckets(&published, &lead.buckets));
                 uncertified.push(lead);
             }
         }
         *published = current;
         uncertified
+    }
+}
+
+/// Returns the parts of `leads` that cover `buckets`.
+fn select_buckets(leads: &[CertifiedLead], buckets: &[BucketId]) -> Vec<CertifiedLead> {
+    let (buckets, mut leads) = (BTreeSet::from_iter(buckets), leads.to_vec());
+    leads.retain_mut(|CertifiedLead { lead, .. }| {
+        lead.buckets.retain(|bucket| buckets.contains(bucket));
+        !lead.buckets.is_empty()
+    });
+    leads
+}
+
+#[cfg(test)]
+mod tests {
+    use mojave_types::testing::{build_genesis, certify_header};
+    use mojave_types::{Height, Network};
+
+    use super::*;
+
+    #[test]
+    fn bucket_keeps_its_lead_until_a_later_time_has_a_certificate() {
+        let certificate = certify_header(&Network::new(build_genesis(1, 4)).unwrap(), Default::default());
+        let buckets = vec![BucketId(0), BucketId(1)];
+        let lead = LedgerLead { shard: ShardId(0), height: Height(1), ledger_time_ms: 7, buckets };
+        let leads = [CertifiedLead { lead, certificate }];
+        let list_selected = |index| {
+            Vec::from_iter(
+                select_buckets(&leads, &[BucketId(index)]).into_iter().map(|known| known.lead.buckets),
+            )
+        };
+        assert_eq!([1, 2].map(list_selected), [vec![vec![BucketId(1)]], vec![]]);
     }
 }

@@ -109,7 +109,11 @@ impl Validator {
 
     fn update_hold_guard(&mut self, now: Micros) {
         if self.can_read_state() {
-            self.hold_guard.observe_state(self.pipeline.executor(), self.consensus.find_downtime(now));
+            self.hold_guard.observe_state(
+                self.pipeline.executor(),
+                self.consensus.find_downtime(now),
+                self.consensus.get_stall_duration_ms(),
+            );
         }
     }
 
