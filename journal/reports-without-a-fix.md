@@ -40,3 +40,8 @@ The fixer of validators and restores examined these.
 | After a [switch to TCP](lossy-udp-avoids-tcp.md), an outage of TCP alone never returns the frames to UDP | Four validators and a gateway, with 30% of UDP lost for 14 s and then all TCP for 30 s. One run with the loss of UDP continued, one with it ended, and one without any. | No transfer settled during the outage. Without the switch they settled for 8 s more, until the connections timed out, since a path ends with its connection. All runs were back on UDP within 2 s of the outage's end. |
 | A restore wrongly counts decided blocks that its host has not signed as discarded | By reading | The count is right. The other 2f+1 validators may have certified such a block, and nothing on the host shows whether they have. |
 | `handoff_sources` is stale while shard 0 is down, and stalls a move or an audit | By reading | Neither uses it. Only a gateway has it, to order its queue and to tell whether a route is stalled. |
+
+## A former Byzantine validator kept its committee busy
+
+In one record, a validator ran `vary_delivery` and restarted as a correct one. It still had pending requests 63 s later, and its committee made rounds without blocks for 6 s.
+Its peers may still have treated it as faulty. The cause is unknown, and one shorter run did not repeat it.

@@ -167,8 +167,15 @@ fn skipped_blocks_are_stored_after_a_restart_of_the_archiver() {
     assert!(has_first_block(&archive), "the gap is not retried");
 }
 
+/// One read may return only some of them, as after a repair that has started inside a damaged segment.
 fn count_consecutive_blocks(archive: &Archive, first_height: u64) -> u64 {
-    archive.read_verified_blocks(SHARD, Height(first_height)).map_or(0, |blocks| blocks.len() as u64)
+    let mut height = first_height;
+    while let Ok(blocks) = archive.read_verified_blocks(SHARD, Height(height))
+        && !blocks.is_empty()
+    {
+        height += blocks.len() as u64;
+    }
+    height - first_height
 }
 
 #[test]
