@@ -384,6 +384,44 @@ fn end_of_a_captured_hold_hides_no_other_hold_after_a_start_with_fast_clocks() -
     Ok(())
 }
 
+/// Sends requests from during a long stop until `delay` after a hold's end, and then stalls the shard for 15 s.
+fn read_held_amount_after_stall(delay: u64) -> Result<Amount, String> {
+    let mut script = Script::start_quiet(1)?;
+    let until = script.get_time() + 31 * MINUTE;
+    hold_funds(&mut script, until)?;
+    (0..4).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
+    script.run_for(MINUTE)?;
+    let requests: Vec<_> =
+        (0..100).map(|_| script.sign(2, Operation::CancelEvent { event_number: 77 })).collect();
+    stop_shard_for(&mut script, 29 * MINUTE)?;
+    let idle_duration = until + delay - SECOND / 2 - script.get_time();
+    script.run_for(idle_duration)?;
+    for request in requests {
+        script.send_raw(0, get_validator_id(0, 0), &ClientMessage::Submit(request));
+        script.run_for(SECOND / 200)?;
+    }
+    for is_paused in [true, false] {
+        (2..4).try_for_each(|node| script.inject_fault(Fault::SetPaused(node, is_paused)))?;
+        script.run_for(15 * SECOND)?;
+    }
+    read_held_amount(&mut script)
+}
+
+/// See journal/guard-ended-before-hold.md.
+#[test]
+#[should_panic(expected = "the ended hold is shown")]
+fn stall_with_requests_in_flight_does_not_revive_an_ended_hold() {
+    for delay_ms in [3005, 3010, 3020, 3040, 3080] {
+        assert_eq!(read_held_amount_after_stall(delay_ms * 1000).unwrap(), 0, "the ended hold is shown");
+    }
+}
+
+#[test]
+fn stall_without_requests_in_flight_does_not_revive_an_ended_hold() -> TestResult {
+    assert_eq!(read_held_amount_after_stall(6 * SECOND)?, 0);
+    Ok(())
+}
+
 /// Moves bucket 1 from shard 1 to shard 2, which does not receive the handoff.
 fn withhold_handoff(script: &mut Script) -> TestResult {
     script.set_filter(|_, _, message| !has_handoff(message));
