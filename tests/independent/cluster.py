@@ -74,7 +74,7 @@ class Cluster:
             for index in range(COMMITTEE_SIZE)
         )
         header = f'name = "promises-{ports[0]}"\nshards = {SHARD_COUNT}\nvalidators_per_shard = {COMMITTEE_SIZE}\n'
-        # The first fault activates protocols 3 and 4.
+        # The first fault activates protocols 3, 4 and 5.
         header += "protocol_version = 2\n"
         (directory / "logs").mkdir()
         (directory / "hosts.toml").write_text(header + hosts + PARAMETERS + POPULATION)

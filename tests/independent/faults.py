@@ -95,14 +95,14 @@ class FaultInjector:
         self._cluster.start_processes(peers)
 
     def activate_protocol(self) -> None:
-        """One validator per committee is down during both activations, and every quorum needs it afterwards."""
+        """One validator per committee is down during all activations, and every quorum needs it afterwards."""
         self._wait_for_progress()
         names = self._pick_one_per_committee()
         self._cluster.kill_processes(names)
-        for version in ("3", "4"):
+        for version in ("3", "4", "5"):
             self._cluster.require_command("protocol", "activate", version, "--timeout", str(HANG_TIMEOUT_S))
             self._wait_for_progress()
-        self._recorder.enable_payouts(protocol_version=4)
+        self._recorder.enable_payouts(protocol_version=5)
         self._cluster.start_processes(names)
         self._require_in_quorum(names)
 

@@ -354,12 +354,11 @@ fn replicas_agree_with_each_other_and_with_the_checker() {
     }
 }
 
-/// The release of protocol 3 wrote the fixture. An operation of a later protocol must draw no random number here.
-#[test]
-fn protocol_3_history_format_is_pinned() {
+/// The release of `version` wrote the fixture. An operation of a later protocol must draw no random number here.
+fn assert_histories_are_pinned(version: ProtocolVersion) {
     let mut lines = Vec::new();
     for seed in 0..12 {
-        let mut run = Run::with_sales_under(seed, ProtocolVersion::V3);
+        let mut run = Run::with_sales_under(seed, version);
         run.test.attests_scanned_manifests = true;
         (0..STEP_COUNT).for_each(|_| run.run_step());
         // Ledger time stands still, and then jumps.
@@ -376,7 +375,17 @@ fn protocol_3_history_format_is_pinned() {
             ));
         }
     }
-    mojave_fixtures::assert_fixture("protocol-3-histories", lines);
+    mojave_fixtures::assert_fixture(&format!("protocol-{version}-histories"), lines);
+}
+
+#[test]
+fn protocol_3_history_format_is_pinned() {
+    assert_histories_are_pinned(ProtocolVersion::V3);
+}
+
+#[test]
+fn protocol_4_history_format_is_pinned() {
+    assert_histories_are_pinned(ProtocolVersion::V4);
 }
 
 #[test]
