@@ -6,13 +6,13 @@ use borsh::BorshDeserialize;
 use mojave_crypto::{Digest, MerkleTree, hash_leaves};
 use mojave_types::{Entry, ProofError, Request, Step, hash_events};
 
-use crate::Context;
 use crate::facts::{BucketFact, EntryFact, KeyFact, StepKind, hash_key};
 use crate::history::shorten_digest;
 use crate::logs::{BlockIndex, BlockPrefix, Origin, Position, describe_header};
 use crate::model::Neighbors;
 use crate::report::{Findings, ViolationKind};
 use crate::sorter::SortWriter;
+use crate::{CheckInput, Context};
 
 /// Returns the entries and their leaf hashes, and reports contents that do not match the header.
 fn parse_entries(
@@ -60,6 +60,7 @@ pub fn find_own_block(context: &Context, frame_index: u32, prefix: &BlockPrefix)
 
 pub fn scan_block(
     context: &Context,
+    input: &dyn CheckInput,
     frame_index: u32,
     mut bytes: &[u8],
     key_facts: &mut SortWriter<KeyFact>,
@@ -76,6 +77,7 @@ pub fn scan_block(
         }
     };
     let Some(block) = find_own_block(context, frame_index, &prefix) else { return };
+    input.observe_entries(&entries);
     let neighbors: Vec<_> = (0..entries.len()).map(|index| Neighbors::new(&entries, index)).collect();
     for (index, ((entry, neighbors), leaf)) in (0..).zip(entries.into_iter().zip(neighbors).zip(&leaves)) {
         let (position, bucket) = (Position { block, index }, entry.account.bucket());

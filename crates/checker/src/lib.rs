@@ -69,6 +69,8 @@ pub trait CheckInput: Sync {
     fn open_blocks(&self) -> Frames<'_>;
     /// The frames that [`History::drain_to`] wrote.
     fn open_history(&self) -> Frames<'_>;
+    /// Gets the entries of each block once, on one machine and in any order, if the logs are well formed.
+    fn observe_entries(&self, _entries: &[mojave_types::Entry]) {}
 }
 
 impl CheckInput for (&History, &BlockLog) {

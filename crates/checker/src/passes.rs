@@ -62,7 +62,7 @@ impl Context<'_> {
                     let frames = batch.decompress()?;
                     if has_blocks {
                         for (frame_index, bytes) in frames {
-                            scan_block(self, frame_index, &bytes, &mut keys, &mut buckets);
+                            scan_block(self, input, frame_index, &bytes, &mut keys, &mut buckets);
                         }
                     } else {
                         scan_history(self, &frames, &mut keys, &mut buckets);

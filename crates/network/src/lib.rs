@@ -32,7 +32,7 @@ mod tls;
 
 pub use clock::{Clock, ClockOffset, read_wall_clock};
 pub use config::{EndpointConfig, Identity, Limits};
-pub use emulation::LinkEmulation;
+pub use emulation::{EmulatedSite, LinkEmulation, MAX_SITE_COUNT};
 pub use endpoint::Endpoint;
 pub use error::ConnectionError;
 pub use event::{Event, Peer, Statistics};

@@ -6,6 +6,7 @@ mod console;
 mod load;
 mod local;
 mod replay;
+mod site_links;
 pub mod workload;
 
 use std::sync::{Mutex, MutexGuard, PoisonError};
@@ -18,6 +19,7 @@ pub use load::LiveCounts;
 pub use local::host::raise_file_limit;
 pub use local::{LaunchOptions, LocalNetwork, NetworkDirectory, NetworkSpec};
 pub use replay::{Replay, ReplayedTransfer};
+pub use site_links::SiteLinks;
 
 /// A thread that panicked fails the run when it is joined, so its lock may be taken meanwhile.
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

@@ -107,7 +107,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         workload.network.shards,
         workload.network.validators_per_shard,
         HumanCount(workload.population.wallets.into()),
-        workload.wan.unwrap_or_default().rtt_ms
+        workload.wan.as_ref().and_then(|wan| wan.rtt_ms).unwrap_or(0.0)
     ));
     arguments.format.print_progress(
         "After 5 s a sale opens on one shard, and the planner moves its buckets to the others.\n",

@@ -71,7 +71,7 @@ enum ByzantineBehavior {
 fn open_or_create(arguments: &Arguments, console: Console) -> Result<LocalNetwork> {
     let directory = NetworkDirectory::new(&arguments.network)?;
     let options =
-        LaunchOptions { emulation: arguments.emulate_link, ..LaunchOptions::for_current_executable()? };
+        LaunchOptions { links: arguments.emulate_link.into(), ..LaunchOptions::for_current_executable()? };
     let ShapeArguments { shards, validators_per_shard } = arguments.shape;
     if !directory.paths.get_genesis_path().exists() {
         let spec = NetworkSpec::for_loopback("localnet", shards, validators_per_shard)?;

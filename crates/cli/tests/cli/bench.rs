@@ -40,6 +40,15 @@ fn write_workload(directory: &Path, duration_s: u32, faults: &[(f64, f64, &str, 
     std::fs::write(directory.join("workload.toml"), text).unwrap();
 }
 
+fn get_seat_counts(report: &Value) -> [u64; 4] {
+    ["sold_to_fans", "sold_to_bots", "held", "available"].map(|name| report["seats"][name].as_u64().unwrap())
+}
+
+fn replace_in_workload(directory: &Path, original: &str, replacement: &str) {
+    let path = directory.join("workload.toml");
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace(original, replacement)).unwrap();
+}
+
 fn append_to_workload(directory: &Path, text: &str) {
     let path = directory.join("workload.toml");
     std::fs::write(&path, std::fs::read_to_string(&path).unwrap() + text).unwrap();
@@ -205,6 +214,8 @@ fn bots_are_checked_and_left_out_of_the_counts() {
     assert!((2700..3300).contains(&get_count("bot_requests")), "{}", report["requests"]);
     assert!((780..1100).contains(&get_count("offered")), "{}", report["requests"]);
     assert!(report["check"]["requests_checked"].as_u64().unwrap() > 2700, "{}", report["check"]);
+    let [fans, bots, held, available] = get_seat_counts(&report);
+    assert!(fans > 0 && bots > 0 && held == 0 && fans + bots + available == 5000, "{}", report["seats"]);
 }
 
 #[test]
@@ -233,4 +244,46 @@ fn colluding_validator_and_faulty_client_leave_nothing_unresolved() {
     let report = run_bench(directory.path(), "workload.toml");
     let faults = report["faults"].as_array().unwrap();
     assert!(faults.len() == 2 && faults.iter().all(|fault| fault["exercised"] == true), "{faults:?}");
+}
+
+#[test]
+fn a_sale_reports_its_seats_and_the_latencies_of_decisions_and_of_the_background() {
+    let directory = tempfile::tempdir().unwrap();
+    write_workload(directory.path(), 3, &[]);
+    replace_in_workload(directory.path(), "extra_state_bytes = 9_000_000", "hold_ms = 4000");
+    replace_in_workload(directory.path(), "payment = 15, refund = 20, redeem = 10", "checkout = 5");
+    replace_in_workload(directory.path(), "a = 0.4", "a = 0.8");
+    let report = run_bench(directory.path(), "workload.toml");
+    let [fans, bots, held, available] = get_seat_counts(&report);
+    assert!(fans > 0 && bots == 0 && fans + held + available == 5000, "{}", report["seats"]);
+    let get_figure = |series: &str, name: &str| report["latency_ms"][series][name].as_f64().unwrap();
+    assert!((90.0..200.0).contains(&get_figure("background", "count")), "{}", report["latency_ms"]);
+    assert_eq!(get_figure("decided", "count"), get_figure("all", "count"));
+    // A third of the writes are purchases from another shard, which are decided one hop before they settle.
+    let sum_percentiles =
+        |series| ["p50", "p90", "p99"].map(|name| get_figure(series, name)).iter().sum::<f64>();
+    let [saved, decided, all] = ["saved", "decided", "all"].map(sum_percentiles);
+    assert!(saved < decided && decided < all, "{}", report["latency_ms"]);
+}
+
+#[test]
+fn the_fault_of_a_site_takes_its_validators_and_gateways() {
+    let directory = tempfile::tempdir().unwrap();
+    write_workload(directory.path(), 6, &[]);
+    let sites = "site_rtts_ms = [[0, 30, 30, 40], [30, 0, 30, 40], [30, 30, 0, 40], [40, 40, 40, 0]]";
+    replace_in_workload(directory.path(), "rtt_ms = 20", sites);
+    append_to_workload(
+        directory.path(),
+        "[gateways]\ncount = 3\n[[faults]]\nat_s = 1\nduration_s = 1\nsite = 2\nkind = 'pause'\n\
+         [[faults]]\nat_s = 3\nduration_s = 1\nsite = 1\nkind = 'kill'",
+    );
+    let report = run_bench(directory.path(), "workload.toml");
+    for (index, (site, kind)) in [(2, "pause"), (1, "kill")].into_iter().enumerate() {
+        let (fault, gateway_fault) = (&report["faults"][index], &report["gateway_faults"][index]);
+        assert_eq!(fault["validators"], serde_json::json!([format!("0-{site}"), format!("1-{site}")]));
+        assert!(fault["exercised"] == true && fault["recovery_ms"].is_u64(), "{fault}");
+        assert!(gateway_fault["gateway"] == site && gateway_fault["kind"] == kind, "{gateway_fault}");
+    }
+    // A certificate needs a round trip to two other sites.
+    assert!(report["latency_ms"]["commit"]["p50"].as_f64().unwrap() >= 30.0, "{}", report["latency_ms"]);
 }

@@ -88,6 +88,47 @@ fn parts_from_several_machines_merge_and_pass_with_a_lying_validator() {
 }
 
 #[test]
+fn the_outage_of_a_site_is_observed_and_the_seats_add_up() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    write_hosts_file(shell.0, "");
+    let sale = "duration_s = 10, promoter_share_end = { a = 0.1 }, promoter_mix = { purchase = 1 }";
+    let workload = WORKLOAD.replace("duration_s = 4", sale)
+        + "faults = [{ at_s = 2, duration_s = 6, site = 2, kind = 'kill' }, { at_s = 0, duration_s = 10, site = 1, kind = 'kill' }]\n";
+    let prepare = "cluster-bench prepare w.toml --hosts hosts.toml --directory";
+    shell.write("w.toml", &format!("{workload}wan.site_rtts_ms = {:?}", [[1; 3]; 3]));
+    expect_failure(shell.0, &split_words(&format!("{prepare} client")), "the hosts file must have 3 sites");
+    shell.write("w.toml", &format!("{workload}wan.site_rtts_ms = {:?}", [[1; 4]; 4]));
+    let run_command = |command: &str| expect_success(shell.0, &split_words(command));
+    let start_command = |command: String| Background::start(shell.0, &split_words(&command));
+    run_command(&format!("{prepare} client"));
+    let mut hosts = [0, 1, 2, 3].map(|index| {
+        run_command(&format!("{prepare} h{index} --host h{index}"));
+        start_command(format!("host --directory h{index}"))
+    });
+    let start_at = get_unix_time_s() + START_DELAY_S;
+    let mut load = start_command(format!(
+        "cluster-bench load w.toml --directory client --start-at {start_at} --output part"
+    ));
+    wait_until("the outage is due", || get_unix_time_s() >= start_at + 2);
+    send_signal(hosts[2].child.id(), Signal::TERM);
+    hosts[2].wait();
+    wait_until("the outage has ended", || get_unix_time_s() >= start_at + 8);
+    hosts[2] = start_command("host --directory h2".to_owned());
+
+    let (has_succeeded, output) = load.wait();
+    assert!(has_succeeded, "{output}");
+    run_command("cluster-bench check w.toml --directory client --report r.json --parts part");
+    let report: serde_json::Value = serde_json::from_str(&shell.read("r.json")).unwrap();
+    let (applied, omitted) = (&report["faults"][0], &report["faults"][1]);
+    assert_eq!(applied["validators"], serde_json::json!(["0-2", "1-2"]));
+    assert!(applied["exercised"] == true && applied["recovery_ms"].is_u64(), "{applied}");
+    assert!(omitted["exercised"] == false && omitted["recovery_ms"].is_null(), "{omitted}");
+    let [sold, available] = ["sold_to_fans", "available"].map(|name| report["seats"][name].as_u64().unwrap());
+    assert!(sold > 0 && sold + available == 100, "{}", report["seats"]);
+}
+
+#[test]
 fn hosts_are_upgraded_one_at_a_time_and_the_protocol_is_activated_under_load() {
     let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
     let shell = Shell(directory.path());

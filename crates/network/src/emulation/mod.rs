@@ -5,8 +5,10 @@
 
 mod model;
 mod packets;
+mod site;
 mod stream;
 mod wrapper;
 
 pub use self::model::LinkEmulation;
+pub use self::site::{EmulatedSite, MAX_SITE_COUNT};
 pub(crate) use self::wrapper::wrap_sockets;

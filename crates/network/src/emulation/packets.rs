@@ -1,10 +1,11 @@
-//! Stamped datagrams: each is followed by its 8-byte delivery time and a marker, so the kernel steers it as usual.
+//! Stamped datagrams: each is followed by its 8-byte stamp and a marker, so the kernel steers it as usual.
 
 use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use mojave_types::Micros;
 
+use super::site::{EmulatedSite, decode_stamp};
 use crate::sockets::{PacketHandler, compute_read_cost};
 
 /// An unstamped packet ends with a pseudorandom tag.
@@ -13,9 +14,9 @@ pub(super) const STAMP_BYTES: usize = PACKET_MARKER.len() + 8;
 /// Further packets are dropped while this many groups wait for their delivery time.
 const MAX_HELD_GROUPS: usize = 8192;
 
-pub(super) fn append_stamped_packet(buffer: &mut Vec<u8>, packet: &[u8], delivery_time: Micros) {
+pub(super) fn append_stamped_packet(buffer: &mut Vec<u8>, packet: &[u8], stamp: u64) {
     buffer.extend_from_slice(packet);
-    buffer.extend_from_slice(&delivery_time.to_le_bytes());
+    buffer.extend_from_slice(&stamp.to_le_bytes());
     buffer.extend_from_slice(&PACKET_MARKER);
 }
 
@@ -33,9 +34,17 @@ pub(super) struct HeldPackets(VecDeque<PacketGroup>);
 
 impl HeldPackets {
     /// Takes `packets`, each of `size` bytes, if they are stamped, and returns whether they are.
-    pub fn hold_packets(&mut self, source: SocketAddr, packets: &[u8], size: usize) -> bool {
+    pub fn hold_packets(
+        &mut self,
+        site: Option<&EmulatedSite>,
+        source: SocketAddr,
+        packets: &[u8],
+        size: usize,
+    ) -> bool {
         let stamp = packets.strip_suffix(&PACKET_MARKER).and_then(<[u8]>::last_chunk);
-        let Some(delivery_time) = stamp.map(|stamp| Micros::from_le_bytes(*stamp)) else { return false };
+        let Some(delivery_time) = stamp.map(|stamp| decode_stamp(site, u64::from_le_bytes(*stamp))) else {
+            return false;
+        };
         if size > STAMP_BYTES && self.0.len() < MAX_HELD_GROUPS {
             let mut group = PacketGroup {
                 delivery_time,

@@ -1,10 +1,11 @@
-//! A stamped TCP stream: segments, each a marker byte, a 4-byte length, an 8-byte delivery time and that many bytes.
+//! A stamped TCP stream: segments, each a marker byte, a 4-byte length, an 8-byte stamp and that many bytes.
 
 use std::io::{self, IoSlice};
 
 use mio::Token;
 use mojave_types::Micros;
 
+use super::site::{EmulatedSite, decode_stamp};
 use crate::buffer::ByteQueue;
 use crate::sockets::{KernelSockets, Sockets};
 
@@ -25,13 +26,13 @@ pub(super) struct StreamWriter {
 }
 
 impl StreamWriter {
-    /// Writes like the socket does. `stamp_segment` maps the size of a new segment to its delivery time.
+    /// Writes like the socket does. `stamp_segment` maps the size of a new segment to its stamp.
     pub fn write_parts(
         &mut self,
         kernel: &mut KernelSockets,
         token: Token,
         parts: &[IoSlice<'_>],
-        stamp_segment: impl FnOnce(usize) -> Micros,
+        stamp_segment: impl FnOnce(usize) -> u64,
     ) -> io::Result<usize> {
         let parts = &parts[..parts.len().min(MAX_PARTS_PER_SEGMENT)];
         if self.unsent_payload_bytes == 0 {
@@ -58,6 +59,7 @@ impl StreamWriter {
 
 #[derive(Default)]
 pub(super) struct StreamReader {
+    site: Option<EmulatedSite>,
     /// `None` before the first byte.
     pub is_stamped: Option<bool>,
     held_bytes: ByteQueue,
@@ -69,6 +71,10 @@ pub(super) struct StreamReader {
 }
 
 impl StreamReader {
+    pub fn new(site: Option<EmulatedSite>) -> Self {
+        Self { site, ..Self::default() }
+    }
+
     /// Returns whether reads go straight to the socket.
     pub fn is_bypassed(&self) -> bool {
         self.is_stamped == Some(false) && self.held_bytes.is_empty()
@@ -94,7 +100,8 @@ impl StreamReader {
     /// Returns the size and the delivery time of the segment that starts the held bytes.
     fn peek_header(&self) -> Option<(usize, Micros)> {
         let (size, rest) = self.held_bytes.get(1..).filter(|_| self.due_bytes == 0)?.split_first_chunk()?;
-        Some((u32::from_le_bytes(*size) as usize, Micros::from_le_bytes(*rest.first_chunk()?)))
+        let time = decode_stamp(self.site.as_ref(), u64::from_le_bytes(*rest.first_chunk()?));
+        Some((u32::from_le_bytes(*size) as usize, time))
     }
 
     /// Returns the time from which `release_bytes` has bytes or an error.

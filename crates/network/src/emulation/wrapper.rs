@@ -12,6 +12,7 @@ use mojave_types::{Micros, Network};
 
 use super::model::{LinkEmulation, MAX_SEGMENT_BYTES, Uplink};
 use super::packets::{HeldPackets, STAMP_BYTES, append_stamped_packet};
+use super::site::{EmulatedSite, encode_stamp};
 use super::stream::{StreamReader, StreamWriter};
 use crate::clock::read_wall_clock;
 use crate::sockets::{KernelSockets, PacketCounts, PacketHandler, PacketQueue, Readiness, Sockets};
@@ -30,6 +31,7 @@ pub(crate) fn wrap_sockets(
         (false, Some(_)) => Err("link emulation requires a genesis with is_test_network set".to_owned()),
         (true, _) => Ok(Box::new(EmulatedSockets {
             kernel,
+            site: emulation.and_then(|link| link.site),
             uplink: emulation.map(Uplink::new).transpose()?,
             streams: HashMap::default(),
             deliveries: BinaryHeap::new(),
@@ -53,6 +55,10 @@ struct Stream {
 }
 
 impl Stream {
+    fn new(site: Option<EmulatedSite>) -> Self {
+        Self { reader: StreamReader::new(site), ..Self::default() }
+    }
+
     /// Reads the socket, and returns whether a read has a result at `wall_time`. Otherwise it schedules the next.
     fn poll_delivery(
         &mut self,
@@ -72,6 +78,7 @@ impl Stream {
 
 struct EmulatedSockets {
     kernel: KernelSockets,
+    site: Option<EmulatedSite>,
     uplink: Option<Uplink>,
     streams: HashMap<Token, Stream>,
     /// The streams whose next segment waits for its delivery time.
@@ -132,7 +139,7 @@ impl Sockets for EmulatedSockets {
         max_bytes: usize,
         consume: &mut dyn FnMut(&[u8]),
     ) -> io::Result<bool> {
-        let stream = self.streams.entry(token).or_default();
+        let stream = self.streams.entry(token).or_insert_with(|| Stream::new(self.site));
         if stream.reader.is_bypassed() {
             return self.kernel.read_stream(token, max_bytes, consume);
         }
@@ -142,7 +149,7 @@ impl Sockets for EmulatedSockets {
 
     fn write_stream(&mut self, token: Token, parts: &[IoSlice<'_>]) -> io::Result<usize> {
         let Some(uplink) = &mut self.uplink else { return self.kernel.write_stream(token, parts) };
-        let stream = self.streams.entry(token).or_default();
+        let stream = self.streams.entry(token).or_insert_with(|| Stream::new(self.site));
         // Only a dialer's first write precedes all reads.
         let is_connecting = stream.reader.is_stamped.is_none();
         let stamp_segment = |size| uplink.stamp_segment(size, is_connecting, read_wall_clock());
@@ -172,9 +179,10 @@ impl Sockets for EmulatedSockets {
         let stamp = self.last_packet_stamps.entry(destination).or_default();
         *stamp =
             uplink.stamp_packets(packets.len() / packet_bytes, packet_bytes, read_wall_clock()).max(*stamp);
+        let stamp = encode_stamp(self.site.as_ref(), *stamp, 1);
         self.packet_buffer.clear();
         for packet in packets.chunks_exact(packet_bytes).filter(|_| !uplink.draw_packet_loss()) {
-            append_stamped_packet(&mut self.packet_buffer, packet, *stamp);
+            append_stamped_packet(&mut self.packet_buffer, packet, stamp);
         }
         self.kernel.queue_packets(destination, &self.packet_buffer, STAMP_BYTES + packet_bytes);
     }
@@ -182,7 +190,7 @@ impl Sockets for EmulatedSockets {
     fn receive_packets(&mut self, queue: PacketQueue, max_bytes: usize, handle: &mut PacketHandler<'_>) {
         let held_packets = &mut self.held_packets[queue as usize];
         self.kernel.receive_packets(queue, max_bytes, &mut |source, packets, size| {
-            if !held_packets.hold_packets(source, packets, size) {
+            if !held_packets.hold_packets(self.site.as_ref(), source, packets, size) {
                 handle(source, packets, size);
             }
         });
@@ -198,7 +206,7 @@ impl Sockets for EmulatedSockets {
         let is_woken = self.wait_for_kernel(earliest_end, deadline, ready)?;
         self.wall_time = read_wall_clock();
         for readiness in ready.iter_mut().filter(|readiness| readiness.is_readable) {
-            let stream = self.streams.entry(readiness.token).or_default();
+            let stream = self.streams.entry(readiness.token).or_insert_with(|| Stream::new(self.site));
             stream.reader.is_socket_readable = true;
             readiness.is_readable =
                 stream.poll_delivery(&mut self.kernel, readiness.token, self.wall_time, &mut self.deliveries);

@@ -93,6 +93,22 @@ fn emulated_link_delays_datagrams() {
 }
 
 #[test]
+fn emulated_sites_delay_streams_and_datagrams() {
+    let mut fixture = create_fixture();
+    let [mut sender, mut receiver] = [(0, "0/40@0,0,0"), (1, "40/0@1,0,0")].map(|(index, link)| {
+        fixture.emulation = link.parse().ok();
+        fixture.start_validator(index)
+    });
+    let start = Instant::now();
+    open_path(&mut sender, &mut receiver);
+    // The handshakes of TCP and TLS take two round trips.
+    assert!(start.elapsed() >= Duration::from_millis(79));
+    let start = Instant::now();
+    assert!(transmit_frame(&mut sender, &mut receiver, Lane::Data, &[3; 5000]));
+    assert!(start.elapsed() >= Duration::from_millis(19));
+}
+
+#[test]
 fn datagrams_reach_a_host_name_whose_connections_come_from_another_address() {
     // The dialer's connections come from 127.0.0.1. Only the resolver accepts the short form of its address.
     let mut fixture = create_fixture();
@@ -132,7 +148,7 @@ fn open_client_path(fixture: &Fixture, validator: &mut Recorder) -> (Recorder, P
 #[test]
 fn client_frames_stay_in_order_over_a_lossy_emulated_link() {
     let emulation =
-        Some(LinkEmulation { rtt_ms: 10.0, jitter_ms: 2.0, loss_percent: 5.0, link_mbit_s: None });
+        Some(LinkEmulation { rtt_ms: 10.0, jitter_ms: 2.0, loss_percent: 5.0, ..Default::default() });
     let fixture = Fixture { emulation, ..create_fixture() };
     let mut validator = fixture.start_validator(1);
     let (mut client, peer) = open_client_path(&fixture, &mut validator);

@@ -35,7 +35,7 @@ fn one_connection_carries_both_directions_in_order() {
 #[test]
 fn emulated_link_keeps_order() {
     let emulation =
-        Some(LinkEmulation { rtt_ms: 10.0, jitter_ms: 10.0, loss_percent: 5.0, link_mbit_s: None });
+        Some(LinkEmulation { rtt_ms: 10.0, jitter_ms: 10.0, loss_percent: 5.0, ..Default::default() });
     exchange_frames(&Fixture { emulation, ..Fixture::new() });
 }
 

@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Result, ensure};
-use mojave_types::{ShardId, ValidatorId};
+use anyhow::{Context, Result, ensure};
+use mojave_types::{ShardId, ValidatorId, ValidatorIndex};
 
 use super::HostsFile;
 
@@ -41,8 +41,26 @@ impl Placement {
     /// No host gets two validators of a committee, and no site more than f of them if the hosts allow that.
     /// Within those limits, each validator goes to the host with the least load for its weight.
     pub fn compute(file: &HostsFile) -> Result<Self> {
-        let size = file.get_committee_size();
         let site_limit = compute_site_limit(file);
+        Self::assign_hosts(file, |_, _, count_in_site| count_in_site < site_limit)
+    }
+
+    /// Like [`Self::compute`], but validator i of each committee is in site i modulo `site_count`. The sites are
+    /// numbered in the order of their first hosts.
+    pub fn compute_by_index(file: &HostsFile, site_count: usize) -> Result<Self> {
+        let mut names = BTreeSet::new();
+        let sites: Vec<&str> =
+            file.hosts.iter().map(|host| host.site.as_str()).filter(|site| names.insert(*site)).collect();
+        ensure!(sites.len() == site_count, "the hosts file must have {site_count} sites, got {sites:?}");
+        Self::assign_hosts(file, |index, site, _| site == sites[index.index() % site_count])
+    }
+
+    /// `is_allowed` gets a validator's index, a site, and the number of its committee's members that are already there.
+    fn assign_hosts(
+        file: &HostsFile,
+        is_allowed: impl Fn(ValidatorIndex, &str, usize) -> bool,
+    ) -> Result<Self> {
+        let size = file.get_committee_size();
         let mut loads = vec![0_usize; file.hosts.len()];
         let mut site_loads = BTreeMap::<&str, Load>::new();
         for host in &file.hosts {
@@ -57,7 +75,7 @@ impl Placement {
                 let count_in_site = |site: &str| site_counts.get(site).copied().unwrap_or(0);
                 let (host_index, host) = (file.hosts.iter().enumerate())
                     .filter(|(host_index, _)| committee.iter().all(|member| member.host_index != *host_index))
-                    .filter(|(_, host)| count_in_site(&host.site) < site_limit)
+                    .filter(|(_, host)| is_allowed(index, &host.site, count_in_site(&host.site)))
                     .min_by_key(|(host_index, host)| {
                         let host_load = Load { count: loads[*host_index] + 1, weight: host.weight.into() };
                         (
@@ -66,7 +84,7 @@ impl Placement {
                             site_loads[host.site.as_str()].to_ratio(),
                         )
                     })
-                    .expect("the site limit leaves a host for every member");
+                    .with_context(|| format!("the site of validator index {index} needs another host; no host may run two of one committee"))?;
                 let address = host.format_address(loads[host_index])?;
                 ensure!(addresses.insert(address.clone()), "two validators would listen on {address}");
                 loads[host_index] += 1;

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_checker::Mesh;
 use mojave_crypto::Digest;
 use mojave_network::LinkEmulation;
-use mojave_node::deployment::HostsFile;
+use mojave_node::deployment::{HostsFile, Placement};
 use mojave_types::{DOCUMENT_VERSION, Micros, Network, ValidatorId};
 
 use super::peers::CheckPeers;
@@ -20,6 +20,7 @@ use super::recording::Recording;
 use super::report::Report;
 use super::run::record_run;
 use super::run_options::RunOptions;
+use super::site_outages;
 use super::supervisor::LiveSecond;
 use crate::load::{DEFAULT_TURN_INTERVAL, GatewayEndpoints, LoadOptions};
 use crate::local::host::{self, CpuPlan};
@@ -105,7 +106,13 @@ impl ClusterBench<'_> {
             self.workload,
             NetworkSpec { hosts, population: None, treasury_balance: None },
         )?;
-        let (derived, placement) = spec.derive_network()?;
+        let placement = match self.workload.count_sites() {
+            Some(site_count) => {
+                Placement::compute_by_index(&spec.hosts, site_count).context("wan.site_rtts_ms")?
+            }
+            None => Placement::compute(&spec.hosts)?,
+        };
+        let derived = spec.derive_with_placement(&placement)?;
         let assignments = host_index.into_iter().flat_map(|index| placement.list_host_validators(index));
         let validators: Vec<ValidatorId> = assignments.map(|assignment| assignment.id).collect();
         let network_id = derived.network.id;
@@ -140,6 +147,16 @@ impl ClusterBench<'_> {
                 .progress
                 .show_warning("[[faults]] are not injected into a network on other machines");
         }
+        for fault in &self.workload.faults {
+            if let Some(site) = site_outages::get_silenced_site(fault) {
+                let start_s = part.start_at as f64 / 1e6 + fault.at_s;
+                self.console.progress.show_warning(&format!(
+                    "apply the {} of site {site} yourself, from Unix time {start_s} to {}; the report shows its effect",
+                    fault.kind,
+                    start_s + fault.duration_s
+                ));
+            }
+        }
         let header = PartHeader {
             format_version: DOCUMENT_VERSION,
             network_id: network.id,
@@ -162,7 +179,7 @@ impl ClusterBench<'_> {
                 part_count: part.count,
                 traffic_share,
                 cpus: CpuPlan::new(1, None)?.get_all_cpus().to_vec(),
-                emulation: part.emulation,
+                links: part.emulation.into(),
                 gateways: GatewayEndpoints::new(gateways),
                 clock_error: part.clock_error,
                 output_directory: part.output_directory,
@@ -253,5 +270,6 @@ fn merge_recordings(
         recording.chain.merge(part.chain);
         recording.error = recording.error.or(part.error);
     }
+    recording.faults = site_outages::list_records(&recording.site_outages, workload);
     Ok(recording)
 }

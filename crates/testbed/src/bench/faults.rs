@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::Result;
 use mojave_node::{Behavior, FaultCommand};
 use mojave_types::{
-    BucketId, CONTROL_SHARD, Height, Micros, Network, ShardId, ValidatorId, ValidatorIndex, ValidatorSet,
+    BucketId, CONTROL_SHARD, Height, MAX_COMMITTEE_SIZE, Micros, Network, ShardId, ValidatorId,
+    ValidatorIndex, ValidatorSet,
 };
 
 use super::client_flood::ClientFlood;
@@ -15,7 +16,7 @@ use super::operator::Operator;
 use super::to_micros;
 use crate::LocalNetwork;
 use crate::load::{Arrival, TrafficModel};
-use crate::workload::{Fault, FaultKind, ShardSelector};
+use crate::workload::{Fault, FaultKind, ShardSelector, ValidatorSelector};
 
 /// How long a fault waits for a move before it starts one.
 const MOVE_WAIT: Micros = 2_000_000;
@@ -66,6 +67,20 @@ pub struct FaultInjector {
 }
 
 impl FaultRecord {
+    pub fn new(fault: Fault) -> Self {
+        Self {
+            fault,
+            validators: Vec::new(),
+            started_at: None,
+            ended_at: None,
+            recovered_at: None,
+            is_exercised: false,
+            requested_bucket: None,
+            recovering: Vec::new(),
+            initial_injection_counts: Vec::new(),
+        }
+    }
+
     pub fn is_active(&self) -> bool {
         self.started_at.is_some() && self.ended_at.is_none()
     }
@@ -90,7 +105,11 @@ fn count_low_candidates(faults: &[Fault], fault: &Fault) -> usize {
         (other.kind.is_byzantine() || other.kind.replaces_disk())
             && (other.at_s..=other.at_s + other.duration_s).contains(&fault.at_s)
     };
-    faults.iter().filter(overlaps).map(|other| other.validators).sum()
+    let count_validators = |other: &Fault| match other.validators {
+        ValidatorSelector::Count(count) => count,
+        ValidatorSelector::Site(_) => MAX_COMMITTEE_SIZE,
+    };
+    faults.iter().filter(overlaps).map(count_validators).sum()
 }
 
 /// Copies the disk of every validator that a `restore_old_disk` fault may choose.
@@ -103,19 +122,8 @@ pub fn back_up_disks(faults: &[Fault], local: &mut LocalNetwork) -> Result<()> {
 
 impl FaultInjector {
     pub fn new(faults: &[Fault], load_started_at: Micros) -> Self {
-        let create_record = |fault: &Fault| FaultRecord {
-            fault: *fault,
-            validators: Vec::new(),
-            started_at: None,
-            ended_at: None,
-            recovered_at: None,
-            is_exercised: false,
-            requested_bucket: None,
-            recovering: Vec::new(),
-            initial_injection_counts: Vec::new(),
-        };
         Self {
-            records: faults.iter().map(create_record).collect(),
+            records: faults.iter().copied().map(FaultRecord::new).collect(),
             applied: BTreeMap::new(),
             client_floods: BTreeMap::new(),
             load_started_at,
@@ -214,6 +222,13 @@ impl FaultInjector {
     fn choose_validators(&self, fault: Fault, shard: ShardId, context: &FaultContext) -> Vec<ValidatorId> {
         let members = context.local.get_network().committee_size.members();
         let mut candidates: Vec<_> = members.iter().map(|index| ValidatorId { shard, index }).collect();
+        let count = match fault.validators {
+            ValidatorSelector::Count(count) => count,
+            ValidatorSelector::Site(site) => {
+                candidates.retain(|id| context.model.workload.get_site(id.index.index()) == site);
+                return candidates;
+            }
+        };
         if !fault.kind.is_byzantine() && !fault.kind.replaces_disk() {
             candidates.reverse();
         }
@@ -230,7 +245,7 @@ impl FaultInjector {
         candidates.sort_by_key(|id| {
             self.records.iter().any(|other| other.is_active() && other.validators.contains(id))
         });
-        candidates.truncate(fault.validators);
+        candidates.truncate(count);
         candidates
     }
 

@@ -18,6 +18,8 @@ pub mod report;
 mod run;
 mod run_options;
 mod sale_rules;
+mod seats;
+mod site_outages;
 mod supervisor;
 mod usage;
 
@@ -27,7 +29,6 @@ use std::time::Instant;
 use anyhow::Result;
 use indicatif::HumanBytes;
 use mojave_checker::Mesh;
-use mojave_network::LinkEmulation;
 use mojave_types::Micros;
 
 use self::archived_blocks::ArchivedBlocks;
@@ -110,7 +111,7 @@ impl Bench {
         }
         let launch_options = LaunchOptions {
             executable: options.executable,
-            emulation: workload.get_emulation(),
+            links: workload.build_links()?,
             cpus_per_shard: workload.resources.cpus_per_shard,
         };
         let spec = NetworkSpec::for_loopback(
@@ -156,10 +157,7 @@ impl Bench {
                 traffic_share: 1.0,
                 cpus: cpus.get_launcher_cpus().to_vec(),
                 // The load generator stands for many machines, so its bandwidth has no cap.
-                emulation: self
-                    .workload
-                    .get_emulation()
-                    .map(|link| LinkEmulation { link_mbit_s: None, ..link }),
+                links: self.workload.build_links()?.remove_bandwidth_caps(),
                 gateways: GatewayEndpoints::new(self.local.list_gateway_addresses()),
                 clock_error: 0,
                 output_directory: self.local.directory.get_recording_path(),

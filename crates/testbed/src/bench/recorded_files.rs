@@ -3,15 +3,17 @@
 use std::fs::{self, File};
 use std::io::{self, BufReader};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 use anyhow::{Context, Result};
 use mojave_checker::{CheckInput, CheckResources, Frames, Mesh, read_frames};
-use mojave_types::Network;
+use mojave_types::{Entry, Network};
 
 use super::archived_blocks::ArchivedBlocks;
 use super::recording::Recording;
 use super::report::{Disruptions, Report, SampleSummary};
-use crate::load::Sample;
+use super::seats::{SeatCounts, count_sold_seats};
+use crate::load::{Sample, TrafficModel};
 use crate::local::host;
 use crate::workload::Workload;
 
@@ -53,15 +55,31 @@ fn open_frames(paths: &[PathBuf]) -> Frames<'_> {
     }))
 }
 
-impl CheckInput for RecordedFiles {
+/// The input of the check. It counts the sold seats, so that no block is decoded again for that.
+struct CountingInput<'a> {
+    files: &'a RecordedFiles,
+    model: TrafficModel,
+    sold_seats: Mutex<SeatCounts>,
+}
+
+impl CheckInput for CountingInput<'_> {
     fn open_blocks(&self) -> Frames<'_> {
         Box::new(
-            self.archived.iter().flat_map(ArchivedBlocks::open_frames).chain(open_frames(&self.block_paths)),
+            self.files
+                .archived
+                .iter()
+                .flat_map(ArchivedBlocks::open_frames)
+                .chain(open_frames(&self.files.block_paths)),
         )
     }
 
     fn open_history(&self) -> Frames<'_> {
-        open_frames(&self.history_paths)
+        open_frames(&self.files.history_paths)
+    }
+
+    fn observe_entries(&self, entries: &[Entry]) {
+        let counts = count_sold_seats(&self.model, entries);
+        crate::lock(&self.sold_seats).merge(counts);
     }
 }
 
@@ -88,7 +106,7 @@ impl RecordedFiles {
                 borsh::from_slice(&frame?.into_bytes()?).context("cannot decode samples")?;
             samples.iter().for_each(|sample| summary.add_sample(sample, disruptions));
         }
-        let total = std::sync::Mutex::new(SampleSummary::new(workload));
+        let total = Mutex::new(SampleSummary::new(workload));
         mesh.collect_on_first([&summary].into_iter().cloned(), |other| crate::lock(&total).merge(&other))?;
         summary.merge(&crate::lock(&total));
         Ok(summary)
@@ -110,7 +128,11 @@ impl RecordedFiles {
             spill_directory: Some(spill_directory.to_owned()),
             ..CheckResources::default()
         };
-        let check = mojave_checker::check_input(network, self, mesh, &resources)?;
-        Ok(Report::new(workload, &disruptions, &samples, check))
+        let input =
+            CountingInput { files: self, model: TrafficModel::new(workload), sold_seats: Mutex::default() };
+        let check = mojave_checker::check_input(network, &input, mesh, &resources)?;
+        let mut seats = recording.seats;
+        mesh.gather(*crate::lock(&input.sold_seats))?.into_iter().for_each(|counts| seats.merge(counts));
+        Ok(Report::new(workload, &disruptions, &samples, seats, check))
     }
 }

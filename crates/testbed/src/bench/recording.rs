@@ -7,6 +7,8 @@ use super::chain::Chain;
 use super::faults::FaultRecord;
 use super::gateway_faults::GatewayFaultRecord;
 use super::monitor::Measurements;
+use super::seats::SeatCounts;
+use super::site_outages::SiteOutage;
 use crate::load::LoadResult;
 use crate::local::host::CpuTime;
 
@@ -33,6 +35,10 @@ pub struct Recording {
     pub(crate) measurements: Measurements,
     /// Why the final state or the last blocks are missing.
     pub(crate) error: Option<String>,
+    /// Without the sold ones.
+    pub(crate) seats: SeatCounts,
+    /// Empty on a local network.
+    pub(crate) site_outages: Vec<SiteOutage>,
     #[borsh(skip)]
     pub(crate) faults: Vec<FaultRecord>,
     #[borsh(skip)]
@@ -50,6 +56,8 @@ impl Recording {
             chain,
             measurements,
             error: None,
+            seats: SeatCounts::default(),
+            site_outages: Vec::new(),
             faults: Vec::new(),
             gateway_faults: Vec::new(),
             usage: None,

@@ -17,7 +17,7 @@ use super::recording::Recording;
 use super::remote_drain::wait_until_quiet;
 use super::run_options::RunOptions;
 use super::supervisor::{LiveSecond, Supervisor};
-use super::{faults, final_state, sale_rules, to_micros};
+use super::{faults, final_state, sale_rules, seats, to_micros};
 use crate::LocalNetwork;
 use crate::load::{Load, LoadResult, TrafficModel};
 
@@ -52,7 +52,7 @@ pub fn record_run(
     let shards = network.shards().skip(part_index).step_by(run.observer_count).collect();
     let mut follower =
         Follower::start(network, shards, clock, copy_path.as_deref(), &run.load.cpus, local.is_none())?;
-    let client = connect_client(network, run.load.emulation)?;
+    let client = connect_client(network, run.load.links.get_link(0))?;
     if part_index == 0 {
         let mut history = sale_rules::set_sale_rules(&client, &model, clock, run.load.clock_error)?;
         history.drain_to(&mut File::create(directory.join("0-rules.history"))?)?;
@@ -82,11 +82,21 @@ pub fn record_run(
     supervisor.run_load(&mut load, on_second)?;
     match run.observer_count {
         1 => supervisor.drain()?,
-        _ => wait_until_quiet(&client, &mut supervisor.follower, *console)?,
+        _ => {
+            supervisor.wait_for_sites()?;
+            wait_until_quiet(&client, &mut supervisor.follower, *console)?;
+        }
     }
     let load = load.take_result();
     let error = record_final_state(&mut supervisor.follower, &load)?;
-    Ok(Recording { error, ..supervisor.into_recording(load)? })
+    let mut recording = Recording { error, ..supervisor.into_recording(load)? };
+    if recording.error.is_none() {
+        match console.run_interruptibly(move || seats::read_unsold_seats(&client, &model), || ())? {
+            Ok(seats) => recording.seats = seats,
+            Err(error) => recording.error = Some(format!("{error:#}")),
+        }
+    }
+    Ok(recording)
 }
 
 fn wait_until(run: &RunOptions, load: &mut Load, is_done: impl Fn(&mut Load) -> Result<bool>) -> Result<()> {

@@ -17,6 +17,7 @@ use super::operator::Operator;
 use super::recording::{Recording, ResourceUsage};
 use super::report::Percentiles;
 use super::run_options::RunOptions;
+use super::site_outages::{self, SiteOutage};
 use super::to_micros;
 use super::usage::UsageSampler;
 use crate::load::{LiveCounts, Load, LoadResult, TrafficModel};
@@ -83,6 +84,7 @@ pub struct Supervisor<'a> {
     monitor: Monitor,
     injector: FaultInjector,
     gateway_faults: Vec<GatewayFaultRecord>,
+    site_outages: Vec<SiteOutage>,
     /// Present once the load on a local network has started.
     sampler: Option<UsageSampler>,
     /// From the start to the end of the schedule.
@@ -104,7 +106,12 @@ impl<'a> Supervisor<'a> {
         Ok(Self {
             monitor: Monitor::new(&run.network, clock, started_at)?,
             injector: FaultInjector::new(&run.workload.faults, started_at),
-            gateway_faults: gateway_faults::create_records(&run.workload.gateway_faults),
+            gateway_faults: gateway_faults::create_records(&run.workload.list_gateway_faults()),
+            site_outages: if local.is_some() {
+                Vec::new()
+            } else {
+                site_outages::list_outages(run.workload, &run.network, started_at)
+            },
             checked_at: 0,
             quiet_time: if run.load.part_count == 1 { QUIET_TIME } else { SHARED_QUIET_TIME },
             sampler: None,
@@ -128,6 +135,7 @@ impl<'a> Supervisor<'a> {
             measurements: self.monitor.measurements,
             faults: self.injector.records,
             gateway_faults: self.gateway_faults,
+            site_outages: self.site_outages,
             usage: (self.sampler.zip(self.shard_cpu))
                 .map(|(sampler, shard_cpu)| ResourceUsage { shard_cpu, ..sampler.usage }),
             ..Recording::new(self.started_at, load, chain)
@@ -195,15 +203,16 @@ impl<'a> Supervisor<'a> {
         for error in self.operator.take_errors() {
             self.console.progress.show_warning(&format!("{error:#}"));
         }
-        let Some(local) = &mut self.local else { return Ok(()) };
         let now = self.clock.now();
+        self.site_outages.iter_mut().for_each(|outage| outage.observe_statuses(&mut self.monitor, now));
+        let Some(local) = &mut self.local else { return Ok(()) };
         if now - self.checked_at >= EXIT_CHECK_INTERVAL {
             self.checked_at = now;
             local.require_running()?;
         }
         let time_s = (now.saturating_sub(self.started_at) / 1000) as f64 / 1000.0;
         gateway_faults::apply_faults(
-            &self.model.workload.gateway_faults,
+            &self.model.workload.list_gateway_faults(),
             &mut self.gateway_faults,
             local,
             time_s,
@@ -253,7 +262,7 @@ impl<'a> Supervisor<'a> {
             Some("the verdict on an operator's plan")
         } else if !chain.is_settled() {
             Some("moves and receipts in flight")
-        } else if self.injector.is_recovering() {
+        } else if self.injector.is_recovering() || self.site_outages.iter().any(SiteOutage::is_recovering) {
             Some("validators that are recovering from a fault")
         } else if self.local.is_some()
             && views.any(|(id, view)| view.status.certified_height > get_height(id.shard.index()))
@@ -264,6 +273,15 @@ impl<'a> Supervisor<'a> {
         } else {
             None
         }
+    }
+
+    /// Waits until the sites on other machines have recovered, or for `DRAIN_TIMEOUT`.
+    pub fn wait_for_sites(&mut self) -> Result<()> {
+        let deadline = self.clock.now() + DRAIN_TIMEOUT;
+        while self.site_outages.iter().any(SiteOutage::is_recovering) && self.clock.now() < deadline {
+            self.tick(true)?;
+        }
+        Ok(())
     }
 
     /// Ends all faults and waits until nothing is in flight. On a timeout it warns, and leaves the verdict to the

@@ -16,12 +16,13 @@ use std::time::Duration;
 
 use anyhow::{Result, anyhow, ensure};
 use mojave_client::{ClientConfig, ClientEvent, Driver};
-use mojave_network::{Clock, LinkEmulation};
+use mojave_network::Clock;
 use mojave_types::{Micros, Network};
 
 use self::gateway::GatewayClient;
 pub use self::gateway::GatewayEndpoints;
 use self::generator::Generator;
+pub use self::generator::MAX_CALLS_IN_FLIGHT;
 use self::output::ThreadOutput;
 pub use self::sample::{
     INFINITE_LATENCY_US, LoadCounters, LoadResult, RequestKind, Resolution, Sample, get_variant_name,
@@ -30,8 +31,8 @@ pub use self::sampling::Arrival;
 pub use self::traffic::{Actor, TrafficModel};
 use self::wallets::Wallets;
 use crate::local::host;
-use crate::lock;
 use crate::workload::CallerKind;
+use crate::{SiteLinks, lock};
 
 /// A client gives up after this time.
 pub const CLIENT_TIMEOUT: Micros = 60_000_000;
@@ -71,7 +72,7 @@ pub struct LoadOptions {
     /// Its fraction of the traffic. With 0, it starts no thread.
     pub traffic_share: f64,
     pub cpus: Vec<usize>,
-    pub emulation: Option<LinkEmulation>,
+    pub links: SiteLinks,
     /// Without addresses, requests go directly to the validators. Reads always do.
     pub gateways: GatewayEndpoints,
     /// The history shows each call as starting this much earlier, to allow for the clocks of other machines.
@@ -184,7 +185,6 @@ impl Load {
         // The generator bounds its calls itself.
         let config =
             ClientConfig { timeout: CLIENT_TIMEOUT, max_in_flight: usize::MAX, ..Default::default() };
-        let emulation = options.emulation;
         let connection_count =
             count_gateway_connections(network, options, thread_counts[0].1 + thread_counts[1].1);
         let bot_share = if thread_counts[1].1 > 0 { BOT_CONNECTION_SHARE } else { 0.0 };
@@ -193,6 +193,7 @@ impl Load {
         });
         for (thread_index, (callers, share)) in threads.enumerate() {
             let name = format!("{}-{thread_index}", options.part_index);
+            let emulation = options.links.get_link(thread_index);
             let mut output = ThreadOutput::create(&options.output_directory, &name)?;
             let seed =
                 model.workload.seed ^ ((options.part_index as u64) << 48 | (thread_index as u64 + 1) << 32);

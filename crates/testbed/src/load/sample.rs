@@ -42,14 +42,20 @@ pub struct Sample {
     pub scheduled_ms: u32,
     /// From the scheduled arrival to the first certificate.
     pub saved_us: u32,
+    /// From the scheduled arrival to the first certified entry that fixes the outcome.
+    pub decided_us: u32,
     /// From the scheduled arrival to the final outcome.
     pub final_us: u32,
     /// Of the sender and of the counterparty, or of the sender twice.
     pub buckets: [BucketId; 2],
     pub kind: RequestKind,
     pub resolution: Resolution,
+    /// Whether it was drawn from `background_mix`.
+    pub is_background: bool,
     /// Whether the generator sent it well behind its schedule.
     pub is_late: bool,
+    /// Whether it waited because its thread was at the limit of calls in flight.
+    pub is_held_back: bool,
 }
 
 impl Sample {

@@ -58,7 +58,7 @@ pub struct Write {
 
 #[derive(Clone, Debug)]
 pub enum Action {
-    Write(Write),
+    Write { write: Write, is_background: bool },
     Read(AccountId),
 }
 
@@ -113,6 +113,11 @@ impl TrafficModel {
         }
     }
 
+    /// `wallet` must be a wallet of the population. Their ids ascend with their indexes.
+    pub fn is_bot(&self, wallet: AccountId) -> bool {
+        wallet >= self.get_account(Actor::Bot(0))
+    }
+
     pub fn get_first_bucket(&self, promoter_index: usize) -> BucketId {
         self.population.promoter_accounts[self.first_account_indexes[promoter_index] as usize].bucket
     }
@@ -130,7 +135,7 @@ impl TrafficModel {
         let mut loads = vec![0; BUCKET_COUNT];
         for _ in 0..LOAD_SAMPLE_COUNT {
             let accounts = match traffic.draw_action(arrival) {
-                Action::Write(write) => {
+                Action::Write { write, .. } => {
                     [Some(self.get_account(write.sender)), write.operation.get_counterparty()]
                 }
                 Action::Read(account) => [Some(account), None],
@@ -201,10 +206,11 @@ impl<'a> Traffic<'a> {
                 }
             }
         };
-        Action::Write(write.unwrap_or_else(|| {
+        let write = write.unwrap_or_else(|| {
             self.substitution_count += 1;
             self.draw_transfer()
-        }))
+        });
+        Action::Write { write, is_background: promoter_index.is_none() }
     }
 
     /// Returns a rank and its account.
@@ -344,7 +350,8 @@ mod tests {
         // Reads, transfers, primary purchases, listings and resale purchases, ticket transfers, redemptions.
         let mut counts = [0.0_f64; 6];
         for _ in 0..100_000 {
-            let Action::Write(write) = traffic.draw_action(Arrival::locate(&model.workload.phases, 1.0))
+            let Action::Write { write, .. } =
+                traffic.draw_action(Arrival::locate(&model.workload.phases, 1.0))
             else {
                 counts[0] += 1.0;
                 continue;
@@ -367,11 +374,21 @@ mod tests {
     }
 
     #[test]
+    fn only_the_wallets_of_bots_count_as_bots() {
+        let model = create_model();
+        let is_bot = |actor| model.is_bot(model.get_account(actor));
+        assert!(!(0..model.workload.population.wallets).map(Actor::Wallet).any(is_bot));
+        assert!((0..10_000).map(Actor::Bot).all(is_bot));
+    }
+
+    #[test]
     fn operations_without_a_settled_ticket_become_transfers() {
         let model = create_model();
         let mut traffic = Traffic::new(&model, 1);
         for _ in 0..10_000 {
-            if let Action::Write(write) = traffic.draw_action(Arrival::locate(&model.workload.phases, 1.0)) {
+            if let Action::Write { write, .. } =
+                traffic.draw_action(Arrival::locate(&model.workload.phases, 1.0))
+            {
                 assert!(matches!(write.operation, Operation::Transfer { .. } | Operation::Purchase { .. }));
             }
         }

@@ -5,6 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr, TcpStream};
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
+use rustix::process::Signal;
 
 use super::host::{self, PortReservation};
 use super::process::Process;
@@ -47,6 +48,12 @@ impl LocalNetwork {
         self.gateways.iter().map(GatewaySlot::get_address).collect()
     }
 
+    /// It has no effect on a gateway that is not running.
+    pub(crate) fn set_gateway_paused(&self, index: usize, is_paused: bool) -> Result<()> {
+        let signal = if is_paused { Signal::STOP } else { Signal::CONT };
+        self.gateways[index].process.iter().try_for_each(|process| process.send_signal(signal))
+    }
+
     /// Starts gateway `index`, or kills it with SIGKILL, unless it is in that state.
     pub(crate) fn set_gateway_running(&mut self, index: usize, should_run: bool) -> Result<()> {
         if !should_run {
@@ -56,7 +63,7 @@ impl LocalNetwork {
             let address = self.gateways[index].get_address().to_string();
             let mut arguments: Vec<OsString> = vec!["gateway".into(), "--listen".into(), address.into()];
             arguments.extend(["--network".into(), self.directory.get_root().into()]);
-            arguments.extend(self.list_emulation_arguments());
+            arguments.extend(self.list_emulation_arguments(index));
             let process =
                 self.start_process(format!("gateway-{index}"), &arguments, self.cpus.get_launcher_cpus())?;
             self.gateways[index].process = Some(process);

@@ -33,7 +33,11 @@ impl NetworkSpec {
 
     pub fn derive_network(&self) -> Result<(TestNetwork, Placement)> {
         let placement = Placement::compute(&self.hosts)?;
-        let mut derived = derive_test_network(&self.hosts, &placement)?;
+        Ok((self.derive_with_placement(&placement)?, placement))
+    }
+
+    pub(crate) fn derive_with_placement(&self, placement: &Placement) -> Result<TestNetwork> {
+        let mut derived = derive_test_network(&self.hosts, placement)?;
         let mut genesis = derived.network.genesis;
         genesis.population.clone_from(&self.population);
         let derived_supply = self.population.as_ref().map_or(0, Population::compute_supply);
@@ -42,6 +46,6 @@ impl NetworkSpec {
             treasury.balance = self.treasury_balance.unwrap_or(treasury.balance).min(spare_supply);
         }
         derived.network = Network::new(genesis)?;
-        Ok((derived, placement))
+        Ok(derived)
     }
 }

@@ -18,7 +18,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use mojave_archive::{Archive, ArchiveLocation};
 use mojave_client::{Client, ClientConfig};
-use mojave_network::LinkEmulation;
 use mojave_node::{FaultCommand, create_own_command};
 use mojave_types::{Genesis, Network, ValidatorId};
 use rustix::process::Signal;
@@ -29,7 +28,7 @@ pub use self::genesis::NetworkSpec;
 use self::host::{CpuPlan, PortReservation, ProcessUsage};
 use self::process::Process;
 use self::process::Restart;
-use crate::Console;
+use crate::{Console, SiteLinks};
 
 const READY_TIMEOUT: Duration = Duration::from_secs(180);
 /// This many emulated round trips are added to it.
@@ -40,14 +39,14 @@ const READY_POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub struct LaunchOptions {
     /// The `mojave` binary.
     pub executable: PathBuf,
-    pub emulation: Option<LinkEmulation>,
+    pub links: SiteLinks,
     pub cpus_per_shard: Option<usize>,
 }
 
 impl LaunchOptions {
     pub fn for_current_executable() -> Result<Self> {
         let executable = std::env::current_exe().context("cannot find the running executable")?;
-        Ok(Self { executable, emulation: None, cpus_per_shard: None })
+        Ok(Self { executable, links: SiteLinks::default(), cpus_per_shard: None })
     }
 }
 
@@ -149,7 +148,7 @@ impl LocalNetwork {
 
     /// Connects a client that sees the emulated link.
     pub fn connect_client(&self) -> Result<Client> {
-        Ok(Client::connect(self.network.clone(), ClientConfig::default(), self.options.emulation)?)
+        Ok(Client::connect(self.network.clone(), ClientConfig::default(), self.options.links.get_link(0))?)
     }
 
     /// Starts the archiver and every validator, and waits until all validators are ready.
@@ -161,7 +160,7 @@ impl LocalNetwork {
         self.start_archiver()?;
         waiting.iter().try_for_each(|id| self.start_validator(*id))?;
         let client = Client::connect(self.network.clone(), ClientConfig::default(), None)?;
-        let round_trip_ms = self.options.emulation.map_or(0, |emulation| emulation.rtt_ms as u64);
+        let round_trip_ms = self.options.links.get_max_rtt_ms() as u64;
         let timeout = READY_TIMEOUT + Duration::from_millis(round_trip_ms) * READY_ROUND_TRIP_COUNT;
         let started = Instant::now();
         while let Some(first) = waiting.first() {
@@ -198,24 +197,35 @@ impl LocalNetwork {
     }
 
     /// Returns the arguments of `command`. `option_names` are those of its genesis file and its key file.
-    fn list_arguments(&self, command: &str, option_names: [&str; 2], key_path: PathBuf) -> Vec<OsString> {
+    fn list_arguments(
+        &self,
+        command: &str,
+        option_names: [&str; 2],
+        key_path: PathBuf,
+        link_index: usize,
+    ) -> Vec<OsString> {
         let mut arguments =
             vec![command.into(), "--supervised".into(), option_names[1].into(), key_path.into()];
         arguments.extend([option_names[0].into(), self.directory.paths.get_genesis_path().into()]);
-        arguments.extend(self.list_emulation_arguments());
+        arguments.extend(self.list_emulation_arguments(link_index));
         arguments
     }
 
-    fn list_emulation_arguments(&self) -> impl Iterator<Item = OsString> {
+    fn list_emulation_arguments(&self, link_index: usize) -> impl Iterator<Item = OsString> {
         self.options
-            .emulation
-            .iter()
+            .links
+            .get_link(link_index)
+            .into_iter()
             .flat_map(|emulation| ["--emulate-link".into(), emulation.to_string().into()])
     }
 
     pub fn start_validator(&mut self, id: ValidatorId) -> Result<()> {
-        let mut arguments =
-            self.list_arguments("validator", ["--genesis", "--key"], self.directory.paths.get_key_path(id));
+        let mut arguments = self.list_arguments(
+            "validator",
+            ["--genesis", "--key"],
+            self.directory.paths.get_key_path(id),
+            id.index.index(),
+        );
         arguments.extend(["--data-directory".into(), self.directory.paths.get_data_directory(id).into()]);
         arguments.extend(["--genesis-store".into(), self.directory.paths.get_genesis_store(id.shard).into()]);
         arguments.extend(["--archive".into(), self.directory.get_archive_path().into()]);
@@ -230,6 +240,7 @@ impl LocalNetwork {
             "planner",
             ["--genesis", "--key"],
             self.directory.get_role_key_path("planner"),
+            0,
         );
         self.planner =
             Some(self.start_process("planner".into(), &arguments, self.cpus.get_launcher_cpus())?);
@@ -238,7 +249,7 @@ impl LocalNetwork {
 
     fn start_archiver(&mut self) -> Result<()> {
         let key_path = self.directory.get_role_key_path("operator");
-        let mut arguments = self.list_arguments("archiver", ["--network", "--credential"], key_path);
+        let mut arguments = self.list_arguments("archiver", ["--network", "--credential"], key_path, 0);
         arguments.extend(["--archive".into(), self.directory.get_archive_path().into()]);
         self.archiver =
             Some(self.start_process("archiver".into(), &arguments, self.cpus.get_launcher_cpus())?);

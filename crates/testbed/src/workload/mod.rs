@@ -1,17 +1,19 @@
 //! The workload file format. `docs/benchmarks.md` describes each key.
 
+mod faults;
 mod placement;
 mod validation;
+mod wan;
 
 use std::collections::BTreeMap;
-use std::fmt;
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use mojave_network::LinkEmulation;
-use mojave_node::Behavior;
 use mojave_types::{Amount, Parameters};
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
+
+pub use self::faults::{Fault, FaultKind, GatewayFault, ShardSelector, ValidatorSelector};
+pub use self::wan::Wan;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -135,62 +137,9 @@ pub struct PromoterMix {
 
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
 #[serde(default, deny_unknown_fields)]
-pub struct Wan {
-    pub rtt_ms: f64,
-    pub jitter_ms: f64,
-    pub loss_percent: f64,
-    /// Caps what each validator sends.
-    pub link_mbit_s: Option<f64>,
-}
-
-#[derive(Clone, Copy, Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Fault {
-    pub at_s: f64,
-    pub duration_s: f64,
-    pub shard: ShardSelector,
-    /// The count per shard.
-    pub validators: usize,
-    pub kind: FaultKind,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-#[serde(try_from = "toml::Value")]
-pub enum ShardSelector {
-    Number(usize),
-    All,
-    Control,
-    Hot,
-    MigrationSource,
-    MigrationDestination,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case", try_from = "String")]
-pub enum FaultKind {
-    Kill,
-    Pause,
-    Partition,
-    WipeDisk,
-    RestoreOldDisk,
-    FaultyClient,
-    #[serde(untagged)]
-    Byzantine(Behavior),
-}
-
-#[derive(Clone, Copy, Debug, Default, Deserialize)]
-#[serde(default, deny_unknown_fields)]
 pub struct GatewaySettings {
     /// With 0, requests go directly to the validators.
     pub count: usize,
-}
-
-#[derive(Clone, Copy, Debug, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct GatewayFault {
-    pub at_s: f64,
-    pub duration_s: f64,
-    pub gateway: usize,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -216,69 +165,6 @@ pub struct Resources {
 impl Default for PlannerSettings {
     fn default() -> Self {
         Self { enabled: true, start_at_s: 0.0 }
-    }
-}
-
-impl TryFrom<toml::Value> for ShardSelector {
-    type Error = String;
-
-    fn try_from(value: toml::Value) -> Result<Self, String> {
-        let selector = match value.as_str() {
-            Some("all") => Some(Self::All),
-            Some("control") => Some(Self::Control),
-            Some("hot") => Some(Self::Hot),
-            Some("migration_source") => Some(Self::MigrationSource),
-            Some("migration_destination") => Some(Self::MigrationDestination),
-            Some(text) => text.parse().ok().map(Self::Number),
-            None => value.as_integer().and_then(|number| number.try_into().ok()).map(Self::Number),
-        };
-        selector.ok_or_else(|| {
-            format!(
-                "shard must be a shard number, \"all\", \"control\", \"hot\", \"migration_source\" or \
-                 \"migration_destination\", got {value}"
-            )
-        })
-    }
-}
-
-impl TryFrom<String> for FaultKind {
-    type Error = String;
-
-    fn try_from(name: String) -> Result<Self, String> {
-        let other_kinds = [
-            Self::Kill,
-            Self::Pause,
-            Self::Partition,
-            Self::WipeDisk,
-            Self::RestoreOldDisk,
-            Self::FaultyClient,
-        ];
-        if let Some(kind) = other_kinds.into_iter().find(|kind| kind.to_string() == name) {
-            return Ok(kind);
-        }
-        serde_json::from_value(name.into()).map(Self::Byzantine).map_err(|error| {
-            other_kinds.iter().fold(error.to_string(), |message, kind| format!("{message}, `{kind}`"))
-        })
-    }
-}
-
-impl FaultKind {
-    pub fn is_byzantine(self) -> bool {
-        matches!(self, Self::Byzantine(_))
-    }
-
-    pub fn replaces_disk(self) -> bool {
-        matches!(self, Self::WipeDisk | Self::RestoreOldDisk)
-    }
-
-    pub fn ends_process(self) -> bool {
-        self == Self::Kill || self.replaces_disk()
-    }
-}
-
-impl fmt::Display for FaultKind {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.serialize(formatter)
     }
 }
 
@@ -363,15 +249,6 @@ impl Workload {
     /// Returns the number of wallets that genesis has for bots, beyond `population.wallets`.
     pub fn count_bot_accounts(&self) -> u32 {
         self.phases.iter().map(|phase| phase.bot_accounts).max().unwrap_or(0)
-    }
-
-    pub fn get_emulation(&self) -> Option<LinkEmulation> {
-        self.wan.map(|Wan { rtt_ms, jitter_ms, loss_percent, link_mbit_s }| LinkEmulation {
-            rtt_ms,
-            jitter_ms,
-            loss_percent,
-            link_mbit_s,
-        })
     }
 
     pub fn find_promoter(&self, name: &str) -> Option<usize> {

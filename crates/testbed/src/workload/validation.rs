@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 use mojave_types::{BUCKET_COUNT, MAX_COMMITTEE_SIZE, WALLET_ROW_BYTES};
 
-use super::{Fault, Phase, ShardSelector, Workload};
+use super::{Fault, Phase, ShardSelector, ValidatorSelector, Workload};
 
 /// Times within a run are stored as 32-bit milliseconds, and the report has a row per second.
 const MAX_TIME_S: f64 = 86_400.0;
@@ -51,11 +51,12 @@ impl Workload {
         }
         require_range("the total of duration_s", self.get_duration_s(), MAX_TIME_S)?;
         ensure!(self.get_duration_s() > 0.0, "the total of duration_s must be above 0");
-        if let Some(wan) = self.wan {
-            require_range("wan.rtt_ms", wan.rtt_ms, MAX_DELAY_MS)?;
+        if let Some(wan) = &self.wan {
+            require_range("wan.rtt_ms", wan.rtt_ms.unwrap_or(0.0), MAX_DELAY_MS)?;
             require_range("wan.jitter_ms", wan.jitter_ms, MAX_DELAY_MS)?;
             require_range("wan.loss_percent", wan.loss_percent, 100.0)?;
         }
+        self.build_links()?;
         for (index, fault) in self.faults.iter().enumerate() {
             self.validate_fault(fault).with_context(|| format!("faults[{index}]"))?;
         }
@@ -189,11 +190,19 @@ impl Workload {
         require_range("at_s", fault.at_s, MAX_TIME_S)?;
         require_range("duration_s", fault.duration_s, MAX_TIME_S)?;
         let (shards, size) = (self.network.shards, self.network.validators_per_shard);
-        ensure!(
-            fault.validators <= size,
-            "validators must be at most network.validators_per_shard ({size}), got {}",
-            fault.validators
-        );
+        match fault.validators {
+            ValidatorSelector::Count(count) => ensure!(
+                count <= size,
+                "validators must be at most network.validators_per_shard ({size}), got {count}"
+            ),
+            ValidatorSelector::Site(site) => {
+                let site_count = self.count_sites().context("site needs wan.site_rtts_ms")?;
+                ensure!(
+                    site < site_count,
+                    "site must be below the number of sites ({site_count}), got {site}"
+                );
+            }
+        }
         match fault.shard {
             ShardSelector::Number(shard) => {
                 ensure!(shard < shards, "shard must be below network.shards ({shards}), got {shard}");

@@ -41,7 +41,7 @@ fn omitted_keys_have_their_defaults() {
     let mut workload = Workload::parse(WORKLOAD).unwrap();
     assert_eq!(workload.phases[0].get_shares("a"), (0.0, 0.5));
     assert_eq!(workload.faults[0].shard, ShardSelector::Number(3));
-    assert!(workload.planner.enabled && workload.get_emulation().is_none());
+    assert!(workload.planner.enabled && workload.build_links().unwrap().get_link(0).is_none());
     workload.scale_rates(2.0).unwrap();
     assert_eq!(workload.estimate_request_count(), 250.0);
 }
@@ -62,6 +62,22 @@ fn promoters_are_placed_as_asked() {
     assert_eq!(ticket_counts, [[4; 10].as_slice(), &[3; 20]].concat());
     let extra_count = population.count_extra_wallets(get_accounts(0)[0].bucket);
     assert_eq!(u64::from(extra_count), 1000_u64.div_ceil(WALLET_ROW_BYTES));
+}
+
+#[test]
+fn processes_are_in_the_site_of_their_index() {
+    let text = WORKLOAD
+        .replace("seed = 5", "seed = 5\ngateways.count = 5\nwan.site_rtts_ms = [[1, 20], [20, 2]]")
+        .replace("shard = 3, validators = 2", "site = 1");
+    let workload = Workload::parse(&text).unwrap();
+    let links = workload.build_links().unwrap();
+    assert_eq!([2, 3].map(|index| links.get_link(index).unwrap().to_string()), ["1/20@0,0,0", "20/2@1,0,0"]);
+    assert!(workload.list_gateway_faults().iter().map(|fault| fault.gateway).eq([1, 3]));
+    assert!(
+        Workload::parse(&text.replace("wipe_disk", "withhold")).unwrap().list_gateway_faults().is_empty()
+    );
+    let error = Workload::parse(&text.replace("site = 1", "site = 2")).unwrap_err();
+    assert!(format!("{error:#}").contains("site must be below the number of sites (2), got 2"), "{error:#}");
 }
 
 #[test]
@@ -102,6 +118,21 @@ fn errors_name_the_key_and_the_value() {
             "seed = 5\ngateway_faults = [{ at_s = 1, duration_s = 1, gateway = 0 }]",
             "below gateways.count (0), got 0",
         ),
+        ("shard = 3", "site = 0", "either `site`, or both `shard` and `validators`"),
+        ("shard = 3, validators = 2", "site = 0", "faults[0]: site needs wan.site_rtts_ms"),
+        (
+            "seed = 5",
+            "seed = 5\nwan = { rtt_ms = 5, site_rtts_ms = [[1]] }",
+            "rtt_ms or site_rtts_ms, got both",
+        ),
+        (
+            "seed = 5",
+            "seed = 5\nwan.site_rtts_ms = []",
+            "wan.site_rtts_ms: there must be 1 to 16 rows, got 0",
+        ),
+        ("seed = 5", "seed = 5\nwan.site_rtts_ms = [[1, 2], [2]]", "row 1 must have 2 values, got 1"),
+        ("seed = 5", "seed = 5\nwan.site_rtts_ms = [[1, 2], [3, 1]]", "must be equal, got 3 and 2"),
+        ("seed = 5", "seed = 5\nwan.site_rtts_ms = [[nan]]", "must be 0 to 60000 ms, got NaN"),
         ("wipe_disk", "melt", "unknown variant `melt`"),
         ("seed = 5", "seed = 5\nparameters = { fee = 1 }", "invalid [parameters]"),
     ];

@@ -10,6 +10,7 @@ use serde::Serialize;
 use super::causes::Cause;
 use super::latency::{Distribution, Latency};
 use crate::bench::gateway_faults::GatewayFaultRecord;
+use crate::bench::seats::SeatCounts;
 use crate::load::LoadCounters;
 use crate::local::machine_load::MachineLoad;
 use crate::workload::FaultKind;
@@ -18,12 +19,15 @@ use crate::workload::FaultKind;
 pub struct Report {
     pub workload: String,
     pub duration_s: f64,
+    /// Reasons why the figures do not describe the offered load.
+    pub warnings: Vec<String>,
     pub requests: RequestCounts,
     /// Reject codes and the causes of unresolved requests.
     pub reasons: BTreeMap<String, u64>,
     pub peak_settled_per_s: f64,
     pub max_rate_with_p99_under_1s: f64,
     pub latency_ms: Latencies,
+    pub seats: SeatCounts,
     /// This, the next and `resources` are `None` if the validators ran on other machines.
     pub validator_cpu_s: Option<f64>,
     pub max_validator_rss_bytes: Option<u64>,
@@ -57,6 +61,8 @@ pub struct RequestCounts {
     pub unresolved: u64,
     pub invalid: u64,
     pub reads: u64,
+    /// Those that the generator delayed at its limit of calls in flight.
+    pub held_back: u64,
     #[serde(flatten)]
     pub counters: LoadCounters,
     pub overloaded_refusals: u64,
@@ -67,6 +73,10 @@ pub struct Latencies {
     pub all: Distribution,
     pub commit: Distribution,
     pub saved: Distribution,
+    /// Up to the first certified entry that fixes the outcome.
+    pub decided: Distribution,
+    /// The writes of `background_mix`.
+    pub background: Distribution,
     pub transfer: Distribution,
     pub purchase: Distribution,
     pub read: Distribution,
@@ -152,6 +162,7 @@ pub struct Second {
     pub offered: u64,
     pub settled: u64,
     pub sent_late: u64,
+    pub held_back: u64,
     pub p50_ms: Latency,
     pub p99_ms: Latency,
     pub max_validator_rss_bytes: u64,

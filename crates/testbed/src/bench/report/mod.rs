@@ -10,6 +10,7 @@ mod summary;
 
 use std::collections::BTreeMap;
 
+use indicatif::HumanCount;
 use mojave_checker::CheckReport;
 use mojave_types::{Micros, Network, ShardId};
 
@@ -22,7 +23,8 @@ use crate::bench::chain::{ObservedMove, ShardChain};
 use crate::bench::faults::FaultRecord;
 use crate::bench::monitor::{SecondSample, WINDOW_S};
 use crate::bench::recording::{Recording, ResourceUsage};
-use crate::load::get_variant_name;
+use crate::bench::seats::SeatCounts;
+use crate::load::{MAX_CALLS_IN_FLIGHT, get_variant_name};
 use crate::local::machine_load::MachineLoad;
 use crate::workload::Workload;
 
@@ -37,6 +39,7 @@ impl Report {
         workload: &Workload,
         disruptions: &Disruptions,
         samples: &SampleSummary,
+        seats: SeatCounts,
         check: CheckReport,
     ) -> Self {
         let Disruptions { network, recording, .. } = *disruptions;
@@ -59,12 +62,14 @@ impl Report {
         let mut report = Self {
             workload: workload.name.clone(),
             duration_s,
+            warnings: describe_held_back_arrivals(&timeline).into_iter().collect(),
             reasons: recording.load.reasons.clone(),
             peak_settled_per_s: peak_settled.unwrap_or(0) as f64 / timeline.len().min(WINDOW_S) as f64,
             max_rate_with_p99_under_1s: full_windows
                 .filter(|window| window.p99_ms < TARGET_P99)
                 .fold(0.0, |best, window| window.offered_per_s.max(best)),
             latency_ms,
+            seats,
             validator_cpu_s: usage
                 .map(|usage| round_to_thousandths(usage.shard_cpu.iter().map(|cpu| cpu.get_total_s()).sum())),
             max_validator_rss_bytes: usage.map(|usage| usage.max_rss_bytes),
@@ -96,9 +101,23 @@ fn count_requests(recording: &Recording, samples: &SampleSummary) -> RequestCoun
         unresolved: samples.unresolved_count,
         invalid: samples.invalid_count,
         reads: samples.read_count,
+        held_back: samples.seconds.iter().map(|row| row.held_back).sum(),
         counters: recording.load.counters,
         overloaded_refusals: recording.measurements.overloaded_refusal_count,
     }
+}
+
+/// An open-loop run that stops sending can hide a collapse, so the report says so in words.
+fn describe_held_back_arrivals(timeline: &[Second]) -> Option<String> {
+    let rows: Vec<_> = timeline.iter().filter(|row| row.held_back > 0).collect();
+    Some(format!(
+        "the generator held back {} requests that were due from {} s to {} s, at its limit of {} calls in flight per \
+         thread; the network received less than the offered load",
+        HumanCount(rows.iter().map(|row| row.held_back).sum()),
+        rows.first()?.second,
+        rows.last()?.second + 1,
+        HumanCount(MAX_CALLS_IN_FLIGHT as u64)
+    ))
 }
 
 fn measure_latencies(recording: &Recording, samples: &SampleSummary) -> Latencies {
@@ -110,6 +129,8 @@ fn measure_latencies(recording: &Recording, samples: &SampleSummary) -> Latencie
             samples.count_windows(),
         ),
         saved: measure(Series::Saved),
+        decided: measure(Series::Decided),
+        background: measure(Series::Background),
         transfer: measure(Series::Transfer),
         purchase: measure(Series::Purchase),
         read: measure(Series::Read),
@@ -130,6 +151,7 @@ fn build_timeline(recording: &Recording, samples: &SampleSummary) -> Vec<Second>
             offered: summary.offered,
             settled: summary.settled,
             sent_late: summary.sent_late,
+            held_back: summary.held_back,
             p50_ms: percentiles.p50,
             p99_ms: percentiles.p99,
             max_validator_rss_bytes: measured.max_rss_bytes,

@@ -15,6 +15,8 @@ use crate::workload::Workload;
 pub enum Series {
     All,
     Saved,
+    Decided,
+    Background,
     Transfer,
     Purchase,
     Read,
@@ -31,6 +33,7 @@ pub struct SecondSummary {
     /// By the time of the outcome.
     pub settled: u64,
     pub sent_late: u64,
+    pub held_back: u64,
     pub write_latencies: Histogram,
 }
 
@@ -108,6 +111,7 @@ impl SampleSummary {
         let (row, window) = (&mut self.seconds[second], &mut self.windows[second / WINDOW_S]);
         row.offered += 1;
         row.sent_late += u64::from(sample.is_late);
+        row.held_back += u64::from(sample.is_held_back);
         let mut add_final = |series: Series| window[series as usize].add(sample.final_us, 1);
         match sample.kind {
             RequestKind::Transfer => add_final(Series::Transfer),
@@ -120,6 +124,9 @@ impl SampleSummary {
             return;
         }
         add_final(Series::All);
+        if sample.is_background {
+            add_final(Series::Background);
+        }
         if !disruptions.touches_moved_bucket(sample) {
             add_final(Series::Unmoved);
         }
@@ -127,6 +134,7 @@ impl SampleSummary {
             add_final(Series::Unfaulted);
         }
         window[Series::Saved as usize].add(sample.saved_us, 1);
+        window[Series::Decided as usize].add(sample.decided_us, 1);
         row.write_latencies.add(sample.final_us, 1);
         let shard = disruptions.get_owner(sample.buckets[0], sample.scheduled_ms);
         let waited_ms = (u64::from(sample.saved_us).min(CLIENT_TIMEOUT) / 1000) as u32;
@@ -143,6 +151,7 @@ impl SampleSummary {
             row.offered += other.offered;
             row.settled += other.settled;
             row.sent_late += other.sent_late;
+            row.held_back += other.held_back;
             row.write_latencies.merge(&other.write_latencies);
         }
         let histograms = self.windows.iter_mut().flatten().zip(other.windows.iter().flatten());

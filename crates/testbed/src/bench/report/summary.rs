@@ -6,6 +6,7 @@ use indicatif::{HumanBytes, HumanCount};
 
 use super::causes::Cause;
 use super::{Percentiles, Report};
+use crate::bench::seats::SeatCounts;
 use crate::load::get_variant_name;
 use crate::local::machine_load::MachineLoad;
 
@@ -57,6 +58,18 @@ impl Report {
         )
     }
 
+    fn write_seats(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        if self.seats == SeatCounts::default() {
+            return Ok(());
+        }
+        let SeatCounts { sold_to_fans, sold_to_bots, held, available } = self.seats;
+        let [fans, bots, held, available] = [sold_to_fans, sold_to_bots, held, available].map(HumanCount);
+        writeln!(
+            out,
+            "seats       {fans} sold to fans, {bots} sold to bots, {held} held, {available} available"
+        )
+    }
+
     fn write_latencies(&self, out: &mut Formatter<'_>) -> fmt::Result {
         writeln!(
             out,
@@ -68,6 +81,8 @@ impl Report {
             ("all", &latencies.all),
             ("commit", &latencies.commit),
             ("saved", &latencies.saved),
+            ("decided", &latencies.decided),
+            ("background", &latencies.background),
             ("transfer", &latencies.transfer),
             ("purchase", &latencies.purchase),
             ("read", &latencies.read),
@@ -130,7 +145,7 @@ impl Report {
         for fault in &self.gateway_faults {
             let start =
                 fault.started_s.map_or("never started".to_owned(), |time_s| format!("at {time_s:.1} s"));
-            writeln!(out, "fault       kill of gateway {} {start}", fault.gateway)?;
+            writeln!(out, "fault       {} of gateway {} {start}", fault.kind, fault.gateway)?;
         }
         for fault in &self.faults {
             let Some(started_s) = fault.started_s else {
@@ -199,7 +214,9 @@ impl Report {
 impl fmt::Display for Report {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
         writeln!(out, "workload    {}, {} s", self.workload, self.duration_s)?;
+        self.warnings.iter().try_for_each(|warning| writeln!(out, "WARNING     {warning}"))?;
         self.write_requests(out)?;
+        self.write_seats(out)?;
         self.write_latencies(out)?;
         if let Some(worst) =
             self.windows.iter().max_by_key(|window| window.p99_ms).filter(|worst| !worst.causes.is_empty())

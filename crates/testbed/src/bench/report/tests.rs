@@ -30,11 +30,14 @@ fn create_run(latency_ms: u32) -> Run {
     let create_sample = |index: u32| Sample {
         scheduled_ms: index * 10,
         saved_us: latency_ms * 1000,
+        decided_us: latency_ms * 1000,
         final_us: latency_ms * 1000,
         buckets: [BucketId(0); 2],
         kind: RequestKind::Transfer,
         resolution: Resolution::Settled,
+        is_background: false,
         is_late: false,
+        is_held_back: false,
     };
     let mut chain = Chain::new(2);
     let create_block =
@@ -63,7 +66,8 @@ fn build_report(run: &Run) -> Value {
         summary
     });
     samples.merge(&other);
-    serde_json::to_value(Report::new(&workload, &disruptions, &samples, check)).unwrap()
+    serde_json::to_value(Report::new(&workload, &disruptions, &samples, SeatCounts::default(), check))
+        .unwrap()
 }
 
 #[test]
@@ -144,4 +148,32 @@ fn an_incomplete_recording_fails_the_check() {
     run.recording.error = Some("no final state".into());
     assert_eq!(build_report(&create_run(200))["check"]["passed"], true);
     assert_eq!(build_report(&run)["check"]["passed"], false);
+}
+
+#[test]
+fn decided_and_background_latencies_have_their_own_samples() {
+    let mut run = create_run(200);
+    run.samples.iter_mut().for_each(|sample| sample.decided_us = 150_000);
+    for sample in &mut run.samples[..10] {
+        (sample.is_background, sample.final_us) = (true, 170_000);
+    }
+    let latencies = &build_report(&run)["latency_ms"];
+    let get_figures = |name: &str| json!([latencies[name]["count"], latencies[name]["p50"]]);
+    assert_eq!(get_figures("all"), json!([2000, 200.0]));
+    assert_eq!(get_figures("decided"), json!([2000, 150.0]));
+    assert_eq!(get_figures("background"), json!([10, 170.0]));
+}
+
+#[test]
+fn held_back_arrivals_cause_a_warning() {
+    let mut run = create_run(200);
+    assert_eq!(build_report(&run)["warnings"], json!([]));
+    run.samples[1250..1400].iter_mut().for_each(|sample| sample.is_held_back = true);
+    let report = build_report(&run);
+    assert_eq!(
+        json!([report["requests"]["held_back"], report["timeline"][12]["held_back"]]),
+        json!([150, 50])
+    );
+    let warning = report["warnings"][0].as_str().unwrap();
+    assert!(warning.contains("held back 150 requests that were due from 12 s to 14 s"), "{warning}");
 }

@@ -27,7 +27,7 @@ use crate::workload::CallerKind;
 /// A thread that is behind handles replies after this many arrivals per millisecond of its turn interval.
 const MAX_ARRIVALS_PER_MS: Micros = 128;
 /// Above this many calls in one thread, arrivals wait. Their latency still runs from the schedule.
-const MAX_CALLS_IN_FLIGHT: usize = 400_000;
+pub const MAX_CALLS_IN_FLIGHT: usize = 400_000;
 const LATE_THRESHOLD: Micros = 50_000;
 const FLUSH_INTERVAL: Micros = 100_000;
 const MAX_REPORTED_HOLDERS: usize = 1000;
@@ -51,6 +51,8 @@ pub(super) struct Generator<'a> {
     /// The time of the current step on the driver's clock.
     core_now: Micros,
     calls: CallTable<Call>,
+    /// The last time at which an arrival was due while `MAX_CALLS_IN_FLIGHT` calls were in flight.
+    held_back_at: Micros,
     /// This turn's requests, which are signed together, and the scheduled time and the purpose of each.
     unsigned: Vec<(Actor, Request)>,
     purposes: Vec<(Micros, Purpose)>,
@@ -88,6 +90,7 @@ impl<'a> Generator<'a> {
             now: 0,
             core_now: 0,
             calls: CallTable::default(),
+            held_back_at: 0,
             unsigned: Vec::new(),
             purposes: Vec::new(),
             delayed_duplicates: BTreeMap::new(),
@@ -129,7 +132,12 @@ impl<'a> Generator<'a> {
                 arrival_count += 1;
             }
             self.queue_checkout_ends();
+            let is_held_back = arrival_count < max_arrival_count
+                && next_arrival.is_some_and(|arrival| self.get_scheduled_time(arrival) <= self.now);
             self.sign_and_send()?;
+            if is_held_back {
+                self.held_back_at = turn_started_at;
+            }
             self.send_delayed_duplicates()?;
             self.driver.run_once(Duration::ZERO)?;
             self.read_clocks();

@@ -1,7 +1,7 @@
 //! Records the result of each call in the history and in its sample.
 
 use mojave_checker::RequestTag;
-use mojave_client::{ClientError, ClientEvent, Outcome, ReadResult};
+use mojave_client::{CallId, ClientError, ClientEvent, Outcome, ReadResult};
 use mojave_types::{BlockHeader, Entry, Micros, OutcomeProof, Query, Status};
 
 use super::{Call, Generator, LATE_THRESHOLD};
@@ -54,13 +54,10 @@ impl Generator<'_> {
     pub(super) fn handle_event(&mut self, event: ClientEvent) {
         match event {
             ClientEvent::Saved { call, outcome } => {
-                let Some(call) = self.calls.get_mut(call) else { return };
-                if let Call::Write { sample, scheduled_at, .. } = call {
-                    sample.saved_us = measure_latency(*scheduled_at, self.now);
-                }
-                if let Some(tag) = call.get_tag() {
-                    self.record_answer(tag, Accepted::from_outcome(&outcome, false));
-                }
+                self.record_stage(call, &outcome, |sample| &mut sample.saved_us)
+            }
+            ClientEvent::Allocated { call, outcome } => {
+                self.record_stage(call, &outcome, |sample| &mut sample.decided_us)
             }
             ClientEvent::Finished { call, result } => {
                 let Some(call) = self.calls.remove(call) else { return };
@@ -88,6 +85,17 @@ impl Generator<'_> {
                 }
             }
             _ => {}
+        }
+    }
+
+    /// Records an `outcome` that is not final. `get_latency` selects its field in the sample.
+    fn record_stage(&mut self, call: CallId, outcome: &Outcome, get_latency: fn(&mut Sample) -> &mut u32) {
+        let Some(call) = self.calls.get_mut(call) else { return };
+        if let Call::Write { sample, scheduled_at, .. } = call {
+            *get_latency(sample) = measure_latency(*scheduled_at, self.now);
+        }
+        if let Some(tag) = call.get_tag() {
+            self.record_answer(tag, Accepted::from_outcome(outcome, false));
         }
     }
 
@@ -160,6 +168,7 @@ impl Generator<'_> {
         let latency_us = measure_latency(scheduled_at, self.now);
         (sample.resolution, sample.final_us) = (resolution, latency_us);
         sample.saved_us = sample.saved_us.min(latency_us);
+        sample.decided_us = sample.decided_us.min(latency_us);
         if sample.is_write() {
             self.live.latencies_us.push(latency_us);
         }

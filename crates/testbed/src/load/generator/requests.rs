@@ -18,7 +18,10 @@ const MAX_DUPLICATE_DELAY: Micros = 20_000_000;
 
 /// What becomes of a request once it is signed.
 pub(super) enum Purpose {
-    Submit(TicketEffect),
+    Submit {
+        effect: TicketEffect,
+        is_background: bool,
+    },
     /// The first submission of an old id.
     SubmitOld,
     Invalid(Defect),
@@ -63,9 +66,9 @@ impl Generator<'_> {
             return Ok(());
         }
         match self.traffic.draw_action(arrival) {
-            Action::Write(write) => {
-                let id = self.create_request_id();
-                self.queue_write(scheduled_at, write, id, None);
+            Action::Write { write, is_background } => {
+                let (id, effect) = (self.create_request_id(), write.effect);
+                self.queue_write(scheduled_at, write, id, Some(Purpose::Submit { effect, is_background }));
                 Ok(())
             }
             Action::Read(account) => {
@@ -86,7 +89,14 @@ impl Generator<'_> {
         let rng = &mut self.traffic.rng;
         let reservoir = self.sent_requests.as_ref().filter(|_| rng.random_bool(0.5));
         if let Some((request, tag)) = reservoir.and_then(|reservoir| reservoir.draw_request(rng)) {
-            return self.submit_write(scheduled_at, RequestKind::Old, request, tag, TicketEffect::None);
+            return self.submit_write(
+                scheduled_at,
+                RequestKind::Old,
+                request,
+                tag,
+                TicketEffect::None,
+                false,
+            );
         }
         let age = rng.random_range(0..=scheduled_at - self.started_at);
         let id = RequestId::new((self.core_now - age) / 1000, rng.random());
@@ -112,6 +122,7 @@ impl Generator<'_> {
         Sample {
             scheduled_ms: ((scheduled_at - self.started_at) / 1000) as u32,
             saved_us: INFINITE_LATENCY_US,
+            decided_us: INFINITE_LATENCY_US,
             final_us: INFINITE_LATENCY_US,
             buckets: [sender.bucket(), counterparty.unwrap_or(sender).bucket()],
             kind,
@@ -120,7 +131,9 @@ impl Generator<'_> {
             } else {
                 Resolution::Unresolved
             },
+            is_background: false,
             is_late,
+            is_held_back: scheduled_at <= self.held_back_at,
         }
     }
 
@@ -133,7 +146,10 @@ impl Generator<'_> {
     ) {
         let key = RequestKey { account: self.shared.model.get_account(write.sender), id };
         self.unsigned.push((write.sender, Request { key, expires_at_ms: None, operation: write.operation }));
-        self.purposes.push((scheduled_at, purpose.unwrap_or(Purpose::Submit(write.effect))));
+        self.purposes.push((
+            scheduled_at,
+            purpose.unwrap_or(Purpose::Submit { effect: write.effect, is_background: false }),
+        ));
     }
 
     pub(super) fn queue_checkout_ends(&mut self) {
@@ -151,10 +167,19 @@ impl Generator<'_> {
         for (request, (scheduled_at, purpose)) in requests.into_iter().zip(std::mem::take(&mut self.purposes))
         {
             match purpose {
-                Purpose::Submit(effect) => self.send_write(scheduled_at, request, effect)?,
+                Purpose::Submit { effect, is_background } => {
+                    self.send_write(scheduled_at, request, effect, is_background)?
+                }
                 Purpose::SubmitOld => {
                     let tag = self.output.history.record_request(self.get_call_start(), &request);
-                    self.submit_write(scheduled_at, RequestKind::Old, request, tag, TicketEffect::None)?
+                    self.submit_write(
+                        scheduled_at,
+                        RequestKind::Old,
+                        request,
+                        tag,
+                        TicketEffect::None,
+                        false,
+                    )?
                 }
                 Purpose::Invalid(defect) => self.send_invalid(scheduled_at, request, defect),
                 Purpose::Bot { is_signature_valid } => self.send_bot_request(request, is_signature_valid)?,
@@ -168,6 +193,7 @@ impl Generator<'_> {
         scheduled_at: Micros,
         request: SignedRequest,
         effect: TicketEffect,
+        is_background: bool,
     ) -> Result<()> {
         let kind = match request.request.operation {
             Operation::Transfer { .. } | Operation::Payout { .. } => RequestKind::Transfer,
@@ -200,7 +226,7 @@ impl Generator<'_> {
         if let Some(reservoir) = &mut self.sent_requests {
             reservoir.offer_request(&request, tag, &mut self.traffic.rng);
         }
-        self.submit_write(scheduled_at, kind, request, tag, effect)?;
+        self.submit_write(scheduled_at, kind, request, tag, effect, is_background)?;
         if let Some(request) = duplicate {
             self.send_duplicate(request, tag);
         }
@@ -214,9 +240,11 @@ impl Generator<'_> {
         request: SignedRequest,
         tag: RequestTag,
         effect: TicketEffect,
+        is_background: bool,
     ) -> Result<()> {
         let counterparty = request.request.operation.get_counterparty();
         let sample = self.create_sample(scheduled_at, kind, request.request.key.account, counterparty);
+        let sample = Sample { is_background, ..sample };
         self.submit_request(request, tag, Call::Write { sample, scheduled_at, tag, effect })
     }
 

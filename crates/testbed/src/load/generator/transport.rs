@@ -20,6 +20,9 @@ impl Generator<'_> {
     ) -> Result<()> {
         match &mut self.gateway {
             Some(gateway) => gateway.submit(&request, tag, call, self.now),
+            None if matches!(call, Call::Write { .. }) => {
+                self.calls.insert(self.driver.core.submit_with_allocation(request, self.core_now)?, call)
+            }
             None => self.calls.insert(self.driver.core.submit(request, self.core_now)?, call),
         }
         Ok(())
