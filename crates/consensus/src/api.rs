@@ -2,10 +2,13 @@
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::coin::CoinSecret;
 use mojave_crypto::{Digest, SecretKey};
 use mojave_types::storage::{Job, LogPosition};
-use mojave_types::{Micros, Network, ProtocolVersion, Round, ValidatorId, ValidatorIndex, ValidatorSet};
+use mojave_types::{
+    Micros, Network, ProtocolVersion, Round, ValidatorId, ValidatorIndex, ValidatorSet, hash_value,
+};
 
 use crate::batch::Batch;
 use crate::message::Message;
@@ -95,7 +98,8 @@ pub enum ItemTime {
 }
 
 /// One closed block with payload. After 1,024 rounds without payload there is one without batches.
-#[derive(Clone, Debug)]
+/// Its encoding omits the positions in the local log, and is the same on all validators.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Commit {
     /// The round of the block's last leader. It never decreases, but two commits may share it.
     pub round: Round,
@@ -107,9 +111,19 @@ pub struct Commit {
     /// The committer's state after this block, identical on all validators.
     pub position: Vec<u8>,
     /// The block may be signed once the log is durable up to here.
+    #[borsh(skip)]
     pub durable_after: LogPosition,
     /// A restart from `position` needs no log record before this.
+    #[borsh(skip)]
     pub replay_from: LogPosition,
+}
+
+impl Commit {
+    /// Returns a digest of everything that execution takes from it.
+    pub fn compute_digest(&self) -> Digest {
+        let batches: Vec<_> = self.batches.iter().map(|(author, batch)| (*author, batch.digest())).collect();
+        hash_value("mojave/commit:", &(self.round, self.timestamp_ms, self.eligible, batches, &self.position))
+    }
 }
 
 pub enum Output {

@@ -27,18 +27,23 @@ pub(crate) struct Coins {
     size: CommitteeSize,
     /// The network and the shard.
     scope: (Digest, ShardId),
-    secret: CoinSecret,
+    secret: Option<CoinSecret>,
     verifier: CoinVerifier,
     rounds: BTreeMap<Round, RoundCoin>,
 }
 
 impl Coins {
     pub fn new(scope: (Digest, ShardId), committee: &Committee, secret: CoinSecret) -> Self {
+        Self { secret: Some(secret), ..Self::without_secret(scope, committee) }
+    }
+
+    /// Returns coins that only verify and combine shares.
+    pub fn without_secret(scope: (Digest, ShardId), committee: &Committee) -> Self {
         let verifier = CoinVerifier::new(committee.validators.iter().map(|validator| validator.coin_key));
         Self {
             size: CommitteeSize(committee.validators.len()),
             scope,
-            secret,
+            secret: None,
             verifier,
             rounds: BTreeMap::new(),
         }
@@ -62,7 +67,7 @@ impl Coins {
     /// Returns this validator's share for its vertex `id`.
     pub fn create_share(&mut self, id: VertexId) -> CoinShare {
         let base = self.get_round_mut(id.round).base;
-        let (share, element) = self.secret.create_share(&base);
+        let (share, element) = self.secret.as_ref().expect("a proposer has a secret").create_share(&base);
         self.insert_share(id, element);
         share
     }

@@ -197,11 +197,19 @@ impl Dag {
             return false;
         }
         entry.node = Some(node.clone());
-        round.proposed.insert(id.author);
         let mut proven = Vec::new();
         if entry.certified_digest.is_some() {
             self.adopt_certified_vertex(node, &mut proven);
         }
+        self.count_proposal(node, proven);
+        true
+    }
+
+    /// Counts the author, the abstentions and the strong links of a signed vertex. It marks `proven` as certified too.
+    pub fn count_proposal(&mut self, node: &Node, mut proven: Vec<VertexRef>) {
+        let id = node.id();
+        let Some(round) = self.get_round_mut(id.round) else { return };
+        round.proposed.insert(id.author);
         for author in node.vertex().abstentions.iter() {
             if let Some(entry) = self.get_entry_mut(VertexId { round: id.round - 1, author }) {
                 entry.abstainers.insert(id.author);
@@ -221,7 +229,6 @@ impl Dag {
             }
         }
         self.mark_certified(proven);
-        true
     }
 
     /// Stores one vote of `ballot`, and returns how many votes `reference` has if this one changed anything.

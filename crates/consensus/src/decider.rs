@@ -32,6 +32,11 @@ pub(crate) struct Decider {
     prediction: Option<(Block, Position, LogPosition)>,
 }
 
+/// Returns whether `block`, which leads to `position`, is executed. `previous_round` is `position.round` of the last commit.
+pub(crate) fn is_commit(block: &Block, position: &Position, previous_round: Round) -> bool {
+    !block.batches.is_empty() || position.round >= previous_round + MAX_EMPTY_ROUNDS
+}
+
 /// Returns the batches with their authors, unless one is not held.
 fn read_batches(
     digests: &[(VertexId, Digest)],
@@ -160,10 +165,8 @@ impl Decider {
         let previous_round = self.commits.get_commit_round();
         let kind = match block {
             None => DecisionKind::Jump,
-            Some(_) if batches.is_empty() && position.round < previous_round + MAX_EMPTY_ROUNDS => {
-                DecisionKind::Empty
-            }
-            Some(_) => DecisionKind::Commit,
+            Some(block) if is_commit(block, &position, previous_round) => DecisionKind::Commit,
+            Some(_) => DecisionKind::Empty,
         };
         let decision = Decision {
             position,

@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use mojave_crypto::hash_bulk;
-use mojave_types::storage::{Partition, StateReader, Watermarks};
+use mojave_types::MoveId;
+use mojave_types::storage::{ChangeSet, ChangeVisitor, Partition, StateReader, Watermarks};
 
 use crate::message::{ChunkInfo, MAX_CHUNK_RANGE_COUNT};
 use crate::sections::{SectionSet, get_section, get_section_key};
@@ -234,6 +235,27 @@ impl<'a> RowCursor<'a> {
         self.key.extend_from_slice(bytes.split_off(..suffix_length)?);
         bytes.split_off(..value_length)
     }
+}
+
+struct ChunkRows {
+    prefix: Vec<u8>,
+    chunks: Vec<Vec<u8>>,
+}
+
+impl ChangeSet for ChunkRows {
+    fn visit_sorted(&mut self, visit: &mut ChangeVisitor<'_>) {
+        let mut cursor = RowCursor::new(&self.chunks, &self.prefix);
+        while let Some((key, value)) = cursor.get_row() {
+            visit(key, Some(value));
+            cursor.advance();
+        }
+    }
+}
+
+/// Returns the rows of verified, ascending `chunks` of the bucket of `move_id`, or of a checkpoint for `None`.
+pub fn decode_chunks(move_id: Option<MoveId>, chunks: Vec<Vec<u8>>) -> Box<dyn ChangeSet> {
+    let prefix = move_id.map_or(Vec::new(), |id| Partition::for_move(id).prefix().to_vec());
+    Box::new(ChunkRows { prefix, chunks })
 }
 
 #[cfg(test)]

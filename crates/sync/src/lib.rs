@@ -31,7 +31,7 @@ mod state_sync;
 mod store;
 mod writes;
 
-pub use chunk::RowCursor;
+pub use chunk::{RowCursor, decode_chunks};
 pub use config::{Config, Tuning};
 pub use download::DiskBudget;
 pub use flusher::FlushRequest;

@@ -1,17 +1,13 @@
 //! The messages between sync services.
 
-use std::sync::Arc;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::Digest;
+pub use mojave_types::checkpoint::{ChunkInfo, MAX_PAGE_CHUNK_COUNT, SnapshotScope};
 use mojave_types::cost::Cost;
-use mojave_types::storage::{Partition, Watermarks};
 use mojave_types::{Certificate, Height, Lane, Micros, MoveId};
 
 use crate::sections::SectionSet;
 
-/// The most chunks in one [`Message::Manifest`].
-pub const MAX_PAGE_CHUNK_COUNT: usize = 1024;
 /// The chunk requests that one peer may have waiting at another. Further ones are dropped.
 pub const MAX_OPEN_REQUEST_COUNT: usize = 64;
 /// A chunk spans at most this many ranges of sections, which bounds the seeks of one request.
@@ -44,14 +40,6 @@ impl Subject {
     }
 }
 
-/// Which rows make up a snapshot.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct SnapshotScope {
-    pub height: Height,
-    pub live_partitions: Vec<Partition>,
-    pub watermarks: Arc<Watermarks>,
-}
-
 /// A snapshot that the sender has. Honest validators agree on `scope` and `position` at each height.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Offer {
@@ -61,16 +49,6 @@ pub struct Offer {
     pub position: Vec<u8>,
     /// The sections that may have changed since the `base` of the request.
     pub changed_sections: SectionSet,
-}
-
-/// An entry of a manifest, which is a function of a subject's rows and so the same on all honest validators.
-/// A chunk starts where the previous one ends, and the first one at the empty key.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct ChunkInfo {
-    /// `None` for the last chunk.
-    pub end_key: Option<Vec<u8>>,
-    pub size_bytes: u32,
-    pub digest: Digest,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

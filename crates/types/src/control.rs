@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, PublicKey, SecretKey, Signature};
 use serde::{Deserialize, Serialize};
 
+use crate::checkpoint::CheckpointRoot;
 use crate::storage::Partition;
 use crate::{
     BUCKET_COUNT, BucketId, Epoch, EventId, Height, MoveId, Network, ProtocolVersion, ShardId, SystemConfig,
@@ -240,6 +241,10 @@ pub enum ShardEvent {
     SystemConfigChanged(SystemConfig),
     /// On every shard, in the block in which it learns of the cancellation. It applies from entry `entry_index` on.
     EventCancelled { event: EventId, entry_index: u32 },
+    /// In the block in which f+1 validators have attested to the root of an earlier snapshot.
+    CheckpointCertified(CheckpointRoot),
+    /// On the destination. Every later commit needs the bucket as it was staged, whose manifest has this root.
+    BucketStaged { id: MoveId, manifest_root: Digest },
 }
 
 /// Release 0.1.0 identified the chunk list of an exported bucket by it. Later releases attest to zeros.

@@ -5,6 +5,7 @@
 pub mod archive;
 mod block;
 mod channel;
+pub mod checkpoint;
 mod control;
 pub mod cost;
 mod counters;

@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 
 use mojave_consensus::{Commit, Config, Consensus, Message, Output, Status, Timing, VertexId, VertexRef};
 use mojave_crypto::Digest;
-use mojave_types::hash_value;
 use mojave_types::storage::{Log, LogPosition};
 use mojave_types::{Micros, ProtocolVersion, ShardId, ValidatorId, ValidatorIndex, decode, encode};
 use rand::{RngExt, SeedableRng};
@@ -355,12 +354,7 @@ impl Cluster {
 
     fn apply_commit(&mut self, index: usize, process: &mut Process, commit: Commit) {
         self.max_commit_batch_count = self.max_commit_batch_count.max(commit.batches.len());
-        let digests: Vec<_> =
-            commit.batches.iter().map(|(author, batch)| (*author, batch.digest())).collect();
-        let summary = (
-            hash_value("commit", &(commit.round, commit.eligible, digests, &commit.position)),
-            commit.timestamp_ms,
-        );
+        let summary = (commit.compute_digest(), commit.timestamp_ms);
         if process.height == self.commits.len() {
             self.commits.push(summary);
         }

@@ -26,6 +26,8 @@ impl ControlState {
             ShardEvent::SystemConfigChanged(config) => self.system.config = config.clone(),
             ShardEvent::MoveStarted { .. }
             | ShardEvent::BucketActivated { .. }
+            | ShardEvent::CheckpointCertified(_)
+            | ShardEvent::BucketStaged { .. }
             | ShardEvent::EventCancelled { .. } => {}
         }
     }

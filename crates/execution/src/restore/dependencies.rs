@@ -49,6 +49,8 @@ impl Replay {
             }
             ShardEvent::PlanDecided(_)
             | ShardEvent::MoveAborted { .. }
+            | ShardEvent::CheckpointCertified(_)
+            | ShardEvent::BucketStaged { .. }
             | ShardEvent::SystemConfigChanged(_) => true,
         }
     }

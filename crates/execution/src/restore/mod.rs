@@ -187,6 +187,8 @@ impl Replay {
             ShardEvent::PlanDecided(_)
             | ShardEvent::MoveStarted { .. }
             | ShardEvent::MoveAborted { .. }
+            | ShardEvent::CheckpointCertified(_)
+            | ShardEvent::BucketStaged { .. }
             | ShardEvent::EventCancelled { .. } => {}
         }
     }

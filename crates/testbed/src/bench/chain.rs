@@ -143,7 +143,10 @@ impl Chain {
             ShardEvent::BucketActivated { id, size_bytes, .. } => {
                 self.activations.insert(id, (now, size_bytes));
             }
-            ShardEvent::SystemConfigChanged(_) | ShardEvent::EventCancelled { .. } => {}
+            ShardEvent::SystemConfigChanged(_)
+            | ShardEvent::CheckpointCertified(_)
+            | ShardEvent::BucketStaged { .. }
+            | ShardEvent::EventCancelled { .. } => {}
         }
     }
 

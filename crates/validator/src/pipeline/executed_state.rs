@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use mojave_consensus::Commit;
-use mojave_execution::{BlockInput, Executor, PrefetchPlan, Prefetched};
+use mojave_execution::{Executor, PrefetchPlan, Prefetched};
 use mojave_sync::{StateStore, SyncService};
 use mojave_types::{Item, MoveTask, VerifiedItems};
 
 use super::{PendingBlock, PendingSnapshot};
 use crate::config::Config;
 use crate::effect::{JobQueue, JobResult};
+use crate::execution::execute_commit;
 use crate::outbox::Outbox;
 
 const MAX_PREFETCH_JOBS: usize = 16;
@@ -78,16 +79,7 @@ impl ExecutedState {
 
     /// Executes `commit`, whose valid items are `batches`. It returns no block if the executor stops with an error.
     pub fn execute_commit(&mut self, commit: &Commit, batches: &[VerifiedItems]) -> Vec<PendingBlock> {
-        let mut items = Vec::with_capacity(batches.iter().map(|items| items.len()).sum());
-        for ((author, _), batch) in commit.batches.iter().zip(batches) {
-            items.extend(batch.iter().map(|item| (*author, item)));
-        }
-        let execution = self.executor.execute(BlockInput {
-            timestamp_ms: commit.timestamp_ms,
-            eligible: commit.eligible,
-            position: &commit.position,
-            items: &items,
-        });
+        let execution = execute_commit(&mut self.executor, commit, batches);
         let mut snapshot = execution.snapshot.map(|changes| {
             let tasks = self.executor.list_move_tasks(self.config.id.index);
             let pinned_heights = tasks.into_iter().filter_map(|task| match task {

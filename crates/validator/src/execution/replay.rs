@@ -1,0 +1,101 @@
+//! Executes commits on a store outside a validator.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use mojave_crypto::Digest;
+use mojave_execution::{CacheConfig, ExecutedBlock, ExecutionError, Executor};
+use mojave_sync::StateStore;
+use mojave_types::checkpoint::SnapshotScope;
+use mojave_types::storage::{StateChanges, Watermarks};
+use mojave_types::{Height, MoveId, MoveTask, Network, ShardId, ValidatorIndex};
+
+use super::{VerifiedCommit, execute_commit};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ReplayError {
+    #[error("the commit after height {height} needs the staged bucket of move {id}")]
+    MissingBucket { id: MoveId, height: Height },
+    #[error(transparent)]
+    Execution(#[from] ExecutionError),
+}
+
+/// It flushes each snapshot at once, without a certificate, so its store is no validator's until a restore has marked it.
+pub struct Replay {
+    executor: Executor,
+    store: Arc<dyn StateStore>,
+    /// The incoming moves whose bucket is in the store.
+    staged_ids: BTreeSet<MoveId>,
+}
+
+impl Replay {
+    /// `store` has the rows of a checkpoint or of genesis.
+    pub fn open(
+        network: Arc<Network>,
+        shard: ShardId,
+        store: Arc<dyn StateStore>,
+        cache: CacheConfig,
+    ) -> Self {
+        Self {
+            executor: Executor::open(network, shard, store.clone(), cache),
+            store,
+            staged_ids: BTreeSet::new(),
+        }
+    }
+
+    pub fn get_executor(&self) -> &Executor {
+        &self.executor
+    }
+
+    /// Returns the moves whose bucket the next commit needs, each with the root of its manifest if that is certified.
+    pub fn list_missing_buckets(&self) -> Vec<(MoveId, Option<Digest>)> {
+        let find_missing = |task| match task {
+            MoveTask::Stage { id, is_required: true, .. } if !self.staged_ids.contains(&id) => {
+                Some((id, None))
+            }
+            _ => None,
+        };
+        self.executor.list_move_tasks(ValidatorIndex(0)).into_iter().filter_map(find_missing).collect()
+    }
+
+    /// Reports that the store has all rows of the bucket of move `id`.
+    pub fn confirm_bucket(&mut self, id: MoveId) {
+        self.staged_ids.insert(id);
+    }
+
+    /// `commit` must be the one after the executor's position. A missing bucket changes nothing.
+    pub fn execute_commit(&mut self, commit: &VerifiedCommit) -> Result<Vec<ExecutedBlock>, ReplayError> {
+        if let Some(&(id, _)) = self.list_missing_buckets().first() {
+            return Err(ReplayError::MissingBucket { id, height: self.executor.get_height() });
+        }
+        let batches = commit.list_valid_items(self.executor.get_protocol());
+        let execution = execute_commit(&mut self.executor, commit.get_commit(), &batches);
+        if let Some(changes) = execution.snapshot {
+            self.write_changes(changes);
+        }
+        execution.error.map_or(Ok(execution.blocks), |error| Err(error.into()))
+    }
+
+    /// Ends the replay, and leaves the state after its last block in the store.
+    pub fn flush(mut self) -> SnapshotScope {
+        let changes = self.executor.force_snapshot();
+        self.write_changes(changes)
+    }
+
+    fn write_changes(&mut self, changes: StateChanges) -> SnapshotScope {
+        let StateChanges {
+            height,
+            rows,
+            live_partitions,
+            dropped_partitions,
+            watermark_ms,
+            record_watermarks_ms,
+        } = changes;
+        let watermarks = Arc::new(Watermarks { watermark_ms, record_watermarks_ms });
+        self.store.ingest(vec![rows]);
+        self.store.delete_partitions(&dropped_partitions);
+        self.store.allow_expiry(&live_partitions, &watermarks);
+        self.executor.confirm_flush(height);
+        SnapshotScope { height, live_partitions, watermarks }
+    }
+}
