@@ -35,3 +35,5 @@ Four hours beside one `n/a` have the same shape as four split amounts beside one
 
 **Further cost.** `4713,50` beside references such as `PO 4711` needs quotes. So does a numeric column that is that sparse and whose numbers all join their amounts:
 18 of 1,000 generated files with optional columns that are 10 to 80% empty, against 197 after the first fix.
+
+[One rule and a total](payout-second-reading.md) have replaced these statistics.

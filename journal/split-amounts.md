@@ -48,3 +48,5 @@ Our first weights accepted fewer split amounts (25 / 18 / 11 with random invoice
 **Cost.** A valid comma-separated row such as `a,100,101` needs quotes or semicolons. The tests that expected such rows to be read now expect the refusal.
 
 **Test.** `row_with_two_readings_is_refused_whatever_the_other_rows_are`
+
+Such a row is now [read with `--total`](payout-second-reading.md).

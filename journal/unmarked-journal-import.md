@@ -24,3 +24,6 @@ or `april`. A run of equal rows as `april` must pay all in the first case, and n
 
 **Tests.** `batch_that_protocol_3_may_have_imported_is_not_continued_by_another_machine` and `row_that_is_to_be_paid_in_a_new_batch_is_not_paid_by_the_machine_with_the_journal`.
 `batch_that_only_a_journal_knows_is_not_paid_again_by_another_machine` is expected to fail.
+
+**Closed.** Only the user knows whether a name is new, so on such a network a name that the ledger and the local journals lack needs `--new-batch`. The run records that
+in the batch's checks before it pays, so later runs need no option. That test now passes.

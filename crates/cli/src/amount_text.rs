@@ -2,9 +2,12 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use mojave_types::Amount;
+use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 
 /// Separators of digit groups that are never a decimal mark.
-pub const GROUP_SEPARATORS: [char; 7] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '’', '_'];
+const GROUP_SEPARATORS: [char; 7] = [' ', '\u{a0}', '\u{202f}', '\u{2009}', '\'', '’', '_'];
+/// Currency signs with letters. Other letters beside a symbol may be a factor, as in `M€`.
+const CURRENCY_ABBREVIATIONS: &str = "US$ A$ AU$ C$ CA$ HK$ MX$ NT$ NZ$ R$ S$ CN¥ JP¥ R Rp Rs RM kr Kr Fr SFr KSh Ksh Tk Php zł Kč Ft lei S/ 円 元";
 /// A longer fraction before an exponent counts as the output of a program.
 const MAX_TYPED_FRACTION_DIGITS: usize = 3;
 
@@ -67,13 +70,10 @@ impl AmountFormat {
             .split_once(['e', 'E'])
             .and_then(|(mantissa, exponent)| Some((mantissa, exponent.parse::<i16>().ok()?)));
         let (mantissa, exponent) = scientific.unwrap_or((text, 0));
-        let (whole, fraction) = split_fraction(mantissa.strip_prefix('+').unwrap_or(mantissa));
-        let digits = join_groups(whole).map(|digits| digits + fraction);
-        let digits = (digits
-            .filter(|digits| !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit())))
-        .with_context(|| {
-            format!("the amount {text:?} is not a number; remove any currency symbol or unit")
-        })?;
+        let unsigned = mantissa.strip_prefix('+').unwrap_or(mantissa);
+        let (whole, fraction) = split_fraction(unsigned);
+        let digits = extract_digits(unsigned)
+            .with_context(|| format!("the amount {text:?} is not a number; remove any symbol or unit"))?;
         // Spreadsheets and `printf("%g")` shorten a number, as in 1.23457e+06. Neither writes a form such as 1.5e6.
         let is_typed = fraction.len() <= MAX_TYPED_FRACTION_DIGITS
             && matches!(text.as_bytes().get(mantissa.len() + 1), Some(b'1'..=b'9'));
@@ -98,6 +98,37 @@ impl AmountFormat {
     }
 }
 
+/// Accepts a symbol such as `£`, an abbreviation such as `kr.` and an ISO 4217 code, but no sign of a minor unit.
+pub fn is_currency(text: &str) -> bool {
+    let is_symbol = text.parse::<char>().is_ok_and(|symbol| {
+        symbol.general_category() == GeneralCategory::CurrencySymbol && !"¢￠₥₰".contains(symbol)
+    });
+    is_symbol
+        || iso_currency::Currency::from_code(text).is_some()
+        || CURRENCY_ABBREVIATIONS.split(' ').any(|sign| sign == text.trim_end_matches('.'))
+}
+
+/// Returns the currency sign before or after the number in `text`, which may be empty, and the rest.
+pub fn split_currency(text: &str) -> (&str, &str) {
+    let is_in_sign = |character: char| !character.is_ascii_digit() && !"+-−(".contains(character);
+    let prefix = &text[..text.len() - text.trim_start_matches(is_in_sign).len()];
+    // The point of `$.50` is a decimal mark, and that of `Rs.50` is not.
+    let prefix =
+        (prefix.strip_suffix('.').filter(|sign| !sign.ends_with(char::is_alphabetic))).unwrap_or(prefix);
+    let (number, suffix) = text.split_at(text.trim_end_matches(is_in_sign).len());
+    [(prefix.trim(), &text[prefix.len()..]), (suffix.trim(), number)]
+        .into_iter()
+        .find(|(sign, _)| !sign.is_empty() && is_currency(sign))
+        .unwrap_or(("", text))
+}
+
+/// Returns the digits of a number such as `1,250.50`, or `None` if it has another character or a misplaced separator.
+pub fn extract_digits(number: &str) -> Option<String> {
+    let (whole, fraction) = split_fraction(number);
+    Some(join_groups(whole)? + fraction)
+        .filter(|digits| !digits.is_empty() && digits.bytes().all(|byte| byte.is_ascii_digit()))
+}
+
 /// Splits at the decimal mark: the last point or comma, unless that character occurs more than once.
 fn split_fraction(text: &str) -> (&str, &str) {
     let mark = text.rfind(['.', ',']).filter(|index| text.find(&text[*index..=*index]) == Some(*index));
@@ -120,8 +151,8 @@ fn join_groups(whole: &str) -> Option<String> {
     is_grouped_correctly.then(|| groups.concat())
 }
 
-pub fn format_amount(amount: Amount, decimals: u8) -> String {
-    let mut text = format!("{amount:0>width$}", width = usize::from(decimals) + 1);
+pub fn format_amount(amount: impl Into<u128>, decimals: u8) -> String {
+    let mut text = format!("{:0>width$}", amount.into(), width = usize::from(decimals) + 1);
     if decimals > 0 {
         text.insert(text.len() - usize::from(decimals), '.');
     }

@@ -11,7 +11,7 @@ use unicode_normalization::UnicodeNormalization;
 
 use super::localnet::ShapeArguments;
 use crate::amount_text::{AmountFormat, Rounding, format_amount};
-use crate::csv_input::{Columns, read_rows};
+use crate::csv_input::{Columns, FileOptions, read_rows};
 use crate::escaping::escape_cell;
 use crate::output_file;
 use crate::standard_output::print_result;
@@ -36,6 +36,8 @@ pub struct Arguments {
     /// Round amounts that have more decimal places, instead of refusing them; a point is then always a decimal mark
     #[arg(long, value_name = "MODE")]
     round: Option<Rounding>,
+    #[command(flatten)]
+    file_options: FileOptions,
     /// Print the result as JSON
     #[arg(long)]
     json: bool,
@@ -53,7 +55,7 @@ fn read_transfers(arguments: &Arguments) -> Result<(IndexSet<String>, Vec<Replay
         AmountFormat { decimals: arguments.decimals, rounding: arguments.round, has_decimal_point: true };
     let mut names = IndexSet::new();
     let columns = Columns { accounts: &columns[..2], amount: columns[2], format, is_known_account: None };
-    let transfers = read_rows(&arguments.file, columns, |row| {
+    let transfers = read_rows(&arguments.file, &arguments.file_options, columns, |row| {
         let [sender, receiver] =
             [0, 1].map(|index| names.insert_full(row.accounts[index].to_owned()).0 as u32);
         Ok(ReplayedTransfer { sender, receiver, amount: row.amount })

@@ -28,12 +28,15 @@ fn parse_payouts(input: &[u8]) -> Option<Vec<(String, Amount)>> {
         format: AmountFormat::exact(DECIMALS),
         is_known_account: None,
     };
-    parse_rows("file", input.to_vec(), columns, |row| Ok((row.accounts[0].to_owned(), row.amount))).ok()
+    parse_rows("file", input.to_vec(), &Default::default(), columns, |row| {
+        Ok((row.accounts[0].to_owned(), row.amount))
+    })
+    .ok()
 }
 
 fn check_input(input: &[u8]) -> bool {
     let Some(rows) = parse_payouts(input) else { return false };
-    let text = decode_text(input.to_vec()).expect("an accepted file is text");
+    let text = decode_text(input.to_vec(), encoding_rs::UTF_8).expect("an accepted file is text");
     if text.starts_with("to,amount,note\n") {
         let marker_count = rows.iter().filter(|(to, amount)| to == "marker" && *amount == 20_000).count();
         assert!(

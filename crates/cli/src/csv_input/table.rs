@@ -4,6 +4,7 @@ use std::io::{Read, Take};
 
 use anyhow::{Context, Result, bail, ensure};
 use csv::{Reader, ReaderBuilder, StringRecord};
+use encoding_rs::{Encoding, UTF_8};
 
 pub const DELIMITERS: [u8; 4] = [b',', b';', b'\t', b'|'];
 /// The header is searched in this many rows.
@@ -59,19 +60,21 @@ impl Record<'_> {
     }
 }
 
-/// Returns the text with `\n` as its line terminator. UTF-8 is converted in place.
-pub fn decode_text(mut bytes: Vec<u8>) -> Result<String> {
+/// Returns the text with `\n` as its line terminator. A byte-order mark overrides `encoding`. UTF-8 is converted in place.
+pub fn decode_text(mut bytes: Vec<u8>, encoding: &'static Encoding) -> Result<String> {
     ensure!(
         !WORKBOOK_SIGNATURES.iter().any(|signature| bytes.starts_with(signature)),
         "it is a workbook or an archive; save the sheet as CSV UTF-8"
     );
-    match encoding_rs::Encoding::for_bom(&bytes) {
-        Some((encoding, length)) if encoding == encoding_rs::UTF_8 => _ = bytes.drain(..length),
-        Some((encoding, length)) => {
-            let text = encoding.decode_without_bom_handling_and_without_replacement(&bytes[length..]);
-            bytes = text.context("it is not valid UTF-16; save it as CSV UTF-8")?.into_owned().into_bytes();
-        }
-        None => {}
+    let (encoding, mark_length) = Encoding::for_bom(&bytes).unwrap_or((encoding, 0));
+    let problem = format!(
+        "is not {} text; save the file as CSV UTF-8, or name its encoding, as in --encoding windows-1252",
+        encoding.name()
+    );
+    bytes.drain(..mark_length);
+    if encoding != UTF_8 {
+        let text = encoding.decode_without_bom_handling_and_without_replacement(&bytes);
+        bytes = text.with_context(|| format!("it {problem}"))?.into_owned().into_bytes();
     }
     if bytes.contains(&b'\r') {
         let mut previous = 0;
@@ -92,7 +95,7 @@ pub fn decode_text(mut bytes: Vec<u8>) -> Result<String> {
         }
     };
     let line = bytes[..invalid_offset].split(|byte| *byte == b'\n').count();
-    bail!("line {line} is not UTF-8 text; save the file as CSV UTF-8")
+    bail!("line {line} {problem}")
 }
 
 struct RecordReader<'a> {
@@ -182,13 +185,18 @@ impl<'a> Table<'a> {
     }
 
     /// Visits the records below the header, without empty ones and repeated headers.
-    pub fn visit_records(&self, mut visit: impl FnMut(&Record) -> Result<()>) -> Result<()> {
-        let mut reader = RecordReader::new(self.text, self.delimiter as u8);
+    pub fn visit_records(&self, max_count: usize, mut visit: impl FnMut(&Record)) -> Result<()> {
+        let (mut reader, mut record_count) = (RecordReader::new(self.text, self.delimiter as u8), 0);
         while let Some(record) = reader.read_record()? {
             let has_data =
                 !record.list_cells().all(str::is_empty) && !record.list_cells().eq(self.header.list_cells());
             if record.line > self.header.line && has_data {
-                visit(record)?;
+                record_count += 1;
+                ensure!(
+                    record_count <= max_count,
+                    "it has more than the limit of {max_count} rows; split it"
+                );
+                visit(record);
             }
         }
         Ok(())

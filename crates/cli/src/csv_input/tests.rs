@@ -16,7 +16,15 @@ fn parse_payouts(bytes: &[u8]) -> Result<Vec<(String, Amount)>> {
 }
 
 fn parse_with_decimals(bytes: &[u8], decimals: u8) -> Result<Vec<(String, Amount)>> {
-    parse_rows("file", bytes.to_vec(), build_columns(decimals), |row| {
+    parse_with_options(bytes, decimals, &FileOptions::default())
+}
+
+fn parse_with_total(text: &str, total: &str) -> Result<Vec<(String, Amount)>> {
+    parse_with_options(text.as_bytes(), 2, &FileOptions { total: Some(total.to_owned()), encoding: None })
+}
+
+fn parse_with_options(bytes: &[u8], decimals: u8, options: &FileOptions) -> Result<Vec<(String, Amount)>> {
+    parse_rows("file", bytes.to_vec(), options, build_columns(decimals), |row| {
         Ok((row.accounts[0].to_owned(), row.amount))
     })
 }
@@ -50,7 +58,10 @@ fn errors_name_the_cause() {
     let cases: &[(&[u8], &str)] = &[
         (b"", "it is empty"),
         (b"PK\x03\x04rest", "workbook"),
-        (b"to,amount\nZo\xeb,5", "line 2 is not UTF-8"),
+        (
+            b"to,amount\nZo\xeb,5",
+            "line 2 is not UTF-8 text; save the file as CSV UTF-8, or name its encoding, as in --encoding",
+        ),
         (b"to,sum\na,5", "no header row has a column \"amount\"; the closest row is [\"to\", \"sum\"]"),
         (b"to,amount,amount\na,5,6", "several columns named \"amount\""),
         (b"to,amount\r\n\r\na,1,000", "line 3: it has 3 fields"),
@@ -68,19 +79,6 @@ fn errors_name_the_cause() {
         (b"note,to,amount\n\"deposit,a,100\nrent\",b,200", "line 2: a quoted cell joins several rows"),
         (b"to,amount,\"note\na,100,x\"\nb,200,y", "line 1: a quoted cell contains the row"),
         (b"to,amount\na,\"1\"00", "line 2: text follows the closing quote"),
-        (b"to,amount,note\na,2,500.00,", "line 2: it has 4 fields"),
-        (b"to,amount,note\na,2,50,", "line 2: it has 4 fields"),
-        (b"to,note,amount,date\na,seats 1,2,500,\nb,x,7,", "line 2: it has 5 fields"),
-        (b"to,amount,note\na,2,500.00", "line 2: 2,500.00 may be one amount"),
-        (b"to,amount,\na,2,500", "line 2: 2,500 may be one amount"),
-        (b"to,amount,note\nb,7,rent\na,2,500", "line 3: 2,500 may be one amount"),
-        (b"to,amount,note\nb,7\na,12,50", "line 3: 12,50 may be one amount"),
-        (b"to,amount,note\na,2,500", "line 2: 2,500 may be one amount"),
-        (b"to,amount,Memo\na,12,50", "line 2: 12,50 may be one amount"),
-        (b"to,amount,note\na,+2,500.00,", "line 2: it has 4 fields"),
-        (b"to,amount,note\na,1 200,50,", "line 2: it has 4 fields"),
-        (b"to,amount,x,y\na,1,250,000.00", "line 2: 1,250 may be one amount"),
-        (b"to,amount,x,y\na,1,00,000", "line 2: 1,00 may be one amount"),
         (b"to,amount,note\na,1,\"x\nb,$200,y\"", "line 2: a quoted cell contains the row"),
         (b"to,amount,note\na,1,\"x\nb,1 200,y\"", "line 2: a quoted cell contains the row"),
         (b"to,amount,note\na,1,\"x\nb,+2e2,y\"", "line 2: a quoted cell contains the row"),
@@ -121,7 +119,7 @@ fn split_amount_is_refused_whatever_follows_it() {
         assert!(message.starts_with("1 of 3 rows") && message.contains("line 3"), "{text}: {message}");
     }
     for text in ["to,amount,invoice\nb,7,101\na,2,500.00", "to,amount,x,y\nb,7,1001,5\na,1,250,000.00 EUR"] {
-        assert!(parse_payouts(text.as_bytes()).expect_err(text).to_string().contains("may be one amount"));
+        assert!(parse_payouts(text.as_bytes()).expect_err(text).to_string().contains("second reading"));
     }
 }
 
@@ -129,16 +127,17 @@ fn split_amount_is_refused_whatever_follows_it() {
 fn numbers_and_notes_after_the_amount_are_read() {
     let files = [
         "to,amount,invoice\na,2,1001\nb,3.50,102\nc,4000,103",
-        "to,amount,invoice\na,\"2\",500,\nb,2,\"500\",",
+        "to,amount,invoice\na,\"2\",500\nb,2,\"500\"",
         "to, amount, invoice\na, 2, 500",
         "to,amount,price\na,2,1500.00 EUR\nb,3,1200.50 EUR",
         "to,amount,tax\na,2,19%",
-        "to,quantity,amount\na,1,2",
-        "to,quantity,amount,note\na,1,2,rent",
-        "to,gross,amount,invoice\na,\"1,250\",2,1001",
-        "to,gross,amount,invoice\na,2.50,2,1001",
+        "to,quantity,amount\na,1,2.00",
+        "unit,reference,amount,type,to\nParks,70000001_100,2,Revenue,a",
+        "amount,to,invoice\n2,a,500",
+        "to,gross,amount,invoice\na,\"1,250\",2.00,1001",
+        "to,gross,amount,invoice\na,2.50,2.00,1001",
         "to,date,amount,invoice\na,2027-03-01,2,1001\nb,01.03.2027,500,1002\nc,INV-12,500,1003",
-        "to,amount,note\na,2,4 chairs\nb,3,1001 seats",
+        "to,amount,note\na,2,chairs\nb,3,1001 seats",
         "to,amount,date\na,2,12.03.2027\nb,3,1/3/2027",
         "to,amount,note,date\na,2,\"first line\nsecond line\",2027-03-01",
         "to,amount,note,date\na,2,\"first line\nsecond line\",01.03.2027",
@@ -208,188 +207,148 @@ fn row_with_two_readings_is_refused_whatever_the_other_rows_are() {
     assert_eq!(list_refused_lines(sequence, 2), [3]);
 }
 
+/// Each case is a header, a row, its amount under RFC 4180 and its second reading.
+const AMBIGUOUS_ROWS: [(&str, &str, &str, &str); 28] = [
+    ("to,quantity,amount", "a,2,500", "500", "2,500"),
+    ("to,quantity,amount", "a,2,050", "50", "2,050"),
+    ("to,reference,amount", "a,1250,50", "50", "1250,50"),
+    ("to,note,amount", "a,1\u{202f}250,50", "50", "1\u{202f}250,50"),
+    ("to,note,amount", "a,1'250,50", "50", "1'250,50"),
+    ("to,note,amount", "a,1.250.000,50", "50", "1.250.000,50"),
+    ("to,note,amount", "a,US$2,500", "500", "US$2,500"),
+    ("to,note,amount", "a,Rp2,500", "500", "Rp2,500"),
+    ("to,note,amount", "a,Rs. 2,500", "500", "Rs. 2,500"),
+    ("note,amount,to", "2,500,a", "500", "2,500"),
+    ("to,memo,amount,date", "a,12,50,2027-03-01", "50", "12,50"),
+    ("to,note,gross,fee,amount", "a,2601.50,101.50,2,500", "500", "2,500"),
+    ("to,amount,note", "a,01,255", "1", "01,255"),
+    ("to,amount,note", "a,+2,500.00,", "2", "+2,500.00"),
+    ("to,amount,note", "a,1 200,50,", "1200", "1 200,50"),
+    ("to,amount,", "a,2,500", "2", "2,500"),
+    ("to,note,amount,date", "a,seats 1,2,500,", "2", "2,500"),
+    ("to,gross,amount,note", "a,900,1001", "1001", "900"),
+    ("to;gross;amount;invoice", "a;900;1001", "1001", "900"),
+    ("to,gross,amount,note", "a,$1,250.00,$900.00", "250", "$1,250.00"),
+    ("to,date,amount,note", "a,March 3, 2027,-900.00", "2027", "-900.00"),
+    ("to;name;hours;amount;note", "a;Smith; John;40;900", "40", "900"),
+    ("to,name,gross,amount,note", "a,Smith,John,40.00,30.00,", "40", "30.00"),
+    ("to,gross,amount,invoice,name", "a,900,1001,Smith, John", "1001", "900"),
+    ("to,gross,amount,invoices", "a,900.00,1041,1042", "1041", "900.00"),
+    ("to;amount;", "a;2;500", "2", "500"),
+    ("\"to\",\"amount\",\"\"", "\"a\",\"2\",\"500\"", "2", "500"),
+    ("to\tgross\tamount\tnote\t", "a\t1\t250\t900\trent", "250", "900"),
+];
+
 #[test]
-fn misaligned_row_is_refused_if_another_cell_may_be_its_amount() {
-    let cases = [
-        ("to,amount,note\na,01,255", "01,255 may be one amount"),
-        ("to,gross,amount,note\na,01,250.00,900.00", "may be one value"),
-        ("to,gross,amount,note\na,$1,250.00,$900.00", "may be one value"),
-        ("to,gross,amount,note\na,EUR 1,250.00,EUR 900.00", "may be one value"),
-        ("to,gross,amount,note\na,1,250.00,-900.00", "may be one value"),
-        ("to;name;hours;amount;note\na;Smith; John;40;900", "Smith;John may be one value"),
-        ("to,name,gross,amount,note\na,Smith,John,40.00,30.00,", "it has 6 fields"),
-        ("to;amount;\na;2;500\nb;7;", "column 3, which has no name"),
-        ("\"to\",\"amount\",\"\"\n\"a\",\"2\",\"500\"", "column 3, which has no name"),
-        ("to\tgross\tamount\tnote\t\na\t1\t250\t900\trent", "column 5, which has no name"),
-        ("to;gross;amount;invoice\na;900;1001\nb;80;70;1002", "it has 3 fields, but the header has 4"),
-    ];
-    for (text, expected) in cases {
-        let message = parse_payouts(text.as_bytes()).expect_err(text).to_string();
-        assert!(message.contains(expected), "expected {expected:?}, got {message:?}");
-        assert_eq!(list_refused_lines(text, 2), [2], "{text}");
-    }
-    let valid_files = [
-        "to;amount;\na;2;checked",
-        ",to,amount\n0,a,2",
-        "to;gross;amount;invoice\na;3;2;1001;",
-        "to; name; amount; invoice\na; Smith; 2; 1001",
-        "to;first;last;amount;invoice\na;John;Smith;2;1001",
-        "to;gross;amount;fee;note\na;3;2;1\nb;9;8;1;rent",
-        "to;amount;invoice\na;2\nb;3;1001",
-    ];
-    for text in valid_files {
-        assert_eq!(parse_payouts(text.as_bytes()).expect(text)[0], ("a".to_owned(), 200), "{text}");
+fn ambiguous_row_is_read_only_with_the_matching_total() {
+    for (header, row, amount, second_reading) in AMBIGUOUS_ROWS {
+        let text = format!("{header}\n{row}");
+        let message = parse_payouts(text.as_bytes()).expect_err(&text).to_string();
+        assert!(message.contains(&format!("{second_reading:?} may be meant")), "{text}: {message}");
+        assert!(message.contains("line 2") && message.contains("--total"), "{message}");
+        let expected = [("a".to_owned(), 100 * amount.parse::<u64>().unwrap())];
+        assert_eq!(parse_with_total(&text, amount).expect(&text), expected);
+        let message = parse_with_total(&text, "2500").expect_err(&text).to_string();
+        assert!(message.contains(&format!("add up to {amount}.00, but --total is 2500.00")), "{message}");
     }
 }
 
 #[test]
-fn row_that_may_omit_an_inner_cell_is_refused_without_a_numeric_row_to_compare() {
-    let cases = [
-        ("to;gross;amount;invoice\na;900;1001", "the amount may be \"900\" or \"1001\""),
-        ("to;gross;amount;invoice;note\na;900;1001\nb;;70", "the amount may be \"900\" or \"1001\""),
-        ("to,note,amount\na,2,500", "2,500 may be one amount after an omitted \"note\""),
-        ("to,Memo,amount,date\na,12,50,2027-03-01", "12,50 may be one amount after an omitted \"Memo\""),
-        ("to,Zweck,amount\na,2,500.00\nb,Miete,7", "2,500.00 may be one amount"),
-        ("to,quantity,amount\na,2,050", "2,050 may be one amount"),
-    ];
-    for (text, expected) in cases {
-        let message = parse_payouts(text.as_bytes()).expect_err(text).to_string();
-        assert!(message.contains(expected), "expected {expected:?}, got {message:?}");
-        assert_eq!(list_refused_lines(text, 2), [2], "{text}");
+fn other_rows_do_not_decide_whether_a_row_is_ambiguous() {
+    for (cell, row_count) in
+        ["", "rent", "INV-7", "4711", "3B"].into_iter().flat_map(|cell| [(cell, 1), (cell, 200)])
+    {
+        let other_rows = format!("b,{cell},7.25\n").repeat(row_count);
+        for row in ["a,2,500", "a,1250,50"] {
+            assert_eq!(list_refused_lines(&format!("to,x,amount\n{row}\n{other_rows}"), 2), [2], "{cell}");
+        }
     }
-    // Excel omits the last delimiters in each block of 16 rows that has no value in those columns.
-    let excel_file = format!("to;gross;amount;invoice\n{}{}", "a;3;2;\n".repeat(15), "b;9;8\n".repeat(16));
-    let valid_files = [
-        &excel_file,
-        "to;gross;amount;Notes\na;3;2",
+}
+
+#[test]
+fn total_does_not_excuse_an_invalid_row() {
+    assert!(parse_with_total("to,amount\na,2,500", "2").unwrap_err().to_string().contains("3 fields"));
+}
+
+#[test]
+fn rows_with_one_reading_need_no_total() {
+    let files = [
+        "to;amount;\na;2;checked",
+        ",to,amount\n0,a,2",
+        "to;gross;amount;note\na;3;2;rent;",
+        "to; name; amount; invoice\na; Smith; 2; 1001",
+        "to;first;last;amount;invoice\na;John;Smith;2;1001",
+        "to;amount;invoice\na;2\nb;3;1001",
+        "to,gross,amount,note\na,2.00,2.00",
         "to,note,amount\na,\"12\",2\nb,12,\"500\"\nc,Order 12,500\nd,1001,125",
         "to;note;amount\na;12;2\nb;2;500",
         "to,name,note,amount\na,Ann,,2",
-        "to,unit,amount\na,1,2\nb,2,500\nc,3B,500",
-        "to,unit,amount\na,1,2\nb,2,500\nc,3B,500\nd,4,1250\ne,5,80.50",
+        "to,note,amount\na,15 JAN 2027,2\nb,3 @ 25,75\nc,12 - 15,250\nd,Q1,500\ne,Apt 4,500",
+        "to,reference,amount\na,INV-7,2\nb,555-123-4567,20\nc,SW1A 1AA,20\nd,1002,125.75\ne,#12,500",
     ];
-    for text in valid_files {
+    for text in files {
         assert_eq!(parse_payouts(text.as_bytes()).expect(text)[0], ("a".to_owned(), 200), "{text}");
     }
 }
 
+/// The rows omit their empty cells at random, and quote nothing.
 #[test]
-fn split_amount_after_an_omitted_text_cell_is_refused() {
+fn generated_row_is_refused_or_has_the_intended_amount() {
     let amounts = [
-        "1 250,50",
-        "1\u{202f}250,50",
-        "1'250,50",
-        "1.250.000,50",
-        "1250,50",
-        "US$2,500",
-        "Rp2,500",
-        "Rs. 2,500",
+        ("7", 700),
+        ("2,500", 250_000),
+        ("1250,50", 125_050),
+        ("1,250,000.25", 125_000_025),
+        ("80.50", 8050),
     ];
-    for amount in amounts {
-        for (name, cell) in [("note", "rent"), ("purpose", "Order 12"), ("date", "2027-03-01")] {
-            let text = format!("to,{name},amount\na,{cell},700\nb,{amount}");
-            assert_eq!(list_refused_lines(&text, 2), [3], "{text}");
+    let values =
+        ["", "", "rent", "3", "101", "4711", "1,250.00", "7,5", "Smith, John", "March 3, 2027", "INV-7"];
+    let (mut rng, mut accepted_count) = (StdRng::seed_from_u64(1), 0);
+    for _ in 0..20_000 {
+        let (amount, expected) = *amounts.choose(&mut rng).unwrap();
+        let mut cells =
+            Vec::from_iter((0..rng.random_range(0..5)).map(|_| ("x", *values.choose(&mut rng).unwrap())));
+        for cell in [("to", "a"), ("amount", amount)] {
+            cells.insert(rng.random_range(0..=cells.len()), cell);
+        }
+        let (header, mut row): (Vec<_>, Vec<_>) = cells.into_iter().unzip();
+        row.retain(|cell| !cell.is_empty() || rng.random());
+        let text = format!("{}\n{}", header.join(","), row.join(","));
+        // The command refuses any other recipient.
+        if let Some(rows) = parse_payouts(text.as_bytes()).ok().filter(|rows| rows[0].0 == "a") {
+            assert_eq!(rows[0].1, expected, "{text}");
+            accepted_count += 1;
         }
     }
-    let cases: [(_, &[u64]); 7] = [
-        ("to,note,gross,fee,amount\na,rent,9.50,1.50,8\nb,2601.50,101.50,2,500", &[3]),
-        ("to,note,invoice,amount\na,rent,1000,700\nb,1001,2,500", &[3]),
-        ("to,purpose,amount\na,rent,700\nb,1,200\nc,2,500", &[3, 4]),
-        ("to,Payment note,amount\na,,700\nb,2,500", &[3]),
-        ("to,reference,amount\na,INV-7,20\nb,2,500\nc,12,50\nd,4711,05", &[3, 4, 5]),
-        ("to,memo,amount\na,1250,50\nb,1300,75", &[2, 3]),
-        ("note,amount,to\n2,500,a", &[2]),
-    ];
-    for (text, expected) in cases {
-        assert_eq!(list_refused_lines(text, 2), expected, "{text}");
-    }
+    assert!(accepted_count > 2000, "only {accepted_count} rows are accepted");
 }
 
 #[test]
-fn identifiers_and_text_with_digits_before_the_amount_are_read() {
-    let files = [
-        "to,memo,amount\na,1001,50\nb,1002,125.75\nc,1003,1200",
-        "to,reference,amount\na,4711,50\nb,INV-7,20",
-        "to,postcode,amount\na,10115,50\nb,SW1A 1AA,20",
-        "to,phone,amount\na,5551234567,50\nb,555-123-4567,20",
-        "to,phone,amount\na,555 123 456,50\nb,555 123 457,20.50",
-        "to,note,amount\na,15 JAN 2027,50\nb,3 @ 25,75\nc,12 - 15,250\nd,Q1,500\ne,Apt 4,500",
-        "to,Message count,amount\na,2,50\nb,3,7.50\nc,4,8.50",
-        "note,to,quantity,amount\n7,a,2,50",
-        "to,note,quantity,amount\na,rent,2,50\nb,,2,500\nc,3 @ 25,3,75",
-    ];
-    for text in files {
-        assert_eq!(parse_payouts(text.as_bytes()).expect(text)[0], ("a".to_owned(), 5000), "{text}");
-    }
-}
-
-#[test]
-fn column_with_few_text_cells_is_numeric() {
-    // The column's name, its other cell, the number of rows with that cell and with `2,500`, and whether the file is read.
-    let cases = [
-        ("hours", "n/a", 1, 200, true),
-        ("hours", "n/a", 1, 5, true),
-        ("purpose", "rent", 1, 4, false),
-        ("purpose", "4 chairs", 1, 4, false),
-        ("date", "2027-03-01", 1, 4, false),
-        ("seat", "3B", 2, 2, false),
-        ("Payment note", "rent", 1, 200, false),
-    ];
-    for (name, cell, text_count, number_count, is_valid) in cases {
-        let text_rows = format!("a,{cell},700\n").repeat(text_count);
-        let text = format!("to,{name},amount\n{text_rows}{}", "b,2,500\n".repeat(number_count));
-        match parse_payouts(text.as_bytes()) {
-            Ok(rows) => assert!(is_valid && rows[text_count] == ("b".to_owned(), 50_000), "{text}"),
-            Err(error) => assert!(!is_valid && error.to_string().contains("after an omitted"), "{error}"),
-        }
-    }
-    let sparse_file = format!("to,purpose,amount\n{}a,rent,700\nc,,700", "b,2,500\n".repeat(5));
-    assert_eq!(list_refused_lines(&sparse_file, 2), [2, 3, 4, 5, 6]);
-}
-
-#[test]
-fn split_amount_under_an_otherwise_empty_column_is_refused() {
-    for amount in ["2,500", "1,250.50", "1250,50"] {
-        let text = format!("to,reason,amount\na,,700\nb,{amount}\nc,,80");
-        assert_eq!(list_refused_lines(&text, 2), [3], "{text}");
-    }
-    let text = format!("to,reason,amount\nb,2,500\nc,1,200\n{}", "a,,700\n".repeat(5));
-    assert_eq!(list_refused_lines(&text, 2), [2, 3]);
-    for rows in ["b,2,500\nc,3,7.50".to_owned(), "b,2,500\n".repeat(5), "b,2,\"500\"".to_owned()] {
-        let text = format!("to,quantity,amount\na,,700\n{rows}");
-        assert_eq!(parse_payouts(text.as_bytes()).expect(&text)[1], ("b".to_owned(), 50_000));
-    }
-}
-
-#[test]
-fn numeric_column_with_empty_cells_is_read() {
-    let cases: [(_, &[u64]); 5] = [
-        ("to,invoice,amount\na,1001,50\nb,,20\nc,1002,75", &[5000, 2000, 7500]),
-        ("to,phone,amount\na,5551234567,50\nb,,20", &[5000, 2000]),
-        ("to,hours,amount\na,8,200.00\nb,,300.00\nc,4,100.00", &[20_000, 30_000, 10_000]),
-        ("to,hours,amount\na,8,20\nb,4,10\nc,,1\nd,,2\ne,,3\nf,,4", &[2000, 1000, 100, 200, 300, 400]),
-        ("to,overtime,hours,amount\na,,40,800.00\nb,2.5,40,875.00\nc,,20,400.00", &[80_000, 87_500, 40_000]),
-    ];
-    for (text, expected) in cases {
-        let rows = parse_payouts(text.as_bytes()).expect(text);
-        assert_eq!(Vec::from_iter(rows.iter().map(|(_, amount)| *amount)), expected, "{text}");
-    }
-}
-
-#[test]
-fn text_without_lowercase_letters_is_not_an_identifier() {
-    for note in ["SALARY JAN 2027", "給与 2027年1月", "工资1月", "راتب يناير 2027", "Q1 BONUS", ""]
+fn currency_sign_that_all_amounts_share_is_read() {
+    for form in
+        ["£#", "$ #", "#\u{a0}€", "#€", "EUR #", "# CHF", "US$#", "R$ #", "# kr.", "Rs.#", "₹#", "#円"]
     {
-        let text = format!("to,note,amount\na,{note},700\nb,1250,50");
-        assert_eq!(list_refused_lines(&text, 2), [3], "{text}");
+        let [first, second] = ["1,204.10", "5"].map(|number| form.replace('#', number));
+        let text = format!("to;amount\na;{first}\nb;{second}");
+        let expected = [("a".to_owned(), 120_410), ("b".to_owned(), 500)];
+        assert_eq!(parse_payouts(text.as_bytes()).expect(&text), expected);
+        assert_eq!(parse_with_total(&text, &form.replace('#', "1209.10")).expect(&text), expected);
+    }
+    assert_eq!(parse_payouts(b"to,amount\na,$.50").unwrap()[0].1, 50);
+    for amount in ["€5", "5", "-$5", "$-5", "($5)", "$(5)", "$5-", "$5k", "$5 M", "$5 €", "$"] {
+        assert_eq!(list_refused_lines(&format!("to,amount\na,$1\nb,{amount}"), 2), [3], "{amount}");
+    }
+    for amount in ["50¢", "50p", "5 M€", "K$5", "5 MIO", "5 GBX", "5 CR", "5%"] {
+        assert_eq!(list_refused_lines(&format!("to,amount\na,{amount}"), 2), [2], "{amount}");
     }
 }
 
-/// The author means 2,500 without a quantity. A spreadsheet saves the same bytes for a quantity of 2 and an amount of 500.
 #[test]
-#[should_panic(expected = "another cell is paid")]
-fn row_that_omits_a_numeric_cell_and_splits_its_amount_is_refused() {
-    assert!(parse_payouts(b"to,quantity,amount\na,2,500").is_err(), "another cell is paid");
+fn encoding_is_taken_from_the_option_unless_the_file_has_a_byte_order_mark() {
+    let options = FileOptions { total: None, encoding: Some(parse_encoding("Windows-1252").unwrap()) };
+    for bytes in [b"to,amount\nZo\xeb,\xa35", "\u{feff}to,amount\nZoë,£5".as_bytes()] {
+        assert_eq!(parse_with_options(bytes, 2, &options).unwrap(), [("Zoë".to_owned(), 500)]);
+    }
 }
 
 #[test]
@@ -446,10 +405,7 @@ fn input_past_a_limit_is_refused() {
     }
 
     let table = Table::parse("to,amount\na,1\nb,2\n\n", &["to", "amount"]).unwrap();
-    assert_eq!(
-        [1, 2].map(|limit| StructureCheck::new(&table, build_columns(0), limit).is_ok()),
-        [false, true]
-    );
+    assert_eq!([1, 2].map(|limit| table.visit_records(limit, |_| {}).is_ok()), [false, true]);
 
     let file = tempfile::NamedTempFile::new().unwrap();
     file.as_file().set_len(MAX_FILE_BYTES + 1).unwrap();

@@ -218,6 +218,27 @@ fn new_batch_above_the_available_balance_pays_nothing() {
 }
 
 #[test]
+fn ambiguous_file_is_paid_only_with_its_total() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = start_network(&shell);
+    shell.write("pay.csv", "to,quantity,amount\na,2,500\nb,3,40\n");
+    let command = format!("{PAY_FILE} pay.csv --batch march");
+    shell.expect_error(&command, "line 2: the amount is \"500\", but \"2,500\" may be meant");
+    shell.expect_error(&format!("{command} --total 2540"), "add up to 540, but --total is 2540");
+    shell.expect_error("transfer --from treasury --to a --amount 1 --total 2", "cannot be used with");
+    assert_eq!(get_balances(&shell), [0, 0, 0]);
+    shell.run(&format!("{command} --total 540"));
+
+    std::fs::write(shell.0.join("pay.csv"), b"to,amount\nc,\xa325.00\n").unwrap();
+    let command = format!("{PAY_FILE} pay.csv --batch april");
+    shell.expect_error(&command, "--encoding");
+    shell.expect_error(&format!("{command} --encoding windows-1252"), "needs --decimals");
+    shell.run(&format!("{command} --encoding windows-1252 --decimals 2"));
+    assert_eq!(get_balances(&shell), [500, 40, 2500]);
+}
+
+#[test]
 fn output_that_cannot_be_written_is_reported() {
     let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
     let shell = Shell(directory.path());

@@ -24,10 +24,12 @@ use schedule::RowAction;
 
 use super::indexer::DatabaseArgument;
 use crate::amount_text::AmountFormat;
+use crate::csv_input::FileOptions;
 use crate::session::{NetworkArguments, SignerArguments};
 
 /// Pay one account, or every row of a CSV file
 #[derive(clap::Args)]
+#[command(mut_group("FileOptions", |group| group.conflicts_with("to")))]
 pub struct Arguments {
     /// The payer's key: NAME for keys/NAME.key in the network directory, or a path
     #[arg(long, value_name = "KEY")]
@@ -38,21 +40,26 @@ pub struct Arguments {
     /// The amount, in minor units unless --decimals is given
     #[arg(long, required_unless_present = "file", allow_hyphen_values = true)]
     amount: Option<String>,
-    /// The digits after the decimal mark that are minor units: with 2, the amount 12.50 is 1250
-    #[arg(long, value_name = "COUNT", default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=18))]
-    decimals: u8,
+    /// The digits after the decimal mark that are minor units: with 2, the amount 12.50 is 1250 [default: 0]
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(..=18))]
+    decimals: Option<u8>,
     /// Pay each row. It needs --batch
     #[arg(long, conflicts_with_all = ["to", "amount", "id", "expires_at_ms", "proof"])]
     file: Option<PathBuf>,
     /// The file's columns for the recipient and the amount
     #[arg(long, value_name = "TO,AMOUNT", default_value = "to,amount", conflicts_with = "to")]
     columns: String,
+    #[command(flatten)]
+    file_options: FileOptions,
     /// Names the payout, such as salaries-2027-03. The ledger pays each row once under one name, from any machine and at any time
     #[arg(long, value_name = "NAME", conflicts_with = "to", value_parser = parse_batch_name)]
     batch: Option<String>,
     /// Refuse unless --batch names a batch that has already paid, so that a mistyped name cannot pay every row again
     #[arg(long, conflicts_with = "to")]
     amend: bool,
+    /// Confirm that no release before protocol 3 has run this batch. A network that began before protocol 3 needs it for a new name
+    #[arg(long, conflicts_with_all = ["to", "amend"])]
+    new_batch: bool,
     /// Where the row order of each batch is saved, and where older releases kept journals [default: payouts/ in the network directory]
     #[arg(long, value_name = "DIR", env = "MOJAVE_JOURNAL_DIRECTORY")]
     journal_directory: Option<PathBuf>,
@@ -89,7 +96,7 @@ fn describe_missing_name(path: &Path, is_amendment: bool) -> String {
 fn run_file(arguments: &Arguments, path: &Path) -> Result<()> {
     let Arguments { from, columns, decimals, batch, amend, preview, journal_directory, network, .. } =
         arguments;
-    let rows = read_payouts(path, columns, AmountFormat::exact(*decimals), &network.get_names())?;
+    let rows = read_payouts(path, &arguments.file_options, columns, *decimals, &network.get_names())?;
     let Some(name) = batch else {
         ensure!(*preview && !amend, describe_missing_name(path, *amend));
         return report::print_preview(&rows, &vec![RowAction::Pay; rows.len()], network);
@@ -104,6 +111,7 @@ fn run_file(arguments: &Arguments, path: &Path) -> Result<()> {
             .clone()
             .unwrap_or_else(|| network.get_directory().join("payouts")),
         must_exist: *amend,
+        is_confirmed_new: arguments.new_batch,
         database: &arguments.database,
     };
     if *preview { batch.print_preview() } else { batch.pay_rows() }
@@ -113,8 +121,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
     match (&arguments.file, &arguments.to, &arguments.amount) {
         (Some(path), ..) => run_file(&arguments, path),
         (None, Some(to), Some(amount)) => {
-            let amount = AmountFormat { has_decimal_point: true, ..AmountFormat::exact(arguments.decimals) }
-                .parse(amount)?;
+            let amount = AmountFormat {
+                has_decimal_point: true,
+                ..AmountFormat::exact(arguments.decimals.unwrap_or(0))
+            }
+            .parse(amount)?;
             let session = arguments.network.connect()?;
             let operation = Operation::Transfer { to: session.names.resolve_account(to)?, amount };
             arguments.signer.execute(&session, &arguments.from, operation)

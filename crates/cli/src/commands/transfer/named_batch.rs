@@ -33,6 +33,8 @@ pub struct NamedBatch<'a> {
     pub journal_directory: PathBuf,
     /// The value of `--amend`.
     pub must_exist: bool,
+    /// The value of `--new-batch`.
+    pub is_confirmed_new: bool,
     /// It is read only for a batch that may be an unmarked import.
     pub database: &'a DatabaseArgument,
 }
@@ -140,6 +142,13 @@ impl NamedBatch<'_> {
             && !checks.has_passed_import_check()
         {
             if is_new {
+                ensure!(
+                    self.is_confirmed_new,
+                    "the ledger has no batch {:?}, but this network began before protocol 3, when only a journal \
+                     recorded a batch; nothing was paid.\nIf such a release has run it, run the command on the machine \
+                     that has the journal. Otherwise pass --new-batch.",
+                    self.name
+                );
                 plan.check_slots.push(checks.build_slot(IMPORT_CHECK_INDEX));
             } else {
                 self.check_unmarked_import(payer, &mut plan);

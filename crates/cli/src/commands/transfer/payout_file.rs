@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::{AccountId, Amount};
 
 use crate::amount_text::AmountFormat;
-use crate::csv_input::{Columns, read_rows};
+use crate::csv_input::{Columns, FileOptions, read_rows};
 use crate::session::Names;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -25,18 +25,24 @@ pub struct PayoutRow {
 /// Checks the whole file before anything is paid.
 pub fn read_payouts(
     path: &Path,
+    options: &FileOptions,
     columns: &str,
-    format: AmountFormat,
+    decimals: Option<u8>,
     names: &Names,
 ) -> Result<Vec<PayoutRow>> {
     let columns: Vec<&str> = columns.split(',').collect();
     ensure!(columns.len() == 2, "--columns must name 2 columns, got {columns:?}");
+    let format = AmountFormat::exact(decimals.unwrap_or(0));
     let is_account = &|text: &str| names.resolve_account(text).is_ok();
     // Resolving a name reads its key file.
     let mut named_accounts = BTreeMap::new();
     let columns =
         Columns { accounts: &columns[..1], amount: columns[1], format, is_known_account: Some(is_account) };
-    read_rows(path, columns, |row| {
+    read_rows(path, options, columns, |row| {
+        ensure!(
+            decimals.is_some() || !row.has_currency,
+            "an amount with a currency sign needs --decimals, such as 2 if the ledger counts cents"
+        );
         let text = row.accounts[0];
         let to = match named_accounts.get(text).copied().or_else(|| text.parse().ok()) {
             Some(account) => account,

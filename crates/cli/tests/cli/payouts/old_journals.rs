@@ -305,7 +305,7 @@ fn batch_that_protocol_3_may_have_imported_is_not_continued_by_another_machine()
 
     // Any machine continues a batch that this release has begun.
     shell.write("april.csv", "to,amount\na,1\n");
-    shell.run(&format!("{PAY_FILE} april.csv --batch april"));
+    shell.run(&format!("{PAY_FILE} april.csv --batch april --new-batch"));
     shell.write("copy.csv", "to,amount\na,1\nb,1\n");
     assert_eq!(shell.run(&format!("{other_command} april"))["paid_count"], 1);
 }
@@ -378,9 +378,7 @@ fn unfinished_batch_of_protocol_3_continues_under_a_name_that_is_a_request_id() 
     assert_eq!(shell.get_balance("c"), 3);
 }
 
-/// The bug is open: `journal/unmarked-journal-import.md`.
 #[test]
-#[should_panic(expected = "a row of the journal was paid again")]
 fn batch_that_only_a_journal_knows_is_not_paid_again_by_another_machine() {
     let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
     let shell = Shell(directory.path());
@@ -388,6 +386,13 @@ fn batch_that_only_a_journal_knows_is_not_paid_again_by_another_machine() {
     let _localnet = start_upgraded_network(&shell, &[Progress::Sent]);
     let _indexer = start_indexer(&shell);
     let command = format!("{PAY_FILE} copy.csv --batch march --journal-directory other");
-    create_command(shell.0, &split_words(&command)).output().unwrap();
-    assert_eq!(shell.get_balance("a"), 1, "a row of the journal was paid again");
+    shell.expect_error(&command, "Otherwise pass --new-batch");
+    shell.expect_error(&format!("{command} --preview"), "Otherwise pass --new-batch");
+    assert_eq!(get_balances(&shell), [1, 0, 0]);
+
+    let command = format!("{PAY_FILE} copy.csv --batch april --journal-directory other");
+    for (option, paid_count) in [("--new-batch", 2), ("--new-batch", 0), ("", 0)] {
+        assert_eq!(shell.run(&format!("{command} {option}"))["paid_count"], paid_count);
+    }
+    assert_eq!(get_balances(&shell), [2, 5, 0]);
 }
