@@ -83,7 +83,7 @@ class Deployment:
         line = (
             f"validator --genesis genesis.json --key validators/{name}/validator.key --stop-at-eof "
             f"--data-directory validators/{name}/data --genesis-store genesis-stores/{name.partition('-')[0]} "
-            f"--metrics-listen {self._get_metrics_address(name)}"
+            f"--allow-no-archive --metrics-listen {self._get_metrics_address(name)}"
         )
         with (self.directory / f"{name}.log").open("ab") as log:
             self._validators[name] = subprocess.Popen(

@@ -6,13 +6,10 @@ use anyhow::{Context, Result};
 use mojave_client::{CREDENTIAL_VARIABLE, load_credential};
 use mojave_types::{AuthenticatedClient, ClientCredential, Network};
 
-/// The files of the network directory that are used without the option, in order of preference.
-const DEFAULT_FILES: [&str; 2] = ["credential.key", "keys/operator.key"];
-
 #[derive(Clone, Default, clap::Args)]
 pub struct CredentialArguments {
     /// A file from `mojave credential issue`, or the operator's or the planner's key file. A test network needs none
-    /// [default: credential.key, or else keys/operator.key, beside genesis.json]
+    /// [default: credential.key beside genesis.json, or else keys/operator.key, except for a service of a real network]
     #[arg(long, global = true, value_name = "FILE", env = CREDENTIAL_VARIABLE)]
     credential: Option<PathBuf>,
 }
@@ -25,10 +22,30 @@ impl CredentialArguments {
         }
     }
 
+    /// Falls back to the operator's key. A service of a real network must not, because that key cannot be revoked.
+    pub fn with_operator_fallback(&self, directory: &Path) -> Self {
+        let mut arguments = Self { credential: self.find_path(directory) };
+        arguments.set_default_path(directory.join("keys/operator.key"));
+        arguments
+    }
+
     /// `directory` holds the genesis file.
     pub fn find_path(&self, directory: &Path) -> Option<PathBuf> {
-        let mut defaults = DEFAULT_FILES.iter().map(|name| directory.join(name));
-        self.credential.clone().or_else(|| defaults.find(|path| path.exists()))
+        self.credential
+            .clone()
+            .or_else(|| Some(directory.join("credential.key")).filter(|path| path.exists()))
+    }
+
+    /// Like [`Self::load_credential`], for a command that is not a service.
+    pub fn load_command_credential(
+        &self,
+        network: &Network,
+        directory: &Path,
+    ) -> Result<Option<ClientCredential>> {
+        match network.genesis.is_test_network {
+            true => self.load_credential(network, directory),
+            false => self.with_operator_fallback(directory).load_credential(network, directory),
+        }
     }
 
     /// Fails at once if every validator would refuse the result as missing or invalid.

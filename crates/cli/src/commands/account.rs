@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, ensure};
 use mojave_crypto::PublicKey;
+use mojave_node::deployment::refuse_derived_keys;
 use mojave_types::{AccountId, Answer, Operation, Query};
 use serde_json::json;
 
@@ -74,7 +75,11 @@ fn create_keys(
     recovery_name: Option<&str>,
 ) -> Result<(PublicKey, Option<PublicKey>)> {
     ensure!(recovery_name != Some(name), "--recovery-key must differ from the key {name:?}");
-    let create_key = |name| session.names.load_or_create_key(name, account).map(|key| key.public_key());
+    let create_key = |name| {
+        let key = session.names.load_or_create_key(name, account)?.public_key();
+        refuse_derived_keys(&session.client.network().genesis, &[(format!("key {name:?}"), key)])
+            .map(|()| key)
+    };
     Ok((create_key(name)?, recovery_name.map(create_key).transpose()?))
 }
 

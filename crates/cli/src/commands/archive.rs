@@ -111,7 +111,7 @@ fn verify_archive(arguments: VerifyArguments) -> Result<()> {
     ensure!(!shards.is_empty(), "--shard must be below {}", network.shards().count());
     let archive = Archive::open(&choose_location(arguments.archive, directory)?, network.clone())?;
     archive.probe_reading()?;
-    let credential = arguments.network.credential.load_credential(&network, directory)?;
+    let credential = arguments.network.credential.load_command_credential(&network, directory)?;
     let session = arguments.network.connect()?;
     let (first_height, timeout) = (Height(arguments.from_height), Duration::from_secs(arguments.wait.into()));
     let (archive, client, credential) = (&archive, &session.client, &credential);

@@ -2,7 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use mojave_archive::{Archive, ArchiveLocation, run_archiver};
 use mojave_client::{LinkEmulation, load_credential};
 use mojave_node::Interrupt;
@@ -20,7 +20,7 @@ pub struct Arguments {
     /// The directory with genesis.json, or that file
     #[arg(long, value_name = "DIR", env = "MOJAVE_NETWORK", default_value = "mojave-network")]
     network: PathBuf,
-    /// A directory, or s3://BUCKET/PREFIX with the AWS_* variables [default: archive in the network directory]
+    /// A directory, or s3://BUCKET/PREFIX with the AWS_* variables [default, on a test network only: archive in the network directory]
     #[arg(long, value_name = "DIR|URL", env = "MOJAVE_ARCHIVE")]
     archive: Option<ArchiveLocation>,
     #[command(flatten)]
@@ -43,7 +43,18 @@ pub fn choose_location(location: Option<ArchiveLocation>, directory: &Path) -> R
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let (network, directory) = (load_network(&arguments.network)?, locate_network(&arguments.network).0);
-    let path = (arguments.credential.find_path(directory))
+    let is_test_network = network.genesis.is_test_network;
+    ensure!(
+        is_test_network || arguments.archive.is_some(),
+        "a real network has no default archive; set --archive or MOJAVE_ARCHIVE to the store that its hosts name, which \
+         must outlast their disks"
+    );
+    let credential = if is_test_network {
+        arguments.credential.with_operator_fallback(directory)
+    } else {
+        arguments.credential
+    };
+    let path = (credential.find_path(directory))
         .context("pass --credential with a file from `mojave credential issue --archiver`")?;
     let location = choose_location(arguments.archive, directory)?;
     crate::logging::configure_logging().with_ansi(false).init();

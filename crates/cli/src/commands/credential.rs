@@ -63,6 +63,9 @@ enum Command {
         /// Accept a key without a checksum, as older releases printed it. A mistyped one revokes nothing
         #[arg(long)]
         unchecked: bool,
+        /// Confirm the revocation of the planner's key. Nothing can replace it, so automatic rebalancing ends permanently
+        #[arg(long)]
+        end_rebalancing: bool,
     },
 }
 
@@ -181,6 +184,13 @@ fn resolve_target(target: &str, is_unchecked: bool, network: &Network) -> Result
             && (checksum.is_none() || target.eq_ignore_ascii_case(&format_checked_key(network.id, key))),
         "the key {target} is mistyped or of another network; nothing was revoked"
     );
+    let has_key = |id: &_| network.get_validator(*id).is_some_and(|validator| validator.public_key == key);
+    if let Some(id) = network.validators().find(has_key) {
+        bail!(
+            "{key} is the key of validator {id}, which cannot be revoked; nothing was revoked. If it is stolen, that \
+             validator counts as one of its committee's faulty members"
+        );
+    }
     if [network.genesis.planner_key, network.genesis.operator_key].contains(&key) {
         return Ok((key, u64::MAX));
     }
@@ -220,11 +230,17 @@ fn revoke_credential(
     signer: &str,
     target: &str,
     is_unchecked: bool,
+    ends_rebalancing: bool,
 ) -> Result<()> {
     let network = options.load_network()?;
     load_operator_key(&options, &network, signer)?;
     let (key, expires_at_ms) = resolve_target(target, is_unchecked, &network)?;
     ensure!(key != network.genesis.operator_key, "the operator's key cannot be revoked");
+    ensure!(
+        key != network.genesis.planner_key || ends_rebalancing,
+        "{key} is the planner's key, which cannot be replaced; nothing was revoked. `mojave plan pause` rejects its \
+         plans until `plan resume`. To end automatic rebalancing permanently, add --end-rebalancing"
+    );
     options.credential.set_default_path(options.get_names().get_key_path(signer));
     let session = options.connect()?;
     let view = session.client.get_control_view().wait()?;
@@ -239,7 +255,9 @@ pub fn run(Arguments { command, from, network }: Arguments) -> Result<()> {
         Command::Issue { name, output, valid_for, archiver } => {
             issue_credential(&network, &from, name, output, valid_for, archiver)
         }
-        Command::Revoke { target, unchecked } => revoke_credential(network, &from, &target, unchecked),
+        Command::Revoke { target, unchecked, end_rebalancing } => {
+            revoke_credential(network, &from, &target, unchecked, end_rebalancing)
+        }
         Command::Show { file } => show_credential(&network, file),
     }
 }

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use anyhow::{Result, ensure};
 use mojave_client::KeyFile;
 use mojave_node::deployment::{
-    ExchangeDirectory, HostDirectory, HostsFile, Placement, assemble_genesis, derive_test_network,
+    ExchangeDirectory, HostDirectory, HostsFile, Placement, assemble_genesis, rederive_test_network,
 };
 use mojave_node::{load_network, save_genesis};
 use mojave_types::Network;
@@ -29,7 +29,7 @@ pub struct Arguments {
     /// The exchange directory of a finished ceremony.
     #[arg(long, value_name = "DIRECTORY")]
     exchange: Option<PathBuf>,
-    /// Derives all keys from the network's name, with no ceremony, and writes them too. Anyone can compute them.
+    /// Derives all keys, with no ceremony, and writes them too. Anyone can compute them.
     #[arg(long)]
     test_network: bool,
     /// With --test-network, writes the validator keys of this host only.
@@ -89,7 +89,9 @@ fn write_test_keys(
     host: Option<&str>,
 ) -> Result<Network> {
     let host_index = host.map(|name| file.find_host(name)).transpose()?;
-    let test_network = derive_test_network(file, placement)?;
+    let existing = load_network(directory.get_genesis_path()).ok();
+    let test_network =
+        rederive_test_network(file, placement, existing.as_ref().map(|network| &network.genesis))?;
     let network = merge_existing_genesis(directory, test_network.network)?;
     let validators = placement.committees.iter().flatten().zip(test_network.validator_keys.iter().flatten());
     for (assignment, keys) in validators {

@@ -62,6 +62,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if arguments.initialize {
         return initialize_validators(&network, &directory, &validators, arguments.format);
     }
+    arguments.settings.require_archive(&network)?;
     ensure!(
         !Marker::for_initialization(&directory.0).exists()?,
         "the initialization of {} was interrupted; run it again with --initialize",

@@ -54,7 +54,13 @@ fn read_transfers(arguments: &Arguments) -> Result<(IndexSet<String>, Vec<Replay
     let format =
         AmountFormat { decimals: arguments.decimals, rounding: arguments.round, has_decimal_point: true };
     let mut names = IndexSet::new();
-    let columns = Columns { accounts: &columns[..2], amount: columns[2], format, is_known_account: None };
+    let columns = Columns {
+        accounts: &columns[..2],
+        amount: columns[2],
+        format,
+        suggests_total: true,
+        is_known_account: None,
+    };
     let transfers = read_rows(&arguments.file, &arguments.file_options, columns, |row| {
         let [sender, receiver] =
             [0, 1].map(|index| names.insert_full(row.accounts[index].to_owned()).0 as u32);

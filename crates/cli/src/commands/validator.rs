@@ -5,14 +5,14 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use mojave_archive::ArchiveLocation;
 use mojave_network::{Limits, LinkEmulation};
 use mojave_node::{
     Behavior, HALT_EXIT_CODE, Marker, ProcessOptions, StandardInput, StopReason, Tuning, load_network,
     run_validator,
 };
-use mojave_types::ProtocolVersion;
+use mojave_types::{Network, ProtocolVersion};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
@@ -61,6 +61,9 @@ pub struct Settings {
     /// deletes the blocks that it can read back from there, and serves them from there.
     #[arg(long, value_name = "DIR|URL", env = "MOJAVE_ARCHIVE")]
     archive: Option<ArchiveLocation>,
+    /// Lets a real network run without --archive. It then has no backup, and deletes history after --archive-retention-s.
+    #[arg(long, env = "MOJAVE_ALLOW_NO_ARCHIVE", value_parser = clap::builder::FalseyValueParser::new())]
+    allow_no_archive: bool,
     /// How long a block stays on the validator after it was read back from --archive. It is then read again, and
     /// stored again if it is lost. 0 saves that read and the disk space, but makes any loss by the store final.
     // See journal/archive.md.
@@ -120,6 +123,7 @@ impl Settings {
             format!("--max-clients={}", self.max_clients),
         ];
         arguments.extend(self.archive.as_ref().map(|location| format!("--archive={location}")));
+        arguments.extend(self.allow_no_archive.then(|| "--allow-no-archive".to_owned()));
         arguments.extend(self.account_cache_mib.map(|size_mib| format!("--account-cache-mib={size_mib}")));
         arguments.extend(self.prefault_heap_mib.map(|value| format!("--prefault-heap-mib={value}")));
         arguments.extend(self.preallocate_log_mib.map(|value| format!("--preallocate-log-mib={value}")));
@@ -135,6 +139,16 @@ impl Settings {
 
     pub fn requires_test_network(&self) -> bool {
         self.emulate_link.is_some() || self.max_protocol_version.is_some()
+    }
+
+    pub fn require_archive(&self, network: &Network) -> Result<()> {
+        ensure!(
+            network.genesis.is_test_network || self.archive.is_some() || self.allow_no_archive,
+            "a real network needs --archive or MOJAVE_ARCHIVE. To run without a backup, and delete blocks after {} s, \
+             pass --allow-no-archive",
+            self.archive_retention_s
+        );
+        Ok(())
     }
 
     pub fn initialize_logging(&self) {
@@ -167,8 +181,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
         (false, true) => StandardInput::StopAtEnd,
         (false, false) => StandardInput::Ignored,
     };
+    let network = load_network(arguments.genesis)?;
+    settings.require_archive(&network)?;
     let options = ProcessOptions {
-        network: load_network(arguments.genesis)?,
+        network,
         key_path: arguments.key,
         data_directory: arguments.data_directory,
         genesis_store: arguments.genesis_store,

@@ -51,6 +51,8 @@ pub struct Columns<'a> {
     pub accounts: &'a [&'a str],
     pub amount: &'a str,
     pub format: AmountFormat,
+    /// Whether a refusal shows the `--total` to pass. A copied total checks nothing, so a payout must not.
+    pub suggests_total: bool,
     /// Returns whether a text names an account. Without it, every text does.
     pub is_known_account: Option<&'a dyn Fn(&str) -> bool>,
 }
@@ -202,10 +204,14 @@ fn parse_rows<T>(
     let row_count = rows.len() + errors.row_count;
     ensure!(row_count > 0, "{file_name} has no rows below its header");
     ensure!(errors.row_count == 0, "{} of {row_count} rows are invalid{errors}", errors.row_count);
+    let total_advice = match columns.suggests_total {
+        true => format_amount(sum, columns.format.decimals),
+        false => "with the sum of all amounts, taken from the file's source".to_owned(),
+    };
     ensure!(
         ambiguities.row_count == 0,
         "{} of {row_count} rows have a second reading, with an omitted cell or an unquoted delimiter{ambiguities}\n\
-         If they are right, pass --total with the sum of all amounts, taken from the file's source. Otherwise write a \
+         If they are right, pass --total {total_advice}. Otherwise write a \
          {:?} for each empty cell, and put values that contain one in quotes.",
         ambiguities.row_count,
         table.delimiter

@@ -8,7 +8,13 @@ use super::*;
 
 fn build_columns(decimals: u8) -> Columns<'static> {
     let format = AmountFormat::exact(decimals);
-    Columns { accounts: &["to"], amount: "amount", format, is_known_account: Some(&|text| text.len() == 1) }
+    Columns {
+        accounts: &["to"],
+        amount: "amount",
+        format,
+        suggests_total: false,
+        is_known_account: Some(&|text| text.len() == 1),
+    }
 }
 
 fn parse_payouts(bytes: &[u8]) -> Result<Vec<(String, Amount)>> {

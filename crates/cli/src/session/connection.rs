@@ -97,7 +97,7 @@ impl NetworkArguments {
     /// Fails at once, instead of after the timeout, if no validator accepts a connection.
     pub fn connect(self) -> Result<Session> {
         let network = self.load_network()?;
-        let credential = self.credential.load_credential(&network, self.get_directory())?;
+        let credential = self.credential.load_command_credential(&network, self.get_directory())?;
         let config = ClientConfig {
             timeout: self.timeout.unwrap_or(DEFAULT_TIMEOUT.as_secs()).saturating_mul(1_000_000),
             scales_timeout: self.timeout.is_none(),

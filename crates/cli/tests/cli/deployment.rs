@@ -104,7 +104,9 @@ impl Deployment {
 
     fn start_host_with_log(&self, host: usize, log_path: PathBuf) -> HostProcess {
         let metrics_address = format!("{}.{host}:{FIRST_METRICS_PORT}", self.subnet);
-        let line = format!("host --directory h{host} --log-json --metrics-listen {metrics_address}");
+        let line = format!(
+            "host --directory h{host} --allow-no-archive --log-json --metrics-listen {metrics_address}"
+        );
         let mut command = create_command(self.root.path(), &split_words(&line));
         command.env_remove("RUST_LOG").envs(self.variables.clone());
         let log = File::create(&log_path).unwrap();
@@ -184,6 +186,10 @@ fn real_network_runs_from_a_ceremony_and_survives_restarts() {
         .assert_command_fails("host --directory h1 --behavior withhold --byzantine-count 1", "test network");
     let validator = "validator --genesis h1/genesis.json --key h1/validators/0-0/validator.key \
                      --data-directory h1/validators/0-0/data --genesis-store h1/genesis-stores/0";
+    for command in ["host --directory h1", validator, "archiver --network h1"] {
+        deployment.assert_command_fails(command, "--archive or MOJAVE_ARCHIVE");
+    }
+    let validator = format!("{validator} --allow-no-archive");
     deployment.assert_command_fails(&format!("{validator} --supervised"), "require a test network");
     deployment.assert_command_fails(&format!("{validator} --emulate-link 50,0,0"), "is_test_network");
 
@@ -298,6 +304,37 @@ fn repeated_genesis_command_keeps_the_restores() {
     mojave_node::save_genesis(&path, &genesis).unwrap();
     deployment.run_command(command);
     assert_eq!(load_network(&path).unwrap().genesis, expected);
+}
+
+#[test]
+fn test_network_of_an_older_release_keeps_the_role_keys_of_its_name() {
+    // The release of protocol 4 derived these for the name `test`.
+    const OLD_KEYS: [&str; 4] = [
+        "81a88e6a3760cf89bd48437fe1ec2b271d4d7a5cfa1219b78414d1caa00f9e0a",
+        "2ecbec7aab30a2c866fb2a62d35de107e38cdf5d3b4e36df81f46897f702105a",
+        "fceb904892fd4e83a708e0e8ae198147ccff8e605f45eff52a6f78622d661532",
+        "190732a533fa29ab42cedfb2ceecc09e83554d87e433f173c6b296ce29bc770e",
+    ];
+    let deployment = Deployment::new();
+    deployment.write_hosts_file("protocol_version = 4");
+    let command = "genesis --hosts hosts.toml --test-network --directory h1";
+    let read_keys = || {
+        ["registrar", "treasury", "operator", "planner"].map(|role| {
+            deployment.load_key(&format!("h1/keys/{role}.key")).secret_key.public_key().to_string()
+        })
+    };
+    deployment.run_command(command);
+    let path = deployment.root.path().join("h1/genesis.json");
+    for (key, old_key) in read_keys().iter().zip(OLD_KEYS) {
+        std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace(key, old_key)).unwrap();
+    }
+    std::fs::remove_dir_all(deployment.root.path().join("h1/keys")).unwrap();
+    assert!(
+        deployment
+            .run_command(command)
+            .contains("251ddc716ab90d4b48f2bb6373646ddc0238ba9d3e0750b57080372f0514d1f4")
+    );
+    assert_eq!(read_keys(), OLD_KEYS);
 }
 
 #[test]

@@ -22,7 +22,7 @@ const PAYOUT_COMMAND: &str = "transfer --from treasury --file payouts.csv";
 /// Returns the command that continues the batch of `payouts.csv`. A release without names called it by its id.
 fn build_payout_command(shell: &Shell) -> String {
     let Ok(journal) = std::fs::read_to_string(shell.0.join("payouts.csv.journal")) else {
-        return format!("{PAYOUT_COMMAND} --batch fixture");
+        return format!("{PAYOUT_COMMAND} --batch fixture --new-batch");
     };
     let header: serde_json::Value = serde_json::from_str(journal.lines().next().unwrap()).unwrap();
     let id = header["batch"]["id"].as_str().unwrap();

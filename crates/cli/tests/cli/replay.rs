@@ -31,6 +31,7 @@ fn a_bad_file_is_refused_with_its_cause() {
     let cases = [
         ("from,to,amount\na,b,1\na,b,2.5\n", "in.csv, line 3: the amount \"2.5\" has 1 decimal places"),
         ("from,to,value\na,b,1\n", "no header row has a column \"amount\""),
+        ("from,to,quantity,amount\na,b,2,500\n", "pass --total 500."),
         ("from,to,amount\n", "has no rows"),
         ("from,to,amount\na,b,9223372036854775807\nb,a,1\n", "above the maximum supply"),
     ];

@@ -19,7 +19,7 @@ use mojave_types::{Committee, CommitteeSize, Network, ValidatorId, ValidatorInfo
 use serde::{Deserialize, Serialize};
 
 use super::ciphersuite::Ristretto255;
-use super::dealer::refuse_derived_keys;
+use super::dealer::{list_genesis_keys, refuse_derived_keys};
 use super::exchange::{Confirmation, EncryptedShare, HexBytes, Identity, Shares, Signed};
 use super::{ExchangeDirectory, HostDirectory, HostsFile, Placement};
 use crate::files::{Access, FormatVersion, read_json, write_json};
@@ -292,7 +292,7 @@ pub fn assemble_genesis(
         committees.push(Committee { validators });
     }
     let genesis = file.build_genesis(committees, false)?;
-    refuse_derived_keys(&genesis)?;
+    refuse_derived_keys(&genesis, &list_genesis_keys(&genesis))?;
     ensure!(
         genesis.planner_key != genesis.operator_key,
         "planner_key must differ from operator_key, since the planner is untrusted; both are {}",

@@ -1,7 +1,7 @@
-//! Test networks, whose keys all derive from the network's name. Every host can compute its own, and so can anyone.
+//! Test networks, whose keys are constants or derive from the network's name. Every host can compute its own, and so can anyone.
 
 use anyhow::{Result, ensure};
-use mojave_crypto::{SecretKey, coin, hash_parts};
+use mojave_crypto::{PublicKey, SecretKey, coin, hash_parts};
 use mojave_types::{AccountId, Amount, Committee, Genesis, GenesisAccount, Network, ValidatorInfo};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -10,6 +10,8 @@ use super::{HostsFile, Placement};
 use crate::ValidatorKeys;
 
 const TREASURY_BALANCE: Amount = 1_000_000_000_000_000;
+/// All test networks have the role keys of this name, so that a real network can recognize them.
+const ROLE_KEY_NAME: &str = "";
 
 pub struct TestNetwork {
     pub network: Network,
@@ -19,9 +21,21 @@ pub struct TestNetwork {
     pub role_keys: Vec<(&'static str, Option<AccountId>, SecretKey)>,
 }
 
-/// Fails if a role or an account of `genesis` has a key that the test network of the same name hands out.
-pub(super) fn refuse_derived_keys(genesis: &Genesis) -> Result<()> {
-    let derived_keys = derive_role_keys(&genesis.name).0.map(|key| key.public_key());
+/// Fails if `genesis` is of a real network, and a test network hands out one of `keys`.
+pub fn refuse_derived_keys(genesis: &Genesis, keys: &[(String, PublicKey)]) -> Result<()> {
+    let derived_keys =
+        [ROLE_KEY_NAME, &genesis.name].map(|name| derive_role_keys(name).0.map(|key| key.public_key()));
+    for (role, key) in keys {
+        ensure!(
+            genesis.is_test_network || !derived_keys.as_flattened().contains(key),
+            "the {role}, {key}, is from a test network, so anyone can derive it; create a key with `mojave keygen`"
+        );
+    }
+    Ok(())
+}
+
+/// Returns the keys of the roles and accounts of `genesis`, each with its description.
+pub(super) fn list_genesis_keys(genesis: &Genesis) -> Vec<(String, PublicKey)> {
     let mut keys = vec![
         ("operator_key".to_owned(), genesis.operator_key),
         ("planner_key".to_owned(), genesis.planner_key),
@@ -30,15 +44,7 @@ pub(super) fn refuse_derived_keys(genesis: &Genesis) -> Result<()> {
         keys.push((format!("key of account {}", account.id), account.key));
         keys.extend(account.recovery_key.map(|key| (format!("recovery_key of account {}", account.id), key)));
     }
-    for (role, key) in keys {
-        ensure!(
-            !derived_keys.contains(&key),
-            "the {role}, {key}, is from a test network: anyone can derive it from the name {:?}; create a key with \
-             `mojave keygen`",
-            genesis.name
-        );
-    }
-    Ok(())
+    keys
 }
 
 /// Returns the keys in the order of `TestNetwork::role_keys`, and the generator of all further values.
@@ -48,7 +54,20 @@ fn derive_role_keys(name: &str) -> ([SecretKey; 4], ChaCha20Rng) {
 }
 
 pub fn derive_test_network(file: &HostsFile, placement: &Placement) -> Result<TestNetwork> {
-    let ([registrar_key, treasury_key, operator_key, planner_key], mut rng) = derive_role_keys(&file.name);
+    rederive_test_network(file, placement, None)
+}
+
+/// Keeps the role keys of `existing` if they derive from its name, as they did in releases before protocol 5.
+pub fn rederive_test_network(
+    file: &HostsFile,
+    placement: &Placement,
+    existing: Option<&Genesis>,
+) -> Result<TestNetwork> {
+    let (named_keys, mut rng) = derive_role_keys(&file.name);
+    let has_named_keys = (existing.and_then(|genesis| genesis.accounts.first()))
+        .is_some_and(|registrar| registrar.key == named_keys[0].public_key());
+    let [registrar_key, treasury_key, operator_key, planner_key] =
+        if has_named_keys { named_keys } else { derive_role_keys(ROLE_KEY_NAME).0 };
     let mut file = file.clone();
     let [registrar, treasury] = std::array::from_fn(|_| AccountId(rng.random()));
     let accounts = [(registrar, &registrar_key, 0), (treasury, &treasury_key, TREASURY_BALANCE)]

@@ -9,7 +9,7 @@ mod hosts;
 mod placement;
 
 pub use ceremony::{CeremonyProgress, advance_ceremony, assemble_genesis, generate_validator_keys};
-pub use dealer::{TestNetwork, derive_test_network};
+pub use dealer::{TestNetwork, derive_test_network, rederive_test_network, refuse_derived_keys};
 pub use directory::HostDirectory;
 pub use exchange::ExchangeDirectory;
 pub use hosts::{Host, HostsFile};

@@ -160,7 +160,8 @@ fn real_network_refuses_keys_that_anyone_can_derive() {
     let mut ceremony = Ceremony::start(4);
     (0..3).for_each(|_| ceremony.advance_all().unwrap());
     let file = ceremony.file.clone();
-    let rehearsal = derive_test_network(&file, &Placement::compute(&file).unwrap()).unwrap();
+    let rehearsal_file = HostsFile { name: "staging".to_owned(), ..file.clone() };
+    let rehearsal = derive_test_network(&rehearsal_file, &Placement::compute(&file).unwrap()).unwrap();
     for key in rehearsal.role_keys.iter().map(|(.., key)| key.public_key()) {
         for role in ["operator_key", "planner_key", "key of account", "recovery_key of account"] {
             ceremony.file = file.clone();

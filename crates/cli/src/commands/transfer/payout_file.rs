@@ -36,8 +36,13 @@ pub fn read_payouts(
     let is_account = &|text: &str| names.resolve_account(text).is_ok();
     // Resolving a name reads its key file.
     let mut named_accounts = BTreeMap::new();
-    let columns =
-        Columns { accounts: &columns[..1], amount: columns[1], format, is_known_account: Some(is_account) };
+    let columns = Columns {
+        accounts: &columns[..1],
+        amount: columns[1],
+        format,
+        suggests_total: false,
+        is_known_account: Some(is_account),
+    };
     read_rows(path, options, columns, |row| {
         ensure!(
             decimals.is_some() || !row.has_currency,

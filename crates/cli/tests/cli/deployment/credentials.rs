@@ -80,11 +80,24 @@ fn real_network_requires_a_valid_credential() {
             deployment.assert_command_fails(&format!("{command} --network h1{option}"), &cause.to_string());
         }
     }
-    for server in ["gateway", "indexer"] {
-        let line = format!("{server} --network h1 --listen 127.0.0.1:0");
-        deployment.assert_command_fails(&line, "requires a credential");
+    let keys_directory = deployment.root.path().join("h3/keys");
+    std::fs::create_dir(&keys_directory).unwrap();
+    std::fs::copy(deployment.root.path().join("operator.key"), keys_directory.join("operator.key")).unwrap();
+    for (service, message) in [
+        ("gateway --listen 127.0.0.1:0", "requires a credential"),
+        ("indexer --listen 127.0.0.1:0", "requires a credential"),
+        ("archive snapshot --archive store", "requires a credential"),
+        ("archiver --archive store", "pass --credential"),
+    ] {
+        deployment.assert_command_fails(&format!("{service} --network h3"), message);
     }
+    deployment.run_command("genesis --hosts hosts.toml --test-network --directory rehearsal");
+    deployment.assert_command_fails(
+        "account open rehearsal/keys/treasury.key --from alice.key --network h3",
+        "is from a test network",
+    );
     let show = "account show alice.key --network";
+    deployment.run_command(&format!("{show} h3"));
     deployment.run_command(&format!("{show} h1 --credential shop.credential.key"));
     deployment.run_command(&format!("{show} h2"));
     let mut command = create_command(deployment.root.path(), &split_words(&format!("{show} h1")));
@@ -97,6 +110,15 @@ fn real_network_requires_a_valid_credential() {
     let revoke = "credential revoke --network h1 --from operator.key";
     let operator_key = client.network().genesis.operator_key;
     deployment.assert_command_fails(&format!("{revoke} {operator_key}"), "cannot be revoked");
+    let genesis = &client.network().genesis;
+    let validator_key = genesis.committees[1].validators[3].public_key;
+    deployment.assert_command_fails(&format!("{revoke} {validator_key} --unchecked"), "key of validator 1-3");
+    let revoke_planner = format!("{revoke} {}", genesis.planner_key);
+    deployment.assert_command_fails(&revoke_planner, "add --end-rebalancing");
+    deployment.run_command(&format!("{show} h1 --credential planner.key"));
+    deployment.run_command(&format!("{revoke_planner} --end-rebalancing"));
+    let planner = connect_client(&deployment, Some("planner.key"));
+    wait_until("the planner is revoked", || is_refused_by_all_shards(&planner, CredentialError::Revoked));
     check_revocation_by_key(&deployment, issue, revoke);
     deployment.run_command(&format!("{revoke} shop.credential.key"));
     wait_until("every shard has the revocation", || {

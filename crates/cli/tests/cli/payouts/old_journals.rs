@@ -326,7 +326,7 @@ fn row_that_is_to_be_paid_in_a_new_batch_is_not_paid_by_the_machine_with_the_jou
     assert_eq!(get_balances(&shell), [11, 5, 7]);
 
     shell.write("rest.csv", "to,amount\nb,5\n");
-    shell.run(&format!("{PAY_FILE} rest.csv --batch march-rest"));
+    shell.run(&format!("{PAY_FILE} rest.csv --batch march-rest --new-batch"));
     shell.write("pay.csv", &(shell.read("copy.csv") + "c,1\n"));
     shell.expect_error(&format!("{PAY_FILE} pay.csv --batch march"), "line 4: an older release may have");
     assert_eq!(get_balances(&shell), [11, 10, 8]);
@@ -352,7 +352,7 @@ fn row_of_an_unmarked_import_that_a_new_batch_has_paid_is_not_paid_again() {
     let _localnet = start_upgraded_network(&shell, &[Progress::Confirmed]);
     begin_unmarked_batch(&shell, "march", &[("a", 1), ("b", 5), ("c", 7)]);
     shell.write("rest.csv", "to,amount\nb,5\n");
-    shell.run(&format!("{PAY_FILE} rest.csv --batch march-rest"));
+    shell.run(&format!("{PAY_FILE} rest.csv --batch march-rest --new-batch"));
     let _indexer = start_indexer(&shell);
     shell.write("copy.csv", "to,amount\na,1\nb,5\nc,7\n");
     let command = format!("{PAY_FILE} copy.csv --batch march --amend --journal-directory other");

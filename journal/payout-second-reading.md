@@ -1,0 +1,42 @@
+# One rule for ambiguous payout rows
+
+## Problem
+
+`a,2,500` under `to,quantity,amount` paid 500 with exit code 0, although its author may have meant 2,500. [Six rounds of fixes](misaligned-payout-rows.md) had built statistics that
+classified each column from the other rows. They also refused valid rows such as `70000001_100,5`, and no user could predict either result.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Better statistics | A spreadsheet saves the same bytes for both meanings, so some file is always misread |
+| Always require a total | Safe, but it breaks every script that pays `to,amount` |
+| Refuse every row with a second reading | A valid export cannot be paid without editing it |
+| Require a total if any row has a second reading | Chosen |
+
+A second reading is another number, in one cell or several, such that the cells on each side of it fit the columns on that side of the amount. Cells that may be one value
+count as one, and any column may be omitted. The nearest account columns bound the search. That covers split amounts, split values, short rows and unnamed columns, which had a rule each.
+
+## Measured
+
+Each case has 500 generated files of 20 rows, with one to three of six further columns in random order. In a defective file, one row omits a cell and has an unquoted thousands separator.
+
+| Amounts | Reader | Defective files with a wrong payment | Valid files refused without `--total` |
+|---|---|---|---|
+| Whole | Statistics | 90 | 134 |
+| Whole | One rule | 0 | 213 |
+| Two decimals | Statistics | 94 | 17 |
+| Two decimals | One rule | 0 | 89 |
+
+More valid files stop, but an option now pays them, where they needed an edit before.
+
+Previewing a million rows took 1.3 to 1.8 s instead of 1.9 to 2.3 s with two columns, because the file is parsed once. With six columns it took 4.8 to 5.8 s instead of 4.1 to 4.2 s.
+Those are three alternating runs each on a shared machine, and only the old build had link-time optimization.
+
+## Choices
+
+- A payout's refusal does not show the file's sum, since a copied total checks nothing. That of `replay` does: a trace has no other source, and moves no money.
+- A delimiter between two letters, as in `Smith,John`, counts as inside a value only if the row is too long. Otherwise every file with two text columns before its amount, and a number after it, would need a total.
+  So `a,Smith,John,40.00,30.00` under `to,name,gross,amount,note` is read as 40.00. `--total` is checked whenever it is given, and finds that too.
+- A currency sign is a Unicode currency symbol, an ISO 4217 code or a listed abbreviation. Accepting any shared affix would read `5k`, `5 M€` and `50p` as 5, 5 and 50.
+- A payout with a sign needs `--decimals`. The default of 0 would pay `$25.00` as 25 minor units.
