@@ -7,7 +7,7 @@ A page cannot add a token without CORS, so a gateway that requires one answers o
 
 **Cause.** Browsers send `Sec-Fetch-Site` only over TLS or to loopback.
 
-**Open.** A `no-cors` fetch has no `Origin`, and its page can suppress `Referer` and choose `Accept`. No header then shows where it comes from.
+**First attempt.** A `no-cors` fetch has no `Origin`, and its page can suppress `Referer` and choose `Accept`. No header then shows where it comes from.
 
 | Option | Why not |
 |---|---|
@@ -15,4 +15,8 @@ A page cannot add a token without CORS, so a gateway that requires one answers o
 | Require a header that such a fetch cannot set | That is the token. Without one, plain GETs are the documented API. |
 | Require it only with a browser's `User-Agent` | Other HTTP clients send such values too, and the browser loads the dashboard's own scripts without that header |
 
-**Test.** `cross_site_request_over_plain_http_is_refused` is expected to fail.
+**Fix.** The gateway has TLS now, and outside loopback a browser's call needs it or the token. That is the third option, whose two objections were weak.
+The dashboard's static files hold no data and stay open. The dashboard, and a program with a browser's `User-Agent`, send `X-Requested-With`, which a foreign page cannot.
+Requiring TLS or the token of every caller would stop no further page. It would break scrapers, and the SDKs of 0.1.0 while [tokens are added](../docs/gateway.md#adding-tokens).
+
+**Test.** `cross_site_request_over_plain_http_is_refused`.

@@ -35,7 +35,7 @@ async function fetchOverview() {
   try {
     // A relative URL would inherit a user and password from the page's URL, which `fetch` refuses.
     const response = await fetch(new URL("v1/overview", location.origin + location.pathname), {
-      headers: token ? { "Mojave-Token": token } : {},
+      headers: token ? { "Mojave-Token": token } : { "X-Requested-With": "fetch" },
       signal: AbortSignal.timeout(fetchTimeoutMs),
     });
     const isJson = response.headers.get("content-type") === "application/json";

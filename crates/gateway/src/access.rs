@@ -82,14 +82,45 @@ fn get_header<'a>(headers: &'a HeaderMap, name: &str) -> Option<&'a str> {
     headers.get(name).map(|value| value.to_str().unwrap_or_default())
 }
 
+fn is_loopback_host(host: &str) -> bool {
+    host.parse::<Authority>().is_ok_and(|authority| {
+        let name = authority.host().trim_matches(['[', ']']);
+        name.eq_ignore_ascii_case("localhost")
+            || name.parse().is_ok_and(|address: IpAddr| address.is_loopback())
+    })
+}
+
 pub struct AccessPolicy {
     pub allowed_hosts: Vec<String>,
     pub authentication: Authentication,
+    pub has_tls: bool,
 }
 
 impl AccessPolicy {
-    /// Returns the hash of the accepted token, if any. `Mojave-Token` is for callers whose proxy uses `Authorization`.
+    /// Returns the hash of the accepted token, if any.
     pub fn check_token(&self, headers: &HeaderMap) -> Result<Option<Digest>, ApiError> {
+        let token = self.find_token(headers)?;
+        if token.is_none() && self.may_be_from_foreign_page(headers) {
+            let message = "outside loopback, a browser's call needs TLS or a token, since it may be from a page of \
+                 another origin; a program with a browser's User-Agent may send X-Requested-With instead";
+            return Err(ApiError::new(Code::ForbiddenOrigin, message));
+        }
+        Ok(token)
+    }
+
+    /// A browser sends `Sec-Fetch-Site` only over TLS or to loopback. Without CORS, a foreign page can neither add a
+    /// header nor change `User-Agent`.
+    fn may_be_from_foreign_page(&self, headers: &HeaderMap) -> bool {
+        get_header(headers, "user-agent").is_some_and(|agent| agent.starts_with("Mozilla/"))
+            && !self.has_tls
+            && !get_header(headers, "host").is_some_and(is_loopback_host)
+            && !["sec-fetch-site", "origin", "x-requested-with"]
+                .iter()
+                .any(|name| headers.contains_key(*name))
+    }
+
+    /// `Mojave-Token` is for callers whose proxy uses `Authorization`.
+    fn find_token(&self, headers: &HeaderMap) -> Result<Option<Digest>, ApiError> {
         let (Authentication::Tokens(tokens) | Authentication::OptionalTokens(tokens)) = &self.authentication
         else {
             return Ok(None);

@@ -1,32 +1,41 @@
 //! Accepts connections, and bounds the descriptors and buffers that their callers hold.
 
 use std::io;
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
-use std::sync::{Arc, Mutex, PoisonError};
+use std::net::{SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::body::Bytes;
+use axum::http::{HeaderValue, Request, header};
+use hyper::body::Incoming;
 use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioIo, TokioTimer};
-use hyper_util::server::graceful::GracefulShutdown;
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper_util::server::conn::auto::Builder;
+use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
 use socket2::SockRef;
-use tokio::net::{TcpListener, TcpSocket};
-use tokio::sync::{Notify, OwnedSemaphorePermit, Semaphore};
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio_rustls::TlsAcceptor;
 
-use crate::eviction::{EvictionPool, Lease};
+use crate::caller::Caller;
+use crate::eviction::EvictionPool;
 
 /// The kernel lowers it to `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
 /// The buffer of one connection, and so the longest head of a call.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
+/// The calls of one HTTP/2 connection. Its caller holds further ones back.
+const MAX_STREAMS_PER_CONNECTION: u32 = 16_384;
 /// How often a new connection looks for an idle one to replace while all are in a call.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Clone, Copy, Debug)]
 pub struct ConnectionLimits {
     pub max_connections: usize,
+    /// The most HTTP/2 calls in progress, on all connections together.
+    pub max_multiplexed_calls: usize,
     /// The most bytes in bodies that are partly received or partly sent.
     pub max_buffered_bytes: usize,
     /// How long a caller may take for a head, or make no progress with a body or a response.
@@ -35,51 +44,12 @@ pub struct ConnectionLimits {
 
 impl Default for ConnectionLimits {
     fn default() -> Self {
-        Self { max_connections: 8192, max_buffered_bytes: 128 << 20, stall_timeout: Duration::from_secs(75) }
-    }
-}
-
-/// One connection's use of the shared limits. Each call has it as an extension.
-pub struct Caller {
-    pub address: IpAddr,
-    pub stall_timeout: Duration,
-    close_signal: Arc<Notify>,
-    buffers: Arc<EvictionPool>,
-    idle_connections: Arc<EvictionPool>,
-    idle_lease: Mutex<Option<Lease>>,
-}
-
-struct LeasedBuffer {
-    bytes: Bytes,
-    _lease: Lease,
-}
-
-impl AsRef<[u8]> for LeasedBuffer {
-    fn as_ref(&self) -> &[u8] {
-        &self.bytes
-    }
-}
-
-impl Caller {
-    /// A connection is idle unless the gateway works on a complete call. A new connection may replace an idle one.
-    pub fn set_idle(&self, is_idle: bool) {
-        let lease = is_idle.then(|| self.idle_connections.create_lease(self.close_signal.clone()));
-        *self.idle_lease.lock().unwrap_or_else(PoisonError::into_inner) = lease;
-    }
-
-    pub fn close_connection(&self) {
-        self.close_signal.notify_one();
-    }
-
-    pub fn create_buffer_lease(&self) -> Lease {
-        self.buffers.create_lease(self.close_signal.clone())
-    }
-
-    /// Charges `bytes` until the result is dropped, which hyper does once it has written them.
-    pub fn lease_response(&self, bytes: Bytes) -> Bytes {
-        let lease = self.create_buffer_lease();
-        lease.add_amount(bytes.len());
-        Bytes::from_owner(LeasedBuffer { bytes, _lease: lease })
+        Self {
+            max_connections: 8192,
+            max_multiplexed_calls: 65_536,
+            max_buffered_bytes: 128 << 20,
+            stall_timeout: Duration::from_secs(75),
+        }
     }
 }
 
@@ -106,17 +76,63 @@ async fn acquire_slot(slots: &Arc<Semaphore>, idle_connections: &EvictionPool) -
     }
 }
 
+/// Serves HTTP/1 and HTTP/2, which it tells apart by a connection's first bytes.
+struct HttpServer {
+    builder: Builder<TokioExecutor>,
+    tls_acceptor: Option<TlsAcceptor>,
+    routes: TowerToHyperService<Router>,
+}
+
+impl HttpServer {
+    fn new(router: Router, tls_acceptor: Option<TlsAcceptor>, stall_timeout: Duration) -> Self {
+        let mut builder = Builder::new(TokioExecutor::new());
+        builder.http1().timer(TokioTimer::new()).header_read_timeout(stall_timeout);
+        // Without vectored writes, hyper would copy a response into a buffer that no lease covers.
+        builder.http1().max_buf_size(MAX_BUFFER_BYTES).writev(true);
+        builder.http2().max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
+        Self { builder, tls_acceptor, routes: TowerToHyperService::new(router) }
+    }
+
+    async fn serve_calls(
+        &self,
+        stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
+        caller: &Arc<Caller>,
+        watcher: Watcher,
+    ) {
+        let service = service_fn(|mut request: Request<Incoming>| {
+            caller.http_version.get_or_init(|| request.version());
+            // HTTP/2 has `:authority` instead of `Host`.
+            let authority =
+                request.uri().authority().map(|authority| HeaderValue::from_str(authority.as_str()));
+            if let Some(Ok(host)) = authority {
+                request.headers_mut().insert(header::HOST, host);
+            }
+            request.extensions_mut().insert(caller.clone());
+            self.routes.call(request)
+        });
+        drop(watcher.watch(self.builder.serve_connection(TokioIo::new(stream), service)).await);
+    }
+
+    async fn serve_connection(&self, stream: TcpStream, caller: &Arc<Caller>, watcher: Watcher) {
+        match &self.tls_acceptor {
+            None => self.serve_calls(stream, caller, watcher).await,
+            Some(acceptor) => match acceptor.accept(stream).await {
+                Ok(stream) => self.serve_calls(stream, caller, watcher).await,
+                Err(error) => tracing::debug!(%error, address = %caller.address, "a TLS handshake failed"),
+            },
+        }
+    }
+}
+
 pub async fn accept_connections(
     mut listener: TcpListener,
     router: Router,
+    tls_acceptor: Option<TlsAcceptor>,
     limits: ConnectionLimits,
     shutdown: &GracefulShutdown,
 ) {
-    let ConnectionLimits { max_connections, max_buffered_bytes, stall_timeout } = limits;
-    let mut builder = hyper::server::conn::http1::Builder::new();
-    builder.timer(TokioTimer::new()).header_read_timeout(stall_timeout);
-    // Without vectored writes, hyper would copy a response into a buffer that no lease covers.
-    builder.max_buf_size(MAX_BUFFER_BYTES).writev(true);
+    let ConnectionLimits { max_connections, max_buffered_bytes, stall_timeout, .. } = limits;
+    let server = Arc::new(HttpServer::new(router, tls_acceptor, stall_timeout));
     let slots = Arc::new(Semaphore::new(max_connections));
     let (buffers, idle_connections) = (EvictionPool::new(max_buffered_bytes), EvictionPool::new(0));
     loop {
@@ -126,26 +142,13 @@ pub async fn accept_connections(
         drop(stream.set_nodelay(true));
         // The write timeout. It also covers a closed receive window, and frees the kernel's buffer.
         drop(SockRef::from(&stream).set_tcp_user_timeout(Some(stall_timeout)));
-        let close_signal = Arc::new(Notify::new());
-        let caller = Arc::new(Caller {
-            address: peer.ip(),
-            stall_timeout,
-            close_signal: close_signal.clone(),
-            buffers: buffers.clone(),
-            idle_connections: idle_connections.clone(),
-            idle_lease: Mutex::default(),
-        });
-        caller.set_idle(true);
-        let routes = TowerToHyperService::new(router.clone());
-        let service = service_fn(move |mut request| {
-            request.extensions_mut().insert(caller.clone());
-            routes.call(request)
-        });
-        let connection = shutdown.watch(builder.serve_connection(TokioIo::new(stream), service));
+        let caller =
+            Arc::new(Caller::new(peer.ip(), stall_timeout, buffers.clone(), idle_connections.clone()));
+        let (server, watcher) = (server.clone(), shutdown.watcher());
         tokio::spawn(async move {
             tokio::select! {
-                _ = connection => {}
-                () = close_signal.notified() => {}
+                () = server.serve_connection(stream, &caller, watcher) => {}
+                () = caller.wait_for_close() => {}
             }
             drop(slot);
         });

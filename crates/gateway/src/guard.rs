@@ -18,7 +18,8 @@ use tokio::sync::mpsc;
 
 use crate::access::{AccessPolicy, CallerId};
 use crate::call_slots::{CallKind, CallSlot, CallSlots};
-use crate::connections::Caller;
+use crate::caller::{ActiveCall, Caller};
+use crate::connections::ConnectionLimits;
 use crate::dashboard::is_dashboard_file;
 use crate::error::{ApiError, Code};
 use crate::readiness::is_probe_path;
@@ -30,8 +31,9 @@ const MAX_BODY_BYTES: usize =
     (MAX_BATCH_SIZE as usize * (2 * MAX_SIGNED_REQUEST_BYTES + 16)).next_power_of_two();
 /// The most body bytes in all calls that the gateway works on.
 const MAX_ADMITTED_BYTES: usize = 256 << 20;
-/// A body up to this size does not count, so that large batches cannot lock small calls out. Connections bound those.
-const MAX_UNCOUNTED_BODY_BYTES: usize = 16 << 10;
+/// A call whose body is within an equal share of this does not count, so that large batches cannot lock small calls out.
+/// With the default limits, that share is 18 KiB for HTTP/1 and 2 KiB for HTTP/2.
+const MAX_UNCOUNTED_BYTES: usize = 128 << 20;
 
 /// The type of a response whose every frame is one JSON object. The guard makes each a line.
 pub const STREAM_TYPE: &str = "application/x-ndjson";
@@ -44,13 +46,16 @@ pub struct Guard {
     access: AccessPolicy,
     status: ServiceStatus,
     admitted_bytes: Arc<CallSlots>,
-    call_slots: Arc<CallSlots>,
+    /// For HTTP/1, where each call holds a connection.
+    connection_slots: Arc<CallSlots>,
+    stream_slots: Arc<CallSlots>,
 }
 
 /// What a call holds until its response's body ends.
 struct CallPermit {
     slot: CallSlot,
     admitted_bytes: Option<CallSlot>,
+    _call: ActiveCall,
 }
 
 impl CallPermit {
@@ -82,9 +87,16 @@ async fn receive_body(
                 format!("the body must be at most {MAX_BODY_BYTES} bytes"),
             ));
         }
+        caller.record_progress();
         consume(&data);
     }
     Ok(())
+}
+
+fn measure_head(request: &Request) -> usize {
+    let target_size = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
+    target_size
+        + request.headers().iter().map(|(name, value)| name.as_str().len() + value.len()).sum::<usize>()
 }
 
 impl Guard {
@@ -92,7 +104,7 @@ impl Guard {
         network_id: Digest,
         access: AccessPolicy,
         status: ServiceStatus,
-        max_connections: usize,
+        limits: ConnectionLimits,
     ) -> Self {
         Self {
             network_id,
@@ -100,7 +112,8 @@ impl Guard {
             status,
             admitted_bytes: CallSlots::new(MAX_ADMITTED_BYTES),
             // An eighth of the connections stays idle, so that a new one can send its head before the next one replaces it.
-            call_slots: CallSlots::new(max_connections - max_connections / 8),
+            connection_slots: CallSlots::new(limits.max_connections - limits.max_connections / 8),
+            stream_slots: CallSlots::new(limits.max_multiplexed_calls),
         }
     }
 
@@ -115,10 +128,16 @@ impl Guard {
 
     async fn run_call(
         &self,
-        caller: &Caller,
+        caller: &Arc<Caller>,
         request: Request,
         next: Next,
     ) -> Result<(Response, CallPermit), ApiError> {
+        // The head of an HTTP/1 call is in its connection's buffer.
+        let (slots, head_size) = match caller.is_multiplexed() {
+            true => (&self.stream_slots, measure_head(&request)),
+            false => (&self.connection_slots, 0),
+        };
+        let lease = caller.create_buffer_lease(head_size);
         let token = match self.check_access(request.uri(), request.headers()) {
             Ok(token) => token,
             Err(error) => {
@@ -127,7 +146,6 @@ impl Guard {
                 return Err(error);
             }
         };
-        caller.set_idle(true);
         let (mut head, body) = request.into_parts();
         let caller_id = CallerId { address: caller.address, token };
         head.extensions.insert(caller_id);
@@ -138,26 +156,29 @@ impl Guard {
             vec![],
             is_anonymous.into(),
         );
-        let (mut bytes, lease) = (Vec::new(), caller.create_buffer_lease());
+        let mut bytes = Vec::new();
         let append_data = |data: &[u8]| {
             lease.add_amount(data.len());
             bytes.extend_from_slice(data);
         };
         receive_body(body, caller, append_data).await?;
         let kind = CallKind::classify_call(&head.method, &head.uri);
-        let admitted_bytes = (bytes.len() > MAX_UNCOUNTED_BODY_BYTES)
-            .then(|| self.admitted_bytes.acquire_slot(kind, caller_id, bytes.len()));
+        let size = head_size + bytes.len();
+        let admitted_bytes = (size * slots.capacity > MAX_UNCOUNTED_BYTES)
+            .then(|| self.admitted_bytes.acquire_slot(kind, caller_id, size));
         drop(lease);
-        caller.set_idle(false);
         // A read can wait for minutes, in which its token may be revoked.
         let read_head = (head.method != Method::POST).then(|| (head.uri.clone(), head.headers.clone()));
-        let mut permit =
-            CallPermit { slot: self.call_slots.acquire_slot(kind, caller_id, 1), admitted_bytes };
+        let mut permit = CallPermit {
+            slot: slots.acquire_slot(kind, caller_id, 1),
+            admitted_bytes,
+            _call: caller.start_call(),
+        };
         let response = tokio::select! {
             biased;
             response = next.run(Request::from_parts(head, bytes.into())) => response,
             () = permit.wait_for_eviction() => {
-                let limit = self.call_slots.capacity;
+                let limit = slots.capacity;
                 let message = format!("{limit} calls or {MAX_ADMITTED_BYTES} bytes of bodies are in progress, the limit, and this \
                      call was evicted; resend it");
                 return Err(ApiError::new(Code::Overloaded, message));
@@ -179,7 +200,6 @@ fn forward_lines(mut body: Body, subject: Subject, caller: Arc<Caller>, mut perm
                 line.push(b'\n');
                 drop(sender.send(Ok(caller.lease_response(line.into()))));
             }
-            caller.set_idle(true);
         };
         tokio::select! {
             () = forward => {}
@@ -187,7 +207,7 @@ fn forward_lines(mut body: Body, subject: Subject, caller: Arc<Caller>, mut perm
             () = permit.wait_for_eviction() => {
                 // The status is already sent. The error keeps the partial body from ending like a complete one.
                 drop(sender.send(Err(io::Error::other("the call was evicted"))));
-                caller.close_connection();
+                if !caller.is_multiplexed() { caller.close_connection(); }
             }
         }
         drop(permit);
@@ -230,6 +250,5 @@ pub async fn guard_call(
         head.headers.remove(header::CONTENT_LENGTH);
         bytes = object.into();
     }
-    caller.set_idle(true);
     Response::from_parts(head, caller.lease_response(bytes).into())
 }

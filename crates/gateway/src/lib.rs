@@ -3,6 +3,7 @@
 mod access;
 mod admission;
 mod call_slots;
+mod caller;
 mod connections;
 mod dashboard;
 mod error;
@@ -18,6 +19,7 @@ mod server;
 mod services;
 mod subject;
 mod text;
+mod tls;
 mod token_file;
 
 pub use access::{Authentication, TokenSet};
@@ -25,4 +27,5 @@ pub use connections::ConnectionLimits;
 pub use readiness::Role;
 pub use routes::MAX_TIMEOUT_MS;
 pub use server::{CLIENT_COUNT, DEFAULT_MAX_INDEX_LAG, Gateway, GatewayConfig};
+pub use tls::{TlsFiles, TlsIdentity};
 pub use token_file::TokenFile;

@@ -1,6 +1,5 @@
 //! Starts and stops the HTTP server.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -20,6 +19,7 @@ use crate::overview::Monitor;
 use crate::readiness::{Role, build_monitor_routes};
 use crate::routes::build_router;
 use crate::services::{BUSY_CLIENT_COUNT, LIGHT_CLIENT_COUNT, Services};
+use crate::tls::TlsIdentity;
 
 pub const CLIENT_COUNT: usize = LIGHT_CLIENT_COUNT + BUSY_CLIENT_COUNT;
 pub const DEFAULT_MAX_INDEX_LAG: Duration = Duration::from_secs(10);
@@ -37,6 +37,8 @@ pub struct GatewayConfig {
     /// The names accepted in the `Host` header, besides `localhost` and IP addresses.
     pub allowed_hosts: Vec<String>,
     pub authentication: Authentication,
+    /// With it, the gateway serves only HTTPS.
+    pub tls_identity: Option<TlsIdentity>,
     /// Without it, the history routes answer `index_not_configured`.
     pub index: Option<IndexReader>,
     /// History is `unavailable` while the index lacks a block that is older than this.
@@ -51,6 +53,7 @@ impl Default for GatewayConfig {
             listen_address: "127.0.0.1:0".to_owned(),
             allowed_hosts: Vec::new(),
             authentication: Authentication::default(),
+            tls_identity: None,
             index: None,
             max_index_lag: DEFAULT_MAX_INDEX_LAG,
             limits: ConnectionLimits::default(),
@@ -60,7 +63,7 @@ impl Default for GatewayConfig {
 
 /// A running server. Dropping it stops the server.
 pub struct Gateway {
-    address: SocketAddr,
+    url: String,
     /// Dropping it ends the accept loop.
     stop_sender: Option<oneshot::Sender<()>>,
     thread: Option<JoinHandle<()>>,
@@ -84,6 +87,7 @@ impl Gateway {
             listen_address,
             allowed_hosts,
             authentication,
+            tls_identity,
             index,
             max_index_lag,
             mut limits,
@@ -103,6 +107,8 @@ impl Gateway {
             "{listen_address} is not a loopback address, so the gateway needs a token; set MOJAVE_GATEWAY_TOKEN, for \
              example to the output of `openssl rand -hex 32`"
         );
+        let tls_acceptor = tls_identity.map(TlsIdentity::into_acceptor).transpose()?;
+        let has_tls = tls_acceptor.is_some();
         let clients: Vec<_> = (0..CLIENT_COUNT).map(|_| connect_client()).collect::<anyhow::Result<_>>()?;
         let network = clients[0].network().clone();
         limits.max_connections = limits.max_connections.min(count_spare_descriptors(&network));
@@ -112,9 +118,9 @@ impl Gateway {
         let monitor_routes = build_monitor_routes(services.clone(), role, authentication.clone());
         let guard = Guard::new(
             network.id,
-            AccessPolicy { allowed_hosts, authentication },
+            AccessPolicy { allowed_hosts, authentication, has_tls },
             services.status.clone(),
-            limits.max_connections,
+            limits,
         );
         let router = build_router(services, monitor_routes, guard);
         let (stop_sender, stop_receiver) = oneshot::channel();
@@ -122,7 +128,7 @@ impl Gateway {
             runtime.block_on(async {
                 let shutdown = GracefulShutdown::new();
                 tokio::select! {
-                    () = accept_connections(listener, router, limits, &shutdown) => {}
+                    () = accept_connections(listener, router, tls_acceptor, limits, &shutdown) => {}
                     _ = stop_receiver => {}
                 }
                 drop(tokio::time::timeout(DRAIN_TIMEOUT, shutdown.shutdown()).await);
@@ -130,11 +136,12 @@ impl Gateway {
             // An index query may be waiting for its database.
             runtime.shutdown_background();
         });
-        Ok(Self { address, stop_sender: Some(stop_sender), thread: Some(thread) })
+        let url = format!("{}://{address}", if has_tls { "https" } else { "http" });
+        Ok(Self { url, stop_sender: Some(stop_sender), thread: Some(thread) })
     }
 
     pub fn get_url(&self) -> String {
-        format!("http://{}", self.address)
+        self.url.clone()
     }
 }
 

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use mojave_client::{Client, ClientConfig};
 use mojave_gateway::{
     Authentication, CLIENT_COUNT, DEFAULT_MAX_INDEX_LAG, Gateway, GatewayConfig, MAX_TIMEOUT_MS, Role,
-    TokenFile, TokenSet,
+    TlsFiles, TokenFile, TokenSet,
 };
 use mojave_indexer::{DatabaseLocation, IndexError, IndexReader};
 use mojave_network::LinkEmulation;
@@ -26,8 +26,8 @@ const MAX_CALLS_IN_FLIGHT: usize = 200_000;
 
 /// Serve the HTTP API and the dashboard until Ctrl-C
 ///
-/// The gateway holds no account keys. Off loopback it needs a token, from MOJAVE_GATEWAY_TOKEN or --token-file. It has
-/// no TLS: to expose it, put a reverse proxy in front of it.
+/// The gateway holds no account keys. Off loopback it needs a token, from MOJAVE_GATEWAY_TOKEN or --token-file. It
+/// serves HTTP/1.1 and HTTP/2 on one port, with TLS if it has --tls-certificate.
 #[derive(clap::Args)]
 pub struct Arguments {
     #[command(flatten)]
@@ -57,6 +57,12 @@ pub struct ServerArguments {
     /// still refused, and /metrics counts the calls without one
     #[arg(long)]
     allow_anonymous: bool,
+    /// Serve HTTPS with the PEM certificate chain in this file; a renewal applies at once
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_certificate: Option<PathBuf>,
+    /// The PEM private key of --tls-certificate
+    #[arg(long, value_name = "FILE", requires = "tls_certificate")]
+    tls_key: Option<PathBuf>,
     /// Answer history queries with `unavailable` while the index is further behind the ledger
     #[arg(long, value_name = "SECONDS", default_value_t = DEFAULT_MAX_INDEX_LAG.as_secs(),
         value_parser = clap::value_parser!(u64).range(1..))]
@@ -98,11 +104,15 @@ impl ServerArguments {
             }
             authentication => authentication,
         };
+        let tls_paths = self.tls_certificate.zip(self.tls_key);
+        let mut tls_files =
+            tls_paths.map(|(certificate, key)| TlsFiles::open(certificate, key)).transpose()?;
         let gateway_config = GatewayConfig {
             role,
             listen_address,
             allowed_hosts: self.allowed_host,
             authentication,
+            tls_identity: tls_files.as_ref().map(TlsFiles::get_identity),
             index,
             max_index_lag: Duration::from_secs(self.max_index_lag_s),
             ..GatewayConfig::default()
@@ -112,6 +122,7 @@ impl ServerArguments {
         while !interrupt.is_set() {
             check_health()?;
             token_file.iter_mut().for_each(TokenFile::reload_tokens);
+            tls_files.iter_mut().for_each(TlsFiles::reload_certificate);
             std::thread::sleep(WATCH_INTERVAL);
         }
         Ok(())

@@ -45,14 +45,20 @@ fn other_origins_and_unknown_host_names_are_refused() {
     assert!(fixture.get_path("/").head.contains("frame-ancestors 'none'"));
 }
 
-/// The bug is open: `journal/cross-site-request-without-tls.md`.
 #[test]
-#[should_panic(expected = "the cross-site request is answered")]
 fn cross_site_request_over_plain_http_is_refused() {
     // `fetch(url, { mode: "no-cors", referrerPolicy: "no-referrer" })` has no `Sec-Fetch-Site` without TLS.
-    let headers = ["host: ledger.example", "accept: */*", "user-agent: Mozilla/5.0"];
-    let response = Fixture::start(ClientConfig::default()).send_call("GET /v1/network", &headers, "");
-    assert_ne!(response.status, 200, "the cross-site request is answered");
+    let fixture = Fixture::start(ClientConfig::default());
+    for (host, header, expected_status) in [
+        ("host: ledger.example", "accept: */*", 403),
+        ("host: 192.0.2.1:8640", "accept: */*", 403),
+        ("host: 127.0.0.1:8640", "accept: */*", 200),
+        ("host: ledger.example", "sec-fetch-site: same-origin", 200),
+        ("host: ledger.example", "x-requested-with: fetch", 200),
+    ] {
+        let response = fixture.send_call("GET /v1/network", &[host, header, "user-agent: Mozilla/5.0"], "");
+        assert_eq!(response.status, expected_status, "{host}, {header}");
+    }
 }
 
 #[test]

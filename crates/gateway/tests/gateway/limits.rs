@@ -23,6 +23,7 @@ const CHUNKED_HEAD: &str = "POST /v1/requests HTTP/1.1\r\nhost: localhost\r\ncon
 /// Only the limit under test can close a connection.
 const LIMITS: ConnectionLimits = ConnectionLimits {
     max_connections: 8192,
+    max_multiplexed_calls: 8192,
     max_buffered_bytes: 1 << 20,
     stall_timeout: Duration::from_secs(3600),
 };

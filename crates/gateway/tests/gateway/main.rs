@@ -8,6 +8,7 @@ mod http;
 mod index_lag;
 mod limits;
 mod mock_committee;
+mod multiplexing;
 mod overview;
 mod page_reads;
 mod sdk_versions;

@@ -42,12 +42,6 @@ const RATE_PER_THREAD: f64 = 20_000.0;
 const BOT_RATE_PER_THREAD: f64 = 60_000.0;
 /// An HTTP call costs about twice as much as a direct one.
 const GATEWAY_RATE_PER_THREAD: f64 = 10_000.0;
-/// Of all generators together. A gateway accepts 8,192.
-const MAX_CONNECTIONS_PER_GATEWAY: usize = 8000;
-/// The part of the connections that bots get, if there are any.
-const BOT_CONNECTION_SHARE: f64 = 0.1;
-/// The descriptors that the process needs besides connections.
-const RESERVED_DESCRIPTOR_COUNT: usize = 256;
 /// A thread wakes at most this often, so that one write and one field inversion serve several requests.
 pub const DEFAULT_TURN_INTERVAL: Micros = 4000;
 const START_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -132,15 +126,6 @@ impl SharedLoad {
     }
 }
 
-/// Returns the connections that this process may have to each gateway, beside those of its clients to the validators.
-fn count_gateway_connections(network: &Network, options: &LoadOptions, thread_count: usize) -> f64 {
-    // Besides the threads, the follower, the monitor and the operator connect.
-    let reserved_count = RESERVED_DESCRIPTOR_COUNT + (thread_count + 3) * network.validators().count();
-    let spare_count =
-        host::get_file_limit().saturating_sub(reserved_count) / options.gateways.addresses.len().max(1);
-    (spare_count as f64).min(MAX_CONNECTIONS_PER_GATEWAY as f64 * options.traffic_share)
-}
-
 /// Running generator threads. Dropping it cancels them.
 pub struct Load {
     shared: Arc<SharedLoad>,
@@ -185,9 +170,6 @@ impl Load {
         // The generator bounds its calls itself.
         let config =
             ClientConfig { timeout: CLIENT_TIMEOUT, max_in_flight: usize::MAX, ..Default::default() };
-        let connection_count =
-            count_gateway_connections(network, options, thread_counts[0].1 + thread_counts[1].1);
-        let bot_share = if thread_counts[1].1 > 0 { BOT_CONNECTION_SHARE } else { 0.0 };
         let threads = thread_counts.into_iter().flat_map(|(callers, count)| {
             std::iter::repeat_n((callers, options.traffic_share / count as f64), count)
         });
@@ -198,11 +180,7 @@ impl Load {
             let seed =
                 model.workload.seed ^ ((options.part_index as u64) << 48 | (thread_index as u64 + 1) << 32);
             let (shared, config, cpus) = (load.shared.clone(), config.clone(), options.cpus.clone());
-            let connection_share = if callers == CallerKind::Bots { bot_share } else { 1.0 - bot_share };
-            let max_connections =
-                (connection_count * connection_share * share / options.traffic_share).max(1.0);
-            let create_client =
-                || GatewayClient::new(network.clone(), &options.gateways, max_connections as usize);
+            let create_client = || GatewayClient::new(network.clone(), &options.gateways);
             let gateway = has_gateways.then(create_client).transpose()?;
             let run = move || {
                 host::pin_thread(&cpus)?;

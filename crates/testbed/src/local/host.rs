@@ -59,12 +59,6 @@ pub fn renew_ports(addresses: &[&str]) -> Result<Vec<PortReservation>> {
     Ok(renewed.into_iter().filter_map(|port| port.or_else(|| others.pop())).collect())
 }
 
-pub fn get_file_limit() -> usize {
-    rustix::process::getrlimit(rustix::process::Resource::Nofile)
-        .current
-        .map_or(usize::MAX, |limit| limit as usize)
-}
-
 pub fn get_memory_bytes() -> u64 {
     let info = rustix::system::sysinfo();
     info.totalram * u64::from(info.mem_unit)

@@ -1,74 +1,51 @@
-//! One nonblocking HTTP/1.1 connection, which carries one call at a time.
+//! One HTTP/2 connection, which carries all of a thread's calls to one gateway.
 
-use std::io::{self, Read, Write};
 use std::net::SocketAddr;
 
-use mio::net::TcpStream;
-use mio::{Interest, Registry, Token};
+use anyhow::Result;
+use bytes::Bytes;
+use h2::client::SendRequest;
+use http::Request;
+use tokio::net::TcpStream;
+use tokio::sync::OnceCell;
 
-const MAX_HEADER_COUNT: usize = 32;
+/// Large enough that flow control never delays a block's responses.
+const RECEIVE_WINDOW_BYTES: u32 = 64 << 20;
 
+/// It connects at its first call, and closes once it is dropped.
 pub struct Connection {
-    stream: TcpStream,
-    /// The part of the call that has not been written.
-    output: Vec<u8>,
-    input: Vec<u8>,
-}
-
-/// Returns the body of a complete response.
-fn parse_response(bytes: &[u8]) -> io::Result<Option<&[u8]>> {
-    let mut headers = [httparse::EMPTY_HEADER; MAX_HEADER_COUNT];
-    let mut response = httparse::Response::new(&mut headers);
-    let httparse::Status::Complete(head_size) = response.parse(bytes).map_err(io::Error::other)? else {
-        return Ok(None);
-    };
-    let header = response.headers.iter().find(|header| header.name.eq_ignore_ascii_case("content-length"));
-    let length: usize = (header.and_then(|header| str::from_utf8(header.value).ok()?.parse().ok()))
-        .ok_or_else(|| io::Error::other("the response has no Content-Length"))?;
-    Ok(bytes[head_size..].get(..length))
-}
-
-fn is_blocked(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::WouldBlock | io::ErrorKind::NotConnected)
+    address: SocketAddr,
+    /// `None` if connecting failed.
+    sender: OnceCell<Option<SendRequest<Bytes>>>,
 }
 
 impl Connection {
-    pub fn open(address: SocketAddr, registry: &Registry, token: Token) -> io::Result<Self> {
-        let mut stream = TcpStream::connect(address)?;
+    pub fn new(address: SocketAddr) -> Self {
+        Self { address, sender: OnceCell::new() }
+    }
+
+    async fn connect(&self) -> Result<SendRequest<Bytes>> {
+        let stream = TcpStream::connect(self.address).await?;
         stream.set_nodelay(true)?;
-        registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
-        Ok(Self { stream, output: Vec::new(), input: Vec::new() })
+        let mut builder = h2::client::Builder::new();
+        builder
+            .initial_window_size(RECEIVE_WINDOW_BYTES)
+            .initial_connection_window_size(RECEIVE_WINDOW_BYTES);
+        let (sender, connection) = builder.handshake(stream).await?;
+        tokio::spawn(connection);
+        Ok(sender)
     }
 
-    pub fn send_call(&mut self, call: Vec<u8>) -> io::Result<()> {
-        self.output = call;
-        self.flush()
-    }
-
-    pub fn flush(&mut self) -> io::Result<()> {
-        while !self.output.is_empty() {
-            match self.stream.write(&self.output) {
-                Ok(count) => drop(self.output.drain(..count)),
-                Err(error) if is_blocked(&error) => break,
-                Err(error) => return Err(error),
-            }
+    /// Returns the body of the response, unless the connection or the stream failed.
+    pub async fn send_call(&self, head: Request<()>, body: Bytes) -> Option<Vec<u8>> {
+        let sender = self.sender.get_or_init(|| async { self.connect().await.ok() }).await.clone()?;
+        let (response, mut stream) = sender.ready().await.ok()?.send_request(head, false).ok()?;
+        stream.send_data(body, true).ok()?;
+        let (mut response, mut bytes) = (response.await.ok()?.into_body(), Vec::new());
+        while let Some(data) = response.data().await.transpose().ok()? {
+            response.flow_control().release_capacity(data.len()).ok()?;
+            bytes.extend_from_slice(&data);
         }
-        Ok(())
-    }
-
-    /// Reads what has arrived through `buffer`, and returns the body once the response is complete.
-    pub fn receive_body(&mut self, buffer: &mut [u8]) -> io::Result<Option<Vec<u8>>> {
-        loop {
-            match self.stream.read(buffer) {
-                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
-                Ok(count) => self.input.extend_from_slice(&buffer[..count]),
-                Err(error) if is_blocked(&error) => return Ok(None),
-                Err(error) => return Err(error),
-            }
-            if let Some(body) = parse_response(&self.input)?.map(<[u8]>::to_vec) {
-                self.input = Vec::new();
-                return Ok(Some(body));
-            }
-        }
+        Some(bytes)
     }
 }

@@ -1,4 +1,4 @@
-//! Submits requests through gateways, as a backend does: one HTTP call each, resent to any gateway until it is final.
+//! Submits requests through gateways, as a backend does: one HTTP/2 call each, resent to any gateway until it is final.
 
 mod connection;
 mod pool;
@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use mojave_checker::RequestTag;
 use mojave_client::ClientCounters;
 use mojave_types::{Micros, Network, OutcomeProof, SignedRequest, encode};
@@ -17,16 +18,14 @@ pub use self::pool::GatewayEndpoints;
 use self::verification::{ResponseVerifier, Verdict};
 use super::CLIENT_TIMEOUT;
 
-/// A gateway answers within its default `timeout_ms` of 10 s, so a connection that is silent for this long has failed.
-const RESPONSE_TIMEOUT: Micros = 12_000_000;
 const MAX_BATCH_SIZE: usize = 1000;
-/// A batch occupies a connection until it times out, so untracked requests are collected for this long.
+/// Untracked requests are collected for this long.
 const BATCH_INTERVAL: Micros = 20_000;
 /// The `timeout_ms` of a batch whose results nobody reads. Its requests stay in the gateway.
 const BATCH_TIMEOUT_MS: u64 = 1000;
 
 struct Submission<T> {
-    body: String,
+    body: Bytes,
     tag: RequestTag,
     started_at: Micros,
     /// Why the last attempt failed.
@@ -47,7 +46,7 @@ pub struct GatewayClient<T> {
     /// A call without a submission is sent once, and its response is ignored. The time is that of the first attempt.
     pool: ConnectionPool<Option<(Submission<T>, Micros)>>,
     verifier: ResponseVerifier,
-    /// The submissions that wait for a connection.
+    /// The submissions that wait for a gateway.
     waiting: VecDeque<(Submission<T>, Option<Micros>)>,
     /// Keyed by the time to resend and a unique number.
     delayed: BTreeMap<(Micros, u64), (Submission<T>, Micros)>,
@@ -55,19 +54,15 @@ pub struct GatewayClient<T> {
     untracked: Vec<String>,
     batched_at: Micros,
     pub submission_count: usize,
-    /// The untracked requests that were dropped for lack of a connection.
+    /// The untracked requests that were dropped for lack of a gateway.
     pub dropped_count: u64,
     pub counters: ClientCounters,
 }
 
 impl<T> GatewayClient<T> {
-    pub fn new(
-        network: Arc<Network>,
-        endpoints: &GatewayEndpoints,
-        max_connections_per_gateway: usize,
-    ) -> io::Result<Self> {
+    pub fn new(network: Arc<Network>, endpoints: &GatewayEndpoints) -> io::Result<Self> {
         Ok(Self {
-            pool: ConnectionPool::new(endpoints, max_connections_per_gateway)?,
+            pool: ConnectionPool::new(endpoints)?,
             verifier: ResponseVerifier::new(network),
             waiting: VecDeque::new(),
             delayed: BTreeMap::new(),
@@ -80,7 +75,7 @@ impl<T> GatewayClient<T> {
     }
 
     pub fn submit(&mut self, request: &SignedRequest, tag: RequestTag, payload: T, now: Micros) {
-        let body = format!(r#"{{"request":"{}"}}"#, const_hex::encode(encode(request)));
+        let body = format!(r#"{{"request":"{}"}}"#, const_hex::encode(encode(request))).into();
         self.submission_count += 1;
         self.waiting.push_back((Submission { body, tag, started_at: now, last_error: None, payload }, None));
     }
@@ -91,10 +86,9 @@ impl<T> GatewayClient<T> {
     }
 
     /// Sends what is due, and returns the submissions that have ended. It does not wait.
-    pub fn poll(&mut self, now: Micros) -> io::Result<Vec<Completion<T>>> {
+    pub fn poll(&mut self, now: Micros) -> Vec<Completion<T>> {
         let mut completions = Vec::new();
-        self.pool.poll(now)?;
-        for (call, body) in std::mem::take(&mut self.pool.ended) {
+        for (call, body) in self.pool.poll(now) {
             if let Some((submission, sent_at)) = call {
                 completions.extend(self.handle_response(submission, sent_at, body, now));
             }
@@ -111,7 +105,7 @@ impl<T> GatewayClient<T> {
             if now - submission.started_at > CLIENT_TIMEOUT {
                 let reason = format!(
                     "timeout after {}",
-                    submission.last_error.as_deref().unwrap_or("no free connection")
+                    submission.last_error.as_deref().unwrap_or("no available gateway")
                 );
                 completions.push(complete(submission, sent_at.unwrap_or(now), Err(reason)));
                 continue;
@@ -121,10 +115,11 @@ impl<T> GatewayClient<T> {
                 break;
             };
             let (body, call) = (submission.body.clone(), Some((submission, sent_at.unwrap_or(now))));
-            self.pool.post(gateway_index, ("/v1/requests", &body), call, now, now + RESPONSE_TIMEOUT);
+            self.pool.post(gateway_index, "/v1/requests", body, call);
         }
+        self.pool.flush();
         self.submission_count -= completions.len();
-        Ok(completions)
+        completions
     }
 
     fn send_untracked(&mut self, now: Micros) {
@@ -135,7 +130,7 @@ impl<T> GatewayClient<T> {
             };
             let body =
                 format!(r#"{{"requests":["{}"],"timeout_ms":{BATCH_TIMEOUT_MS}}}"#, batch.join(r#"",""#));
-            self.pool.post(gateway_index, ("/v1/batches", &body), None, now, now + RESPONSE_TIMEOUT);
+            self.pool.post(gateway_index, "/v1/batches", body.into(), None);
         }
     }
 

@@ -2,19 +2,23 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
-use mio::{Events, Poll, Token};
+use bytes::Bytes;
+use http::uri::{Authority, Scheme};
+use http::{HeaderMap, HeaderValue, Method, Request, Uri, header};
 use mojave_types::Micros;
-use slab::Slab;
+use tokio::runtime::Runtime;
 
 use super::connection::Connection;
 
 /// After a failure, a gateway gets no call for this long.
 const FAILURE_BACKOFF: Micros = 250_000;
-const SWEEP_INTERVAL: Micros = 1_000_000;
-const EVENT_CAPACITY: usize = 4096;
-const READ_BUFFER_BYTES: usize = 64 << 10;
+/// A gateway answers within its default `timeout_ms` of 10 s, so a call without a response for this long has failed.
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(12);
+/// A gateway's limit for one connection.
+const MAX_CALLS_PER_GATEWAY: usize = 16_384;
 
 /// Where the gateways are.
 #[derive(Clone)]
@@ -33,59 +37,52 @@ impl GatewayEndpoints {
 
 struct Gateway {
     address: SocketAddr,
-    /// The headers that all calls share.
-    headers: String,
-    /// Keys of `ConnectionPool::slots`.
-    idle_keys: Vec<usize>,
-    open_count: usize,
+    authority: Authority,
+    connection: Arc<Connection>,
+    call_count: usize,
     avoided_until: Micros,
 }
 
-struct Slot<T> {
-    connection: Connection,
-    gateway_index: usize,
-    /// The call in progress, and when the connection is given up.
-    call: Option<(T, Micros)>,
-}
+/// A key of `ConnectionPool::calls`, the call's connection, and the body of its response unless it failed.
+type Response = (usize, Arc<Connection>, Option<Vec<u8>>);
 
 /// `T` is the caller's state of one call.
 pub struct ConnectionPool<T> {
-    poll: Poll,
-    events: Events,
-    read_buffer: Vec<u8>,
+    /// It runs only inside [`Self::flush`], on the caller's thread.
+    runtime: Runtime,
+    /// The headers that all calls share.
+    headers: HeaderMap,
     gateways: Vec<Gateway>,
-    max_count_per_gateway: usize,
-    slots: Slab<Slot<T>>,
+    /// Each call in progress, and the index of its gateway.
+    calls: slab::Slab<(T, usize)>,
     next_gateway_index: usize,
-    swept_at: Micros,
-    /// Each ended call, and the body of its response unless the connection failed.
-    pub ended: Vec<(T, Option<Vec<u8>>)>,
+    responses: (mpsc::Sender<Response>, mpsc::Receiver<Response>),
 }
 
 impl<T> ConnectionPool<T> {
-    pub fn new(endpoints: &GatewayEndpoints, max_count_per_gateway: usize) -> io::Result<Self> {
-        let authorization =
-            endpoints.token.as_ref().map(|token| format!("Authorization: Bearer {token}\r\n"));
-        let create_gateway = |address: &SocketAddr| Gateway {
-            address: *address,
-            headers: format!(
-                "Host: {address}\r\nContent-Type: application/json\r\n{}",
-                authorization.as_deref().unwrap_or_default()
-            ),
-            idle_keys: Vec::new(),
-            open_count: 0,
-            avoided_until: 0,
+    pub fn new(endpoints: &GatewayEndpoints) -> io::Result<Self> {
+        let mut headers = HeaderMap::new();
+        headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        if let Some(token) = &endpoints.token {
+            headers
+                .insert(header::AUTHORIZATION, format!("Bearer {token}").parse().map_err(io::Error::other)?);
+        }
+        let create_gateway = |&address: &SocketAddr| {
+            let authority = address.to_string().parse().map_err(io::Error::other)?;
+            let connection = Arc::new(Connection::new(address));
+            Ok(Gateway { address, authority, connection, call_count: 0, avoided_until: 0 })
         };
         Ok(Self {
-            poll: Poll::new()?,
-            events: Events::with_capacity(EVENT_CAPACITY),
-            read_buffer: vec![0; READ_BUFFER_BYTES],
-            gateways: endpoints.addresses.iter().map(create_gateway).collect(),
-            max_count_per_gateway,
-            slots: Slab::new(),
+            // With this interval, a yield returns only after every ready task has run.
+            runtime: tokio::runtime::Builder::new_current_thread()
+                .event_interval(u32::MAX)
+                .enable_all()
+                .build()?,
+            headers,
+            gateways: endpoints.addresses.iter().map(create_gateway).collect::<io::Result<_>>()?,
+            calls: slab::Slab::new(),
             next_gateway_index: 0,
-            swept_at: 0,
-            ended: Vec::new(),
+            responses: mpsc::channel(),
         })
     }
 
@@ -94,97 +91,50 @@ impl<T> ConnectionPool<T> {
         let count = self.gateways.len();
         let index = (0..count).map(|offset| (self.next_gateway_index + offset) % count).find(|index| {
             let gateway = &self.gateways[*index];
-            gateway.avoided_until <= now
-                && (!gateway.idle_keys.is_empty() || gateway.open_count < self.max_count_per_gateway)
+            gateway.avoided_until <= now && gateway.call_count < MAX_CALLS_PER_GATEWAY
         })?;
         self.next_gateway_index = index + 1;
         Some(index)
     }
 
-    /// Posts `body` to `path`. The call ends by `deadline`, give or take a second.
-    pub fn post(
-        &mut self,
-        gateway_index: usize,
-        (path, body): (&str, &str),
-        call: T,
-        now: Micros,
-        deadline: Micros,
-    ) {
+    /// Posts `body` to `path` at the next [`Self::flush`].
+    pub fn post(&mut self, gateway_index: usize, path: &'static str, body: Bytes, call: T) {
         let gateway = &mut self.gateways[gateway_index];
-        let message = format!(
-            "POST {path} HTTP/1.1\r\n{}Content-Length: {}\r\n\r\n{body}",
-            gateway.headers,
-            body.len()
-        );
-        let key = match gateway.idle_keys.pop() {
-            Some(key) => key,
-            None => {
-                match Connection::open(gateway.address, self.poll.registry(), Token(self.slots.vacant_key()))
-                {
-                    Ok(connection) => {
-                        gateway.open_count += 1;
-                        self.slots.insert(Slot { connection, gateway_index, call: None })
-                    }
-                    Err(_) => {
-                        gateway.avoided_until = now + FAILURE_BACKOFF;
-                        return self.ended.push((call, None));
-                    }
-                }
-            }
-        };
-        self.slots[key].call = Some((call, deadline));
-        if self.slots[key].connection.send_call(message.into_bytes()).is_err() {
-            self.close_connection(key, now);
-        }
+        gateway.call_count += 1;
+        let uri =
+            Uri::builder().scheme(Scheme::HTTP).authority(gateway.authority.clone()).path_and_query(path);
+        let mut head = Request::new(());
+        *head.method_mut() = Method::POST;
+        *head.uri_mut() = uri.build().expect("path is a constant");
+        *head.headers_mut() = self.headers.clone();
+        let key = self.calls.insert((call, gateway_index));
+        let (connection, responses) = (gateway.connection.clone(), self.responses.0.clone());
+        self.runtime.spawn(async move {
+            let body = tokio::time::timeout(RESPONSE_TIMEOUT, connection.send_call(head, body)).await;
+            drop(responses.send((key, connection, body.ok().flatten())));
+        });
     }
 
-    fn close_connection(&mut self, key: usize, now: Micros) {
-        let slot = self.slots.remove(key);
-        let gateway = &mut self.gateways[slot.gateway_index];
-        gateway.open_count -= 1;
-        match slot.call {
-            Some((call, _)) => {
+    /// Runs the ready tasks, and then polls the sockets without waiting.
+    pub fn flush(&self) {
+        self.runtime.block_on(tokio::task::yield_now());
+    }
+
+    /// Returns each ended call, and the body of its response unless it failed. It does not wait.
+    pub fn poll(&mut self, now: Micros) -> Vec<(T, Option<Vec<u8>>)> {
+        // The second one runs the tasks that the sockets have woken.
+        self.flush();
+        self.flush();
+        let end_call = |(key, connection, body): Response| {
+            let (call, gateway_index) = self.calls.remove(key);
+            let gateway = &mut self.gateways[gateway_index];
+            gateway.call_count -= 1;
+            if body.is_none() && Arc::ptr_eq(&connection, &gateway.connection) {
+                gateway.connection = Arc::new(Connection::new(gateway.address));
                 gateway.avoided_until = now + FAILURE_BACKOFF;
-                self.ended.push((call, None));
             }
-            None => gateway.idle_keys.retain(|idle_key| *idle_key != key),
-        }
-    }
-
-    fn serve_connection(&mut self, key: usize, is_readable: bool) -> io::Result<()> {
-        let Some(slot) = self.slots.get_mut(key) else { return Ok(()) };
-        slot.connection.flush()?;
-        if is_readable && let Some(body) = slot.connection.receive_body(&mut self.read_buffer)? {
-            let (call, _) = slot.call.take().ok_or(io::ErrorKind::InvalidData)?;
-            self.gateways[slot.gateway_index].idle_keys.push(key);
-            self.ended.push((call, Some(body)));
-        }
-        Ok(())
-    }
-
-    /// Serves the connections that are ready, without waiting.
-    pub fn poll(&mut self, now: Micros) -> io::Result<()> {
-        match self.poll.poll(&mut self.events, Some(Duration::ZERO)) {
-            Err(error) if error.kind() == io::ErrorKind::Interrupted => return Ok(()),
-            result => result?,
-        }
-        let ready: Vec<_> = self
-            .events
-            .iter()
-            .map(|event| (event.token().0, event.is_readable() || event.is_error()))
-            .collect();
-        for (key, is_readable) in ready {
-            if self.serve_connection(key, is_readable).is_err() {
-                self.close_connection(key, now);
-            }
-        }
-        if now - self.swept_at >= SWEEP_INTERVAL {
-            self.swept_at = now;
-            let is_overdue = |slot: &Slot<T>| slot.call.as_ref().is_some_and(|(_, deadline)| *deadline < now);
-            let overdue: Vec<usize> =
-                self.slots.iter().filter(|(_, slot)| is_overdue(slot)).map(|(key, _)| key).collect();
-            overdue.into_iter().for_each(|key| self.close_connection(key, now));
-        }
-        Ok(())
+            (call, body)
+        };
+        self.responses.1.try_iter().map(end_call).collect()
     }
 }

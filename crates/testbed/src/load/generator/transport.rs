@@ -51,7 +51,7 @@ impl Generator<'_> {
 
     pub(super) fn poll_gateways(&mut self) -> Result<()> {
         let Some(gateway) = &mut self.gateway else { return Ok(()) };
-        let completions = gateway.poll(self.now)?;
+        let completions = gateway.poll(self.now);
         // An outcome's time must not be before its response was read.
         self.read_clocks();
         completions.into_iter().for_each(|completion| self.handle_completion(completion));

@@ -1,0 +1,116 @@
+//! HTTP/2 callers, whose calls share a connection.
+
+use std::io::Read;
+use std::time::Duration;
+
+use axum::body::Bytes;
+use axum::http::Request;
+use futures_util::future::join_all;
+use h2::client::SendRequest;
+use mojave_client::ClientConfig;
+use mojave_gateway::{ConnectionLimits, GatewayConfig};
+use serde_json::json;
+use tokio::task::JoinHandle;
+
+use crate::fixture::Fixture;
+use crate::limits::{assert_write_is_admitted, open_stream};
+
+const STREAM_TYPE: &str = "application/x-ndjson";
+
+fn start_gateway(limits: ConnectionLimits) -> Fixture {
+    let client_config = ClientConfig { timeout: 600_000_000, ..Default::default() };
+    Fixture::try_start(client_config, GatewayConfig { limits, ..Default::default() }).unwrap()
+}
+
+/// Runs `test` with one connection, and the task that ends when it closes.
+fn run_with_connection(fixture: &Fixture, test: impl AsyncFnOnce(SendRequest<Bytes>, JoinHandle<()>)) {
+    let stream = fixture.connect_stream();
+    stream.set_nonblocking(true).unwrap();
+    tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+        let (sender, connection) =
+            h2::client::handshake(tokio::net::TcpStream::from_std(stream).unwrap()).await.unwrap();
+        let task = tokio::spawn(async { drop(connection.await) });
+        tokio::time::timeout(Duration::from_secs(120), test(sender, task)).await.unwrap();
+    });
+}
+
+/// Sends a GET, or a POST that accepts a stream if there is a `body`. Returns the status and the response's body.
+async fn send_call(sender: &SendRequest<Bytes>, url: &str, body: Option<String>) -> (u16, h2::RecvStream) {
+    let head = if body.is_some() { Request::post(url) } else { Request::get(url) };
+    let head = head.header("content-type", "application/json").header("accept", STREAM_TYPE);
+    let mut sender = sender.clone().ready().await.unwrap();
+    let (response, mut stream) = sender.send_request(head.body(()).unwrap(), body.is_none()).unwrap();
+    body.into_iter().for_each(|body| stream.send_data(body.into(), true).unwrap());
+    let response = response.await.unwrap();
+    (response.status().as_u16(), response.into_body())
+}
+
+/// The validators are silent, so the call stays in progress.
+async fn start_waiting_call(fixture: &Fixture, sender: &SendRequest<Bytes>) -> h2::RecvStream {
+    let body = json!({"requests": [fixture.sign_request()], "timeout_ms": 600_000}).to_string();
+    let (status, stream) = send_call(sender, "http://localhost/v1/batches", Some(body)).await;
+    assert_eq!(status, 200);
+    stream
+}
+
+#[test]
+fn calls_beyond_the_connection_limit_share_one_connection() {
+    let fixture = start_gateway(ConnectionLimits { max_connections: 2, ..Default::default() });
+    let url = format!("http://localhost/v1/accounts/{}?timeout_ms=1000", fixture.network.genesis.registrar);
+    run_with_connection(&fixture, async |sender, _| {
+        let responses = join_all((0..1000).map(|_| async { send_call(&sender, &url, None).await.0 })).await;
+        assert_eq!(responses, [504; 1000]);
+    });
+}
+
+#[test]
+fn authority_is_checked_like_the_host_header() {
+    run_with_connection(&start_gateway(ConnectionLimits::default()), async |sender, _| {
+        assert_eq!(send_call(&sender, "http://localhost/v1/network", None).await.0, 200);
+        assert_eq!(send_call(&sender, "http://other.example/v1/network", None).await.0, 403);
+    });
+}
+
+#[test]
+fn evicted_stream_is_reset_and_its_connection_stays_open() {
+    let fixture = start_gateway(ConnectionLimits { max_multiplexed_calls: 2, ..Default::default() });
+    run_with_connection(&fixture, async |sender, _| {
+        let mut oldest = start_waiting_call(&fixture, &sender).await;
+        let _newer =
+            [start_waiting_call(&fixture, &sender).await, start_waiting_call(&fixture, &sender).await];
+        assert!(oldest.data().await.unwrap().unwrap_err().is_reset());
+        assert_eq!(send_call(&sender, "http://localhost/health", None).await.0, 200);
+    });
+}
+
+#[test]
+fn connection_stalls_only_without_a_call_in_progress() {
+    let stall_timeout = Duration::from_secs(2);
+    let fixture = start_gateway(ConnectionLimits { stall_timeout, ..Default::default() });
+    let mut silent_stream = open_stream(&fixture, "PRI * HT");
+    run_with_connection(&fixture, async |sender, connection| {
+        let url =
+            format!("http://localhost/v1/accounts/{}?timeout_ms=5000", fixture.network.genesis.registrar);
+        let (waiting, brief) =
+            tokio::join!(send_call(&sender, &url, None), send_call(&sender, "http://localhost/health", None));
+        assert_eq!((waiting.0, brief.0), (504, 200));
+        connection.await.unwrap();
+    });
+    assert_eq!(silent_stream.read(&mut [0]).unwrap(), 0);
+}
+
+#[test]
+fn streams_without_bodies_count_as_buffered_bytes() {
+    let stall_timeout = Duration::from_secs(3600);
+    let fixture =
+        start_gateway(ConnectionLimits { max_buffered_bytes: 1 << 20, stall_timeout, ..Default::default() });
+    for host in ["localhost", "other.example"] {
+        run_with_connection(&fixture, async |sender, connection| {
+            let head = Request::post(format!("http://{host}/v1/requests")).body(()).unwrap();
+            let _streams: Vec<_> =
+                (0..2000).map(|_| sender.clone().send_request(head.clone(), false)).collect();
+            connection.await.unwrap();
+        });
+    }
+    assert_write_is_admitted(&fixture);
+}
