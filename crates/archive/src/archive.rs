@@ -72,6 +72,13 @@ impl Archive {
         self
     }
 
+    /// Ignores the restores that genesis lacks, and their blocks. It serves a process that learns the current generation from
+    /// validators, so that a drill that writes to the same archive cannot stop it.
+    pub fn without_later_restores(mut self) -> Self {
+        self.objects.ignores_later_restores = true;
+        self
+    }
+
     /// Makes [`Self::read_verified_blocks`] and [`Self::find_last_height`] continue with the blocks that only f+1 validators
     /// have signed. Those may not be final while a committee runs, so it serves only a restore. `start_headers` are those
     /// from which it replays, indexed by shard.

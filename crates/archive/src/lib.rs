@@ -8,6 +8,7 @@ mod directory_listing;
 mod location;
 mod objects;
 mod restores;
+mod revocations;
 mod s3;
 mod scrubbing;
 mod segments;

@@ -72,6 +72,8 @@ pub(crate) struct Objects {
     pub network: Arc<Network>,
     /// How often an operation that has failed is repeated.
     pub max_retry_count: u32,
+    /// See `Archive::without_later_restores`.
+    pub ignores_later_restores: bool,
     store: Box<dyn ObjectStore>,
     /// The directory of the network's objects, unless they are in a bucket.
     local_directory: Option<PathBuf>,
@@ -106,7 +108,7 @@ impl Objects {
             ArchiveLocation::S3 { .. } => None,
         };
         let assumed_bytes_per_s = MAX_ASSUMED_BYTES_PER_S.into();
-        Ok(Self { network, max_retry_count: 0, store, local_directory, runtime, assumed_bytes_per_s })
+        Ok(Self { network, max_retry_count: 0, ignores_later_restores: false, store, local_directory, runtime, assumed_bytes_per_s })
     }
 
     fn run_with_retries<T>(&self, run_attempt: impl Fn() -> Result<T>) -> Result<T> {

@@ -73,6 +73,9 @@ impl Archive {
     pub fn read_restores(&self) -> Result<Vec<Restore>> {
         let (own, mut newest) = (&self.objects.network.genesis.restores, None::<Vec<Restore>>);
         for name in self.list_restore_names()? {
+            if name.0 > own.len() && self.objects.ignores_later_restores {
+                continue;
+            }
             let list = match self.read_restore_list(name) {
                 // Genesis has what the object had.
                 result if name.0 <= own.len() => ignore_damage(result)?,
@@ -81,6 +84,10 @@ impl Archive {
             };
             let Some(list) = list else { continue };
             let agrees = |other: &Vec<Restore>| other.iter().zip(&list).all(|(left, right)| left == right);
+            // A later restore has skipped the number of this one.
+            if [own].into_iter().chain(&newest).any(|other| other.len() > list.len() && !agrees(other)) {
+                continue;
+            }
             ensure!(
                 agrees(own) && newest.iter().all(agrees),
                 "{} records another restore than genesis.json or a later object does",

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey, AwsCredential, Checksum};
 use object_store::{ClientConfigKey, CredentialProvider, RetryConfig};
 
 /// Callers retry too.
@@ -62,6 +62,8 @@ pub(crate) fn build_client(bucket: &str, variables: &BTreeMap<String, String>) -
     // The library's timeout of 30 s ignores a request's size, so `Objects` applies its own.
     let mut builder = AmazonS3Builder::new()
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1day")
+        // A bucket with Object Lock refuses a write without a checksum.
+        .with_checksum_algorithm(Checksum::SHA256)
         .with_retry(retry);
     for (name, value) in variables.iter().filter(|(name, _)| name.starts_with("AWS_")) {
         if let Ok(key) = name.to_ascii_lowercase().parse() {

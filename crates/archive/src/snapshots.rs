@@ -192,7 +192,8 @@ impl Archive {
     }
 
     fn is_snapshot_discarded(&self, snapshot: &Snapshot) -> bool {
-        snapshot.headers.iter().any(|header| self.objects.network.is_discarded(header))
+        let network = &self.objects.network;
+        snapshot.headers.iter().any(|header| network.is_discarded(header) || header.epoch.get_generation() > network.get_generation())
     }
 
     /// Like [`Self::find_newest_snapshot`], but skips a snapshot with any of `lost_parts`.

@@ -28,7 +28,15 @@ pub use self::snapshots::{ReplayStart, SnapshotReport, SnapshotSource, store_sna
 pub use self::stop_cause::REPLAY_DEFECT;
 use self::survivors::Survivors;
 
+/// What to do with a restore that the archive records and genesis lacks. Only the operator can tell a drill from a real one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ArchivedRestores {
+    Adopt,
+    Ignore,
+}
+
 pub struct RestoreOptions {
+    pub archived_restores: Option<ArchivedRestores>,
     pub directory: HostDirectory,
     pub archive: ArchiveLocation,
     /// The key whose snapshots are trusted. Without one, the replay starts at genesis.
@@ -44,18 +52,32 @@ fn replace_restores(network: &Network, restores: Vec<Restore>) -> Result<Arc<Net
     Ok(Arc::new(Network::new(Genesis { restores, ..network.genesis.clone() })?))
 }
 
+/// `network` must be the result of `find_lost_network`, or a part of it.
+fn open_archive(location: &ArchiveLocation, network: &Arc<Network>) -> Result<Archive> {
+    Ok(Archive::open(location, network.clone())?.with_retries().without_later_restores())
+}
+
 /// Returns the network whose blocks are to be replayed. If another host or an interrupted run has begun a restore, and no
 /// validator has started from it, it also returns that one.
 fn find_lost_network(
     location: &ArchiveLocation,
     own: Arc<Network>,
+    choice: Option<ArchivedRestores>,
 ) -> Result<(Arc<Network>, Option<Restore>)> {
-    let recorded = Archive::open(location, own.clone())?.read_restores();
+    let recorded = match choice {
+        Some(ArchivedRestores::Ignore) => Archive::open(location, own.clone())?.without_later_restores().read_restores(),
+        _ => Archive::open(location, own.clone())?.read_restores(),
+    };
     let recorded = recorded.with_context(|| format!("the archive {location} is not readable"))?;
     let recorded_count = recorded.len();
+    ensure!(
+        recorded_count <= own.get_generation() || choice.is_some(),
+        "the archive records restore {recorded_count}, which genesis.json lacks. If this network has run since that restore, use \
+         its genesis.json or pass --archived-restores adopt. If it was a drill, pass --archived-restores ignore"
+    );
     let mut restores = std::cmp::max_by_key(recorded, own.genesis.restores.clone(), Vec::len);
     let network = replace_restores(&own, restores.clone())?;
-    let archive = Archive::open(location, network.clone())?;
+    let archive = Archive::open(location, network.clone())?.without_later_restores();
     archive.probe_reading()?;
     let Some(last) = restores.pop() else { return Ok((network, None)) };
     let generation = network.get_generation();
@@ -102,12 +124,12 @@ fn find_archived_network(archive: &Archive, lost: &Network, replay: &Replay) -> 
 
 /// Replays the archive up to its last consistent cut, and installs that state unless it discards too many blocks.
 pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -> Result<Report> {
-    let RestoreOptions { directory, archive: location, snapshot_signer, max_discarded_block_count } = options;
+    let RestoreOptions { directory, archive: location, snapshot_signer, max_discarded_block_count, archived_restores } = options;
     let validators = directory.list_validators()?;
     let own = mojave_node::load_network(directory.get_genesis_path())?;
     survivors::require_stopped_network(&own)?;
-    let (lost, begun) = find_lost_network(location, own)?;
-    let archive = Archive::open(location, lost.clone())?.with_retries();
+    let (lost, begun) = find_lost_network(location, own, *archived_restores)?;
+    let archive = open_archive(location, &lost)?;
     let generation = find_unused_generation(&archive, &lost)?;
     let extend_restores =
         |restore| replace_restores(&lost, append_restore(&lost.genesis.restores, restore, generation));
@@ -142,7 +164,7 @@ pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -
 
     let archived = find_archived_network(&archive, &lost, replay)?;
     let archive =
-        Archive::open(location, archived.clone())?.with_retries().with_uncertified_blocks(&start_headers)?;
+        open_archive(location, &archived)?.with_uncertified_blocks(&start_headers)?;
     let archive = (&archive, archived.get_generation());
     let mut report = report::build_report(directory, archive, &network, (replay, start), &survivors)?;
     if report.discarded_block_count <= *max_discarded_block_count {

@@ -200,7 +200,7 @@ pub fn run_archiver(
     status: &ServiceStatus,
     should_stop: impl Fn() -> bool,
 ) -> Result<()> {
-    let (network, archive) = (archive.objects.network.clone(), Arc::new(archive));
+    let (network, archive) = (archive.objects.network.clone(), Arc::new(archive.without_later_restores()));
     authenticate_archiver(&network, &credential)?
         .check_validity(&Default::default(), read_wall_clock() / 1000)?;
     archive.probe_writing()?;

@@ -8,7 +8,7 @@ use mojave_archive::ArchiveLocation;
 use mojave_crypto::PublicKey;
 use mojave_node::deployment::HostDirectory;
 use mojave_restore::{
-    ProgressSink, REPLAY_DEFECT, ReplayStart, Report, RestoreOptions, ShardReport, restore_host,
+    ArchivedRestores, ProgressSink, REPLAY_DEFECT, ReplayStart, Report, RestoreOptions, ShardReport, restore_host,
 };
 use mojave_testbed::Progress;
 
@@ -34,6 +34,9 @@ pub struct Arguments {
     /// Restore even if this many blocks in the archive or on this host are discarded, with their payments
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     max_discarded_blocks: u64,
+    /// What to do with a restore that the archive records and genesis.json lacks: adopt a real one, or ignore a drill
+    #[arg(long, value_name = "ACTION", value_parser = ["adopt", "ignore"])]
+    archived_restores: Option<String>,
     /// Print the result as JSON
     #[arg(long)]
     json: bool,
@@ -139,6 +142,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let options = RestoreOptions {
         archive: choose_location(arguments.archive, &arguments.directory)?,
         directory: HostDirectory(arguments.directory),
+        archived_restores: arguments.archived_restores.map(|action| if action == "adopt" { ArchivedRestores::Adopt } else { ArchivedRestores::Ignore }),
         snapshot_signer: arguments.snapshot_signer,
         max_discarded_block_count: arguments.max_discarded_blocks,
     };

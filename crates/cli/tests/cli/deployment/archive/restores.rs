@@ -2,6 +2,7 @@
 
 mod archive_errors;
 mod data_directories;
+mod foreign_objects;
 mod generations;
 mod late_archive;
 mod returned_payouts;
@@ -184,7 +185,7 @@ fn network_without_any_disk_is_restored_twice_and_pays_each_resent_request_once(
             fixture.delete_data(host, "");
             fs::write(fixture.get_path(&format!("h{host}/genesis.json")), &original_genesis).unwrap();
         }
-        let report = fixture.restore_hosts(1..=3, "--max-discarded-blocks 100000");
+        let report = fixture.restore_hosts(1..=3, "--max-discarded-blocks 100000 --archived-restores adopt");
         assert_eq!(report["generation"], generation);
         // The last host starts with an empty disk, and downloads the state.
         fs::copy(fixture.get_path("h1/genesis.json"), fixture.get_path("h4/genesis.json")).unwrap();

@@ -6,33 +6,33 @@ use mojave_types::{Certificate, Restore};
 use super::*;
 
 impl Fixture {
-    fn stop_network(&mut self) {
+    pub(super) fn stop_network(&mut self) {
         self.hosts.drain(..).for_each(HostProcess::stop_gracefully);
         self.archiver = None;
     }
 
-    fn reconnect_client(&mut self) {
+    pub(super) fn reconnect_client(&mut self) {
         let network = mojave_node::load_network(self.get_path("h1/genesis.json")).unwrap();
         self.client = Client::connect(network, ClientConfig::default(), None).unwrap();
     }
 
     /// Returns the certificate of a transfer within shard 0, which it does not add to `requests`.
-    fn settle_lost_transfer(&self) -> Certificate {
+    pub(super) fn settle_lost_transfer(&self) -> Certificate {
         let outcome = self.client.submit(self.sign_transfer(0, 2, 500)).wait().unwrap();
         assert_eq!(outcome.status(), Status::Settled);
         outcome.to_proof().certificate
     }
 
-    fn assert_discarded(&self, certificate: &Certificate) {
+    pub(super) fn assert_discarded(&self, certificate: &Certificate) {
         assert_eq!(certificate.verify(self.client.network(), &mut rand::rng()), Err(ProofError::Discarded));
     }
 
-    fn run_script(&self, script: &str) {
+    pub(super) fn run_script(&self, script: &str) {
         assert!(self.start_script("script", script).child.wait().unwrap().success(), "{script}");
     }
 
     /// Returns the fixture of a stopped network whose archive has all its blocks.
-    fn create_stopped() -> Self {
+    pub(super) fn create_stopped() -> Self {
         let mut fixture = Self::create_with_wallets();
         fixture.settle_transfer(0, 1);
         fixture.wait_until_archived();
