@@ -39,6 +39,10 @@ const FIRST_RETRY_DELAY: Duration = Duration::from_millis(500);
 #[error("{0} is damaged, or was not written by an archiver of this network")]
 pub(crate) struct DamagedObject(pub String);
 
+#[derive(Debug, thiserror::Error)]
+#[error("it is in an offline storage class, such as Glacier; restore it in the store first")]
+pub(crate) struct OfflineObject;
+
 /// Treats a damaged object like a missing one.
 pub(crate) fn ignore_damage<T>(result: Result<Option<T>>) -> Result<Option<T>> {
     match result {
@@ -60,6 +64,9 @@ fn convert_directory(path: &std::path::Path) -> Result<Path> {
 }
 
 fn explain_error(error: Error) -> anyhow::Error {
+    if error.to_string().contains("InvalidObjectState") {
+        return OfflineObject.into();
+    }
     // A listing reports every status as a generic error.
     let is_refusal = matches!(error, Error::PermissionDenied { .. } | Error::Unauthenticated { .. })
         || error.to_string().contains("403 Forbidden");
@@ -108,7 +115,15 @@ impl Objects {
             ArchiveLocation::S3 { .. } => None,
         };
         let assumed_bytes_per_s = MAX_ASSUMED_BYTES_PER_S.into();
-        Ok(Self { network, max_retry_count: 0, ignores_later_restores: false, store, local_directory, runtime, assumed_bytes_per_s })
+        Ok(Self {
+            network,
+            max_retry_count: 0,
+            ignores_later_restores: false,
+            store,
+            local_directory,
+            runtime,
+            assumed_bytes_per_s,
+        })
     }
 
     fn run_with_retries<T>(&self, run_attempt: impl Fn() -> Result<T>) -> Result<T> {

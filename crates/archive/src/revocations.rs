@@ -29,7 +29,8 @@ impl Archive {
             }
             match blocks.last().map(|block| &block.certificate.header) {
                 Some(header) => {
-                    (height, epoch, stride) = (header.height + 1, header.epoch, 2 * stride + blocks.len() as u64)
+                    (height, epoch, stride) =
+                        (header.height + 1, header.epoch, 2 * stride + blocks.len() as u64)
                 }
                 None => match self.find_next_segment(CONTROL_SHARD, height)? {
                     Some(next_height) => height = next_height,

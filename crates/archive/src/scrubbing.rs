@@ -15,7 +15,7 @@ use mojave_types::archive::ConfirmedBlocks;
 use mojave_types::{BlockHeader, Height, ShardId};
 
 use crate::archive::Archive;
-use crate::objects::ignore_damage;
+use crate::objects::{OfflineObject, ignore_damage};
 use crate::snapshots::{Snapshot, SnapshotPart};
 
 pub(crate) const SCRUB_INTERVAL: Duration = Duration::from_secs(20);
@@ -138,7 +138,16 @@ impl Scrubber {
         }
         let (mut read_count, mut round_bytes) = (0, 0);
         while !heights.is_empty() && read_count < MAX_READS_PER_ROUND && round_bytes < TARGET_ROUND_BYTES {
-            let (next_height, size_bytes) = self.check_segment(heights.start, end_height.max(heights.end))?;
+            let (next_height, size_bytes) = match self
+                .check_segment(heights.start, end_height.max(heights.end))
+            {
+                // Only the listing can check such a segment.
+                Err(error) if error.is::<OfflineObject>() => {
+                    let next_height = self.archive.get_segments(self.shard).find_next_start(heights.start)?;
+                    (next_height.unwrap_or(heights.end), 0)
+                }
+                result => result?,
+            };
             (heights.start, read_count, round_bytes) =
                 (next_height, read_count + 1, round_bytes + size_bytes);
             self.unread_heights = Some(heights.clone());

@@ -193,7 +193,9 @@ impl Archive {
 
     fn is_snapshot_discarded(&self, snapshot: &Snapshot) -> bool {
         let network = &self.objects.network;
-        snapshot.headers.iter().any(|header| network.is_discarded(header) || header.epoch.get_generation() > network.get_generation())
+        snapshot.headers.iter().any(|header| {
+            network.is_discarded(header) || header.epoch.get_generation() > network.get_generation()
+        })
     }
 
     /// Like [`Self::find_newest_snapshot`], but skips a snapshot with any of `lost_parts`.

@@ -65,7 +65,9 @@ fn find_lost_network(
     choice: Option<ArchivedRestores>,
 ) -> Result<(Arc<Network>, Option<Restore>)> {
     let recorded = match choice {
-        Some(ArchivedRestores::Ignore) => Archive::open(location, own.clone())?.without_later_restores().read_restores(),
+        Some(ArchivedRestores::Ignore) => {
+            Archive::open(location, own.clone())?.without_later_restores().read_restores()
+        }
         _ => Archive::open(location, own.clone())?.read_restores(),
     };
     let recorded = recorded.with_context(|| format!("the archive {location} is not readable"))?;
@@ -124,7 +126,13 @@ fn find_archived_network(archive: &Archive, lost: &Network, replay: &Replay) -> 
 
 /// Replays the archive up to its last consistent cut, and installs that state unless it discards too many blocks.
 pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -> Result<Report> {
-    let RestoreOptions { directory, archive: location, snapshot_signer, max_discarded_block_count, archived_restores } = options;
+    let RestoreOptions {
+        directory,
+        archive: location,
+        snapshot_signer,
+        max_discarded_block_count,
+        archived_restores,
+    } = options;
     let validators = directory.list_validators()?;
     let own = mojave_node::load_network(directory.get_genesis_path())?;
     survivors::require_stopped_network(&own)?;
@@ -163,8 +171,7 @@ pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -
     let network = extend_restores(restore)?;
 
     let archived = find_archived_network(&archive, &lost, replay)?;
-    let archive =
-        open_archive(location, &archived)?.with_uncertified_blocks(&start_headers)?;
+    let archive = open_archive(location, &archived)?.with_uncertified_blocks(&start_headers)?;
     let archive = (&archive, archived.get_generation());
     let mut report = report::build_report(directory, archive, &network, (replay, start), &survivors)?;
     if report.discarded_block_count <= *max_discarded_block_count {

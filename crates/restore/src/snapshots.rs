@@ -81,7 +81,8 @@ pub fn start_replay(
     limits: Option<&[Height]>,
 ) -> Result<(ReplayedStore, ReplayStart)> {
     let is_kept = |header: &BlockHeader| {
-        !network.is_discarded(header) && header.epoch.get_generation() <= network.get_generation()
+        !network.is_discarded(header)
+            && header.epoch.get_generation() <= network.get_generation()
             && limits.is_none_or(|limits| limits.get(header.shard.index()) >= Some(&header.height))
     };
     let mut start = ReplayStart::default();
@@ -91,7 +92,9 @@ pub fn start_replay(
         for time_ms in archive.list_snapshot_times()? {
             let snapshots = archive.list_snapshots(time_ms, |signer| {
                 if revoked_keys.contains(&signer) {
-                    start.snapshot_errors.push(format!("snapshot {time_ms} is unusable: its signer {signer} is revoked"));
+                    start
+                        .snapshot_errors
+                        .push(format!("snapshot {time_ms} is unusable: its signer {signer} is revoked"));
                     return false;
                 }
                 let is_trusted = signers.contains(&signer);
@@ -193,7 +196,10 @@ pub fn store_snapshot(
     let archive = Archive::open(location, network.clone())?.with_retries();
     let signer = credential.secret_key.public_key();
     archive.probe_snapshot_writing(credential)?;
-    ensure!(!archive.list_revoked_keys()?.contains(&signer), "the credential with the key {signer} is revoked");
+    ensure!(
+        !archive.list_revoked_keys()?.contains(&signer),
+        "the credential with the key {signer} is revoked"
+    );
     let mut workspace = Workspace::create(directory)?;
     workspace.reserve = DiskReserve::find(directory)?.map(Arc::new);
     let resumed = match source {

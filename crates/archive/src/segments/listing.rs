@@ -56,7 +56,9 @@ impl Segments<'_> {
             })
         });
         // A reader reaches the group with the first segment of a generation before any block that its restore has discarded.
-        if let Some(name) = names.iter().find(|name| name.generation > network.get_generation()) && !self.objects.ignores_later_restores {
+        if let Some(name) = names.iter().find(|name| name.generation > network.get_generation())
+            && !self.objects.ignores_later_restores
+        {
             return Err(OutdatedGenesis(name.generation).into());
         }
         names.retain(|name| name.generation == network.find_generation(self.shard, name.first_height));

@@ -8,7 +8,8 @@ use mojave_archive::ArchiveLocation;
 use mojave_crypto::PublicKey;
 use mojave_node::deployment::HostDirectory;
 use mojave_restore::{
-    ArchivedRestores, ProgressSink, REPLAY_DEFECT, ReplayStart, Report, RestoreOptions, ShardReport, restore_host,
+    ArchivedRestores, ProgressSink, REPLAY_DEFECT, ReplayStart, Report, RestoreOptions, ShardReport,
+    restore_host,
 };
 use mojave_testbed::Progress;
 
@@ -142,7 +143,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let options = RestoreOptions {
         archive: choose_location(arguments.archive, &arguments.directory)?,
         directory: HostDirectory(arguments.directory),
-        archived_restores: arguments.archived_restores.map(|action| if action == "adopt" { ArchivedRestores::Adopt } else { ArchivedRestores::Ignore }),
+        archived_restores: arguments
+            .archived_restores
+            .map(|action| if action == "adopt" { ArchivedRestores::Adopt } else { ArchivedRestores::Ignore }),
         snapshot_signer: arguments.snapshot_signer,
         max_discarded_block_count: arguments.max_discarded_blocks,
     };

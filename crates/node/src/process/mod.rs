@@ -97,7 +97,11 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     let (id, ValidatorKeys { secret_key, coin_secret }) =
         ValidatorKeys::load_for_network(&options.key_path, &network)?;
     let _span = tracing::error_span!("validator", %id).entered();
-    let archive = options.archive.map(|location| Archive::open(&location, network.clone())).transpose()?.map(Archive::without_later_restores);
+    let archive = options
+        .archive
+        .map(|location| Archive::open(&location, network.clone()))
+        .transpose()?
+        .map(Archive::without_later_restores);
     let resources = Resources::detect(&network, id);
     let min_turn_interval = options.min_turn_interval.unwrap_or_else(|| resources.choose_min_turn_interval());
     let mut endpoint = Endpoint::new(EndpointConfig {

@@ -32,7 +32,8 @@ fn snapshot_of_a_revoked_credential_is_neither_stored_nor_restored() {
     fixture.settle_transfer(0, 1);
     fixture.wait_until_archived();
     fixture.deployment.run_command("credential issue old --archiver --network h1");
-    let snapshot = "archive snapshot --network h1 --archive storage/bucket/ledger --credential old.credential.key";
+    let snapshot =
+        "archive snapshot --network h1 --archive storage/bucket/ledger --credential old.credential.key";
     let signer = Shell(&fixture.get_path("")).run(snapshot)["signer"].as_str().unwrap().to_owned();
     fixture.deployment.run_command("credential revoke old --network h1");
     fixture.settle_transfer(0, 1);
