@@ -117,6 +117,8 @@ pub struct ProtocolConfig {
     pub forecasts_sales: bool,
     /// The limits of forecasts treat a lower measured load as this cost per second.
     pub min_forecast_base_cost: u64,
+    /// Loads include refused requests and reads instead of a forecast, and a plan may spread the seats of a sale.
+    pub reports_demand: bool,
     /// The largest segment of a channel. A block that sends more makes several, which several authors can order.
     pub segment_limit_bytes: usize,
     /// Whether segments are relayed before their block is certified. It decides no block, but a committee must switch
@@ -198,6 +200,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     separates_parked_receipts: false,
     forecasts_sales: false,
     min_forecast_base_cost: 25_000,
+    reports_demand: false,
     segment_limit_bytes: 128 << 10,
     has_early_relay: false,
     has_state_quotas: false,
@@ -247,6 +250,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     switches_on_staging: false,
     separates_parked_receipts: false,
     min_forecast_base_cost: 25_000,
+    reports_demand: false,
     forecasts_sales: false,
     segment_limit_bytes: 128 << 10,
     has_early_relay: false,
@@ -321,7 +325,8 @@ const PROTOCOL_4: ProtocolConfig = ProtocolConfig {
     ..PROTOCOL_3
 };
 
-const PROTOCOL_5: ProtocolConfig = ProtocolConfig { version: ProtocolVersion::V5, ..PROTOCOL_4 };
+const PROTOCOL_5: ProtocolConfig =
+    ProtocolConfig { version: ProtocolVersion::V5, reports_demand: true, ..PROTOCOL_4 };
 
 /// The configuration that every shard replicates. The operator changes it, at an epoch boundary.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
