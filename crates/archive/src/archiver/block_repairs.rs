@@ -14,7 +14,7 @@ use mojave_types::{BlockHeader, Height, ValidatorId};
 
 use super::committee::Committee;
 use super::shard::ShardContext;
-use crate::objects::ignore_damage;
+use crate::objects::{OfflineObject, ignore_damage};
 use crate::restores::OutdatedGenesis;
 use crate::segments::SegmentName;
 
@@ -133,7 +133,11 @@ pub fn repair_blocks(
         let accept_own = |name: &SegmentName, segment: ConfirmedBlocks, _| {
             Ok(context.is_own_key(&segment.archiver).then_some(*name))
         };
-        if let Some(name) = ignore_damage(segments.search_segments(height, accept_own))? {
+        let own_name = match ignore_damage(segments.search_segments(height, accept_own)) {
+            Err(error) if error.is::<OfflineObject>() => break,
+            result => result?,
+        };
+        if let Some(name) = own_name {
             // The validator may have missed it, and be waiting long for its next listing.
             name.get_id()
                 .into_iter()
