@@ -1,0 +1,271 @@
+//! How many requests a queue may have in flight: `min_size + drain rate * (base latency + slack)`.
+//!
+//! Many windows share one bottleneck and see the same delay. The term `min_size` makes them converge to equal rates;
+//! without it, the one with the highest base latency would take everything.
+//!
+//! The base latency is the lowest mean. Only a probe raises it, which holds the window at `min_size` for one round trip.
+//! Probes start at multiples of an interval of the wall clock, so that competing windows drain together and none takes
+//! the load of the others for its base. See `journal/flow-control.md`.
+
+use mojave_types::Micros;
+
+/// A full window is late while its mean latency exceeds the target by the target divided by this.
+const LATENESS_DIVISOR: Micros = 4;
+/// A window probes after this many late periods in a row. One alone may be a stall.
+const MIN_LATE_PERIOD_COUNT: u32 = 2;
+const PROBE_INTERVAL: Micros = 2_000_000;
+/// A full window whose base latency has risen probes this often, in case the cause has ended.
+const RAISED_BASE_PROBE_INTERVAL: Micros = 8 * PROBE_INTERVAL;
+/// A mean of fewer latencies is mostly noise.
+const MIN_SAMPLE_COUNT: u64 = 8;
+
+#[derive(Clone, Copy, Debug)]
+pub struct WindowConfig {
+    /// The size during a probe, and what the window has beyond its measured need. At least 1.
+    pub min_size: usize,
+    /// The least size until the window has been both full and above its target latency.
+    pub initial_size: usize,
+    /// The slack is the base latency divided by `slack_divisor`, and at least `min_slack`.
+    pub min_slack: Micros,
+    pub slack_divisor: Micros,
+}
+
+impl WindowConfig {
+    /// For requests that should get the whole throughput.
+    pub fn for_throughput(min_size: usize, initial_size: usize) -> Self {
+        Self { min_size, initial_size, min_slack: 200_000, slack_divisor: 2 }
+    }
+
+    /// For requests that should get only the capacity that others leave at a nearly normal latency.
+    pub fn for_spare_capacity(min_size: usize) -> Self {
+        Self { min_size, initial_size: min_size, min_slack: 20_000, slack_divisor: 8 }
+    }
+}
+
+/// The measurements of about one round trip.
+#[derive(Default)]
+struct Period {
+    started_at: Micros,
+    last_sample_at: Micros,
+    total_latency: Micros,
+    sample_count: u64,
+    completed_count: u64,
+    /// Whether a request found no free slot. Otherwise demand has limited the rate.
+    was_full: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Probe {
+    Draining,
+    /// Only requests that started at this time or later are samples.
+    Measuring(Micros),
+}
+
+pub struct Window {
+    config: WindowConfig,
+    in_flight_count: usize,
+    /// Completions per microsecond, in the last period and in the best one since the last but one that was full.
+    last_rate: f64,
+    drain_rate: f64,
+    /// `drain_rate` before the current late periods. It applies again if a probe shows that load was not their cause.
+    timely_rate: f64,
+    base_latency: Option<Micros>,
+    lowest_base_latency: Micros,
+    mean_latency: Option<Micros>,
+    external_delay: Micros,
+    late_period_count: u32,
+    has_found_capacity: bool,
+    period: Period,
+    probe: Option<Probe>,
+    next_probe_at: Option<Micros>,
+}
+
+impl Window {
+    pub fn new(config: WindowConfig) -> Self {
+        Self {
+            config,
+            in_flight_count: 0,
+            last_rate: 0.0,
+            drain_rate: 0.0,
+            timely_rate: 0.0,
+            base_latency: None,
+            lowest_base_latency: Micros::MAX,
+            mean_latency: None,
+            external_delay: 0,
+            late_period_count: 0,
+            has_found_capacity: false,
+            period: Period::default(),
+            probe: None,
+            next_probe_at: None,
+        }
+    }
+
+    pub fn get_size(&self) -> usize {
+        if self.probe.is_some() {
+            return self.config.min_size;
+        }
+        let size = self.config.min_size.saturating_add(self.count_drained_within(self.get_target_latency()));
+        if self.has_found_capacity { size } else { size.max(self.config.initial_size) }
+    }
+
+    pub fn count_in_flight(&self) -> usize {
+        self.in_flight_count
+    }
+
+    /// Returns how many requests complete within `duration` at the drain rate.
+    pub fn count_drained_within(&self, duration: Micros) -> usize {
+        (self.drain_rate * duration as f64) as usize
+    }
+
+    pub fn has_free_slot(&self) -> bool {
+        self.in_flight_count < self.get_size()
+    }
+
+    pub fn get_base_latency(&self) -> Option<Micros> {
+        self.base_latency
+    }
+
+    /// Returns the mean latency of the last period.
+    pub fn get_mean_latency(&self) -> Option<Micros> {
+        self.mean_latency
+    }
+
+    /// Returns by how much the mean latency exceeds the base latency.
+    pub fn get_queueing_delay(&self) -> Micros {
+        self.mean_latency.zip(self.base_latency).map_or(0, |(mean, base)| mean.saturating_sub(base))
+    }
+
+    pub fn get_slack(&self) -> Micros {
+        self.config.min_slack.max(self.base_latency.unwrap_or(0) / self.config.slack_divisor)
+    }
+
+    pub fn get_target_latency(&self) -> Micros {
+        self.base_latency.unwrap_or(0).saturating_add(self.get_slack()).saturating_add(self.external_delay)
+    }
+
+    /// Adds `delay` to the target latency: the queueing delay of another window that these requests also pass.
+    pub fn set_external_delay(&mut self, delay: Micros) {
+        self.external_delay = delay;
+    }
+
+    /// Notes that a request waits, or was refused, for lack of a slot. Only then may the drain rate fall.
+    pub fn record_shortage(&mut self) {
+        self.period.was_full = true;
+    }
+
+    /// Takes a slot, free or not. [`Self::complete_request`] or [`Self::free_slot`] must follow. `now` is the time of
+    /// the wall clock, here and in all other calls.
+    pub fn occupy_slot(&mut self, now: Micros) {
+        self.advance_time(now);
+        if self.in_flight_count == 0 && self.period.sample_count == 0 {
+            self.period.started_at = now;
+        }
+        self.in_flight_count += 1;
+    }
+
+    /// Frees the slot of a request whose latency says nothing about the queue.
+    pub fn free_slot(&mut self) {
+        self.in_flight_count -= 1;
+    }
+
+    /// Frees the slot of a request that has held it for `latency`.
+    pub fn complete_request(&mut self, latency: Micros, now: Micros) {
+        self.record_latency(latency, now);
+        self.period.completed_count += 1;
+        self.free_slot();
+    }
+
+    /// Notes the latency of a request that took the same path without a slot.
+    pub fn record_latency(&mut self, latency: Micros, now: Micros) {
+        self.advance_time(now);
+        let started_at = now.saturating_sub(latency);
+        match self.probe {
+            Some(Probe::Draining) => return,
+            Some(Probe::Measuring(drained_at)) if started_at < drained_at => return,
+            _ => {}
+        }
+        self.period.total_latency = self.period.total_latency.saturating_add(latency);
+        self.period.sample_count += 1;
+        self.period.last_sample_at = now;
+    }
+
+    fn advance_time(&mut self, now: Micros) {
+        if now < self.period.started_at {
+            // The clock has stepped back.
+            (self.probe, self.next_probe_at) = (None, None);
+            self.period = Period { started_at: now, ..Period::default() };
+        }
+        // Completions come in bursts with one time, and a period must not end within one.
+        if self.period.sample_count >= MIN_SAMPLE_COUNT && now > self.period.last_sample_at {
+            let duration = self.period.last_sample_at.saturating_sub(self.period.started_at);
+            let mean_latency = self.period.total_latency / self.period.sample_count;
+            if self.probe.is_some() {
+                self.finish_probe(mean_latency, now);
+            } else if duration >= self.base_latency.map_or(mean_latency, |_| self.get_target_latency()) {
+                self.finish_period(duration, mean_latency, now);
+            }
+        }
+        if let Some(probe_at) = self.next_probe_at.take_if(|probe_at| *probe_at <= now)
+            && now - probe_at < PROBE_INTERVAL.max(self.mean_latency.unwrap_or(0))
+        {
+            self.probe = Some(Probe::Draining);
+            self.period = Period { started_at: now, ..Period::default() };
+        }
+        if matches!(self.probe, Some(Probe::Draining)) && self.in_flight_count <= self.config.min_size {
+            self.probe = Some(Probe::Measuring(now));
+            self.period.started_at = now;
+        }
+    }
+
+    fn set_base_latency(&mut self, latency: Micros) {
+        self.base_latency = Some(latency);
+        self.lowest_base_latency = self.lowest_base_latency.min(latency);
+    }
+
+    fn finish_probe(&mut self, mean_latency: Micros, now: Micros) {
+        if self.base_latency.is_some() && mean_latency > self.get_target_latency() {
+            self.drain_rate = self.drain_rate.max(self.timely_rate);
+        }
+        self.set_base_latency(mean_latency);
+        (self.probe, self.late_period_count, self.last_rate) = (None, 0, self.drain_rate);
+        self.mean_latency = Some(mean_latency);
+        self.period = Period { started_at: now, ..Period::default() };
+    }
+
+    fn finish_period(&mut self, duration: Micros, mean_latency: Micros, now: Micros) {
+        let next_period = Period { started_at: self.period.last_sample_at, ..Period::default() };
+        let Period { completed_count, was_full, .. } = std::mem::replace(&mut self.period, next_period);
+        match self.base_latency {
+            Some(base_latency) => self.set_base_latency(base_latency.min(mean_latency)),
+            None if !was_full => self.set_base_latency(mean_latency),
+            None => {}
+        }
+        self.mean_latency = Some(mean_latency);
+
+        // The requests that a stall has held back complete together, in less time than they took.
+        let rate = completed_count as f64 / duration.max(mean_latency).max(1) as f64;
+        let target_latency = self.get_target_latency();
+        let is_late = mean_latency > target_latency.saturating_add(target_latency / LATENESS_DIVISOR);
+        if self.late_period_count == 0 {
+            self.timely_rate = self.drain_rate;
+        }
+        self.late_period_count =
+            if was_full && is_late { self.late_period_count.saturating_add(1) } else { 0 };
+        self.drain_rate = rate.max(if was_full { self.last_rate } else { self.drain_rate });
+        self.last_rate = rate;
+        self.has_found_capacity |= was_full && self.base_latency.is_some() && mean_latency > target_latency;
+
+        let probe_at = self.find_probe_time(now).filter(|_| was_full);
+        self.next_probe_at = probe_at.map(|time| time.min(self.next_probe_at.unwrap_or(time)));
+    }
+
+    /// Returns when a full window should probe.
+    fn find_probe_time(&self, now: Micros) -> Option<Micros> {
+        match self.base_latency {
+            Some(base_latency) if self.late_period_count < MIN_LATE_PERIOD_COUNT => now
+                .checked_next_multiple_of(RAISED_BASE_PROBE_INTERVAL)
+                .filter(|_| base_latency - self.lowest_base_latency > self.config.min_slack),
+            _ => now.checked_next_multiple_of(PROBE_INTERVAL),
+        }
+    }
+}

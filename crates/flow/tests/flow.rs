@@ -1,0 +1,155 @@
+//! Windows in front of a model of a committee, whose rounds take a fixed time plus a time per request.
+
+use std::collections::VecDeque;
+
+use mojave_flow::{RetryBudget, Window, WindowConfig};
+use mojave_types::Micros;
+
+const SECOND: Micros = 1_000_000;
+const MIN_SIZE: usize = 256;
+
+struct Model {
+    windows: Vec<Window>,
+    /// The start time of each uncommitted round, and its request count per window.
+    rounds: VecDeque<(Micros, Vec<usize>)>,
+    round_delay: Micros,
+    request_cost: Micros,
+    now: Micros,
+}
+
+#[derive(Debug, Default)]
+struct Measurement {
+    rates_per_s: Vec<u64>,
+    refused_count: usize,
+    max_latency: Micros,
+}
+
+impl Measurement {
+    fn get_total_rate(&self) -> u64 {
+        self.rates_per_s.iter().sum()
+    }
+}
+
+impl Model {
+    /// Its capacity is 50,000 requests/s, and its base latency 150 ms.
+    fn new() -> Self {
+        let windows = (0..4).map(|_| Window::new(WindowConfig::for_throughput(MIN_SIZE, 4096))).collect();
+        Self { windows, rounds: VecDeque::new(), round_delay: 50_000, request_cost: 20, now: 1000 * SECOND }
+    }
+
+    fn run_phase(&mut self, rate_per_s: u64, duration_s: u64) -> Measurement {
+        let end = self.now + duration_s * SECOND;
+        let mut result = Measurement { rates_per_s: vec![0; self.windows.len()], ..Measurement::default() };
+        let mut round_time = self.round_delay;
+        while self.now < end {
+            let demand = (rate_per_s * round_time / SECOND) as usize / self.windows.len();
+            let mut counts = Vec::new();
+            for window in &mut self.windows {
+                // Arrivals are spread over the three rounds in flight.
+                let free_count = window.get_size().saturating_sub(window.count_in_flight());
+                let count = demand.min(free_count).min(window.get_size().div_ceil(3));
+                (0..count).for_each(|_| window.occupy_slot(self.now));
+                if count < demand {
+                    window.record_shortage();
+                }
+                result.refused_count += demand - count;
+                counts.push(count);
+            }
+            round_time = self.round_delay.max(counts.iter().sum::<usize>() as u64 * self.request_cost);
+            self.rounds.push_back((self.now, counts));
+            self.now += round_time;
+            if self.rounds.len() == 3 {
+                let (started_at, counts) = self.rounds.pop_front().unwrap_or_default();
+                result.max_latency = result.max_latency.max(self.now - started_at);
+                for (index, count) in counts.into_iter().enumerate() {
+                    (0..count)
+                        .for_each(|_| self.windows[index].complete_request(self.now - started_at, self.now));
+                    result.rates_per_s[index] += count as u64;
+                }
+            }
+        }
+        result.rates_per_s.iter_mut().for_each(|count| *count /= duration_s);
+        result
+    }
+}
+
+#[test]
+fn overload_keeps_the_goodput_and_a_bounded_latency() {
+    for (rate_per_s, warm_up_s) in [(100_000, 3), (250_000, 3), (250_000, 0)] {
+        let mut model = Model::new();
+        if warm_up_s > 0 {
+            model.run_phase(5000, warm_up_s);
+        }
+        model.run_phase(rate_per_s, 6);
+        let result = model.run_phase(rate_per_s, 300);
+        assert!(result.get_total_rate() > 48_000 && result.max_latency < 450_000, "{result:?}");
+    }
+}
+
+#[test]
+fn low_demand_does_not_shrink_the_window() {
+    let mut model = Model::new();
+    model.run_phase(5000, 3);
+    model.run_phase(100_000, 10);
+    model.run_phase(500, 60);
+    assert_eq!(model.run_phase(45_000, 5).refused_count, 0);
+}
+
+#[test]
+fn longer_rounds_do_not_lower_the_goodput() {
+    for round_delay in [100_000, 150_000, 200_000, 300_000, 500_000] {
+        let mut model = Model::new();
+        model.run_phase(40_000, 5);
+        model.round_delay = round_delay;
+        model.run_phase(40_000, 10);
+        let result = model.run_phase(40_000, 30);
+        assert!(result.get_total_rate() > 36_000, "round_delay {round_delay}: {result:?}");
+    }
+}
+
+#[test]
+fn base_latency_falls_again_during_an_overload() {
+    let mut model = Model::new();
+    model.run_phase(5000, 3);
+    model.round_delay = 300_000;
+    model.run_phase(250_000, 20);
+    model.round_delay = 50_000;
+    model.run_phase(250_000, 40);
+    let result = model.run_phase(250_000, 20);
+    assert!(result.get_total_rate() > 45_000 && result.max_latency < 600_000, "{result:?}");
+}
+
+#[test]
+fn window_follows_a_lower_capacity() {
+    let mut model = Model::new();
+    model.run_phase(5000, 3);
+    model.run_phase(100_000, 10);
+    model.request_cost = 80;
+    model.run_phase(100_000, 10);
+    let result = model.run_phase(100_000, 60);
+    assert!(result.get_total_rate() > 11_250 && result.max_latency < 600_000, "{result:?}");
+}
+
+#[test]
+fn window_that_starts_during_an_overload_does_not_escalate_the_latency() {
+    let mut model = Model::new();
+    model.run_phase(5000, 3);
+    model.run_phase(500_000, 10);
+    model.windows.push(Window::new(WindowConfig::for_throughput(MIN_SIZE, 4096)));
+    model.run_phase(500_000, 60);
+    let result = model.run_phase(500_000, 60);
+    assert!(result.max_latency < 700_000, "{result:?}");
+    assert!(result.rates_per_s.iter().all(|rate| *rate > 2500), "{result:?}");
+}
+
+#[test]
+fn retries_are_bounded_by_answers_and_never_stop() {
+    let mut budget = RetryBudget::default();
+    let count_retries = |budget: &mut RetryBudget, now| (0..10_000).filter(|_| budget.try_spend(now)).count();
+    let burst_count = count_retries(&mut budget, SECOND);
+    assert!((1..100).contains(&burst_count), "{burst_count}");
+    (0..800).for_each(|_| budget.record_answer());
+    assert!(!budget.try_spend_min_rate(SECOND));
+    assert_eq!(count_retries(&mut budget, SECOND), 100);
+    assert_eq!(count_retries(&mut budget, 10 * SECOND), burst_count);
+}
