@@ -31,7 +31,8 @@ class PayoutFileClient:
 
         def list_arguments(machine: str) -> list[str]:
             arguments = ["transfer", "--from", "treasury", "--file", str(path), "--batch", directory.name]
-            return [*arguments, "--journal-directory", str(directory / machine), "--timeout", "5"]
+            # The network began with protocol 2.
+            return [*arguments, "--new-batch", "--journal-directory", str(directory / machine), "--timeout", "5"]
 
         processes = [self._cluster.spawn_command("payouts", *list_arguments(machine)) for machine in ("a", "b")]
         for process in processes:
