@@ -18,8 +18,7 @@ def test_dashboard_shows_load_verdicts_liars_and_conservation(localnet, page):
     urls, console_messages = [], []
     page.on("request", lambda request: urls.append(request.url))
     page.on("console", lambda message: console_messages.append(message.text))
-    # A liar misbehaves toward its peers only on a shard with traffic.
-    [wallet, *_] = localnet.open_wallets(30, 1_000_000)
+    [wallet, *other_wallets] = localnet.open_wallets(30, 1_000_000)
     bucket = localnet.ledger.get_account(wallet.account).bucket
     localnet.run_command("plan", "pin", bucket)
     for shard in (0, 1):
@@ -40,6 +39,11 @@ def test_dashboard_shows_load_verdicts_liars_and_conservation(localnet, page):
             break
     else:
         pytest.fail("the dashboard did not show the load")
+    # A liar misbehaves toward its peers only on a shard with traffic, and `wallet` has loaded only its own.
+    for sender in other_wallets * 10:
+        if page.locator("#validator-problems").inner_text().count("is misbehaving") == 2:
+            break
+        localnet.settle_operations(sender, [mojave.Transfer(wallet.account, 1)] * 200)
     for shard in (0, 1):
         expect(page.locator("#validator-problems")).to_contain_text(f"Validator {shard}-0 is misbehaving")
     page.locator("#heat-map").hover(position={"x": 100, "y": 10})
