@@ -5,6 +5,7 @@ import json
 import multiprocessing
 import signal
 import threading
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -151,3 +152,28 @@ def test_asyncio_client_reads_until_it_is_closed(gateway: Any) -> None:
 
     gateway.script = [answer_page([1, 2], "a"), answer_page([], "b"), answer_page([3], None)]
     asyncio.run(read_and_close())
+
+
+def test_overloaded_requests_share_a_budget_of_resends(gateway: Any) -> None:
+    def refuse_requests(requests: list[str]) -> Lines:
+        yield {index: build_error("overloaded") for index in range(len(requests))}
+
+    gateway.script = [refuse_requests]
+    with mojave.Ledger(gateway.url, NETWORK, timeout_s=3) as ledger:
+        started_at = time.monotonic()
+        ledger.submit_batch([TRANSFER] * 1000)
+    assert 1000 <= sum(map(len, gateway.received)) <= 1100 + 100 * (time.monotonic() - started_at)
+
+
+def test_results_pay_for_the_resends_of_overloaded_requests(gateway: Any) -> None:
+    def refuse_first_attempts(requests: list[str]) -> Lines:
+        result = build_error("overloaded") if sum(map(len, gateway.received)) <= 10_000 else SETTLED
+        yield dict.fromkeys(range(len(requests)), result)
+
+    async def submit_concurrently() -> None:
+        async with await mojave.AsyncLedger.connect(gateway.url, NETWORK, timeout_s=90) as ledger:
+            outcomes = await asyncio.gather(*map(ledger.submit, [TRANSFER] * 10_000))
+            assert {outcome.status for outcome in outcomes} == {"settled"}
+
+    gateway.script = [refuse_first_attempts]
+    asyncio.run(submit_concurrently())

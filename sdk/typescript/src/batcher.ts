@@ -9,7 +9,7 @@ import { performance } from "node:perf_hooks";
 import { LedgerError, UnresolvedError } from "./errors.js";
 import type { Network } from "./network.js";
 import { MAX_SIGNED_REQUEST_BYTES } from "./operations.js";
-import { computeResponseTimeoutMs } from "./retry.js";
+import { computeResponseTimeoutMs, ResendBudget } from "./retry.js";
 import type { ResultJson, Submission, SubmitResult } from "./submission.js";
 import type { Transport } from "./transport.js";
 
@@ -53,6 +53,7 @@ function* splitGroup(group: Submission[]): Generator<Submission[]> {
 export class Batcher {
   readonly #transport: Transport;
   readonly #network: Network;
+  readonly #budget = new ResendBudget();
   #queue: Submission[] = [];
   #flushedAt = 0;
   #loopTimesAtFlush = performance.eventLoopUtilization();
@@ -93,8 +94,18 @@ export class Batcher {
 
   #finishAttempt(submission: Submission, result: SubmitResult): void {
     this.#unansweredCount--;
+    if (!(result instanceof UnresolvedError)) this.#budget.recordResult();
+    this.#planResend(submission, result);
+  }
+
+  #planResend(submission: Submission, result: SubmitResult): void {
     const delayMs = submission.finishAttempt(result);
-    if (delayMs !== undefined) setTimeout(() => this.addSubmission(submission), delayMs);
+    if (delayMs === undefined) return;
+    const isOverloaded = result instanceof UnresolvedError && result.code === "overloaded";
+    setTimeout(() => {
+      if (isOverloaded && !this.#budget.trySpend()) this.#planResend(submission, result);
+      else this.addSubmission(submission);
+    }, delayMs);
   }
 
   #applyResults(unanswered: Map<number, Submission>, document: BatchJson): void {

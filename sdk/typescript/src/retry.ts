@@ -8,9 +8,33 @@ const MAX_ATTEMPT_TIMEOUT_MS = 600_000;
 const MIN_RESPONSE_MARGIN_MS = 2000;
 const FIRST_BACKOFF_MS = 50;
 const MAX_BACKOFF_MS = 2000;
+/** With one, a backlog would not speed up after the overload. */
+const RESENDS_PER_RESULT = 2;
+const MIN_RESENDS_PER_S = 100;
+const MAX_RESEND_BURST = 16_384;
 
 export function computeResponseTimeoutMs(gatewayTimeoutMs: number): number {
   return gatewayTimeoutMs + Math.max(MIN_RESPONSE_MARGIN_MS, gatewayTimeoutMs / 5);
+}
+
+/** Allows two resends after `overloaded` per request that got its result, so they cannot sustain an overload. */
+export class ResendBudget {
+  #balance = MIN_RESENDS_PER_S;
+  #refilledAt = performance.now();
+
+  recordResult(): void {
+    this.#balance = Math.min(this.#balance + RESENDS_PER_RESULT, MAX_RESEND_BURST);
+  }
+
+  trySpend(): boolean {
+    const now = performance.now();
+    const refill = ((now - this.#refilledAt) / 1000) * MIN_RESENDS_PER_S;
+    this.#balance = Math.max(this.#balance, Math.min(this.#balance + refill, MIN_RESENDS_PER_S));
+    this.#refilledAt = now;
+    if (this.#balance < 1) return false;
+    this.#balance--;
+    return true;
+  }
 }
 
 /** Exponential backoff with jitter, up to a deadline. An attempt may take twice as long as the slowest before it. */

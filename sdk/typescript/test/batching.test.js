@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { EventEmitter, once } from "node:events";
 import { test } from "node:test";
 import { SignedRequest } from "mojave-ledger";
-import { startGateway } from "./mock-gateway.js";
+import { buildError, startGateway } from "./mock-gateway.js";
 import { signer, vectors } from "./vectors.js";
 
 const [transfer, otherRequest] = [1, 2].map(
@@ -73,4 +73,13 @@ test("invalid line leaves no caller waiting", async (context) => {
     const codes = (await ledger.submitBatch([transfer, transfer])).map((result) => result.code);
     assert.deepEqual(codes, ["invalid_response", "invalid_response"]);
   }
+});
+
+test("overloaded requests share a budget of resends", async (context) => {
+  const listLines = (requests) => [{ ...requests.map(() => buildError("overloaded")) }];
+  const { ledger, received } = await startGateway(context, [{ listLines }], { timeoutMs: 3000 });
+  const startedAt = performance.now();
+  await ledger.submitBatch(Array(1000).fill(transfer));
+  const [sentCount, maxCount] = [received.flat().length, 1100 + (performance.now() - startedAt) / 10];
+  assert.ok(sentCount >= 1000 && sentCount <= maxCount, `sentCount is ${sentCount}`);
 });

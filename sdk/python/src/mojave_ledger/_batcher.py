@@ -11,7 +11,7 @@ import time
 from collections.abc import Iterator
 from typing import Any
 
-from ._retry import compute_response_timeout_s
+from ._retry import ResendBudget, compute_response_timeout_s
 from ._submission import Submission, SubmitResult
 from ._transport import Transport
 from .errors import LedgerError, UnresolvedError
@@ -43,12 +43,13 @@ class Batcher:
     """`add_submission` may be called on any thread. Everything else runs on `loop`."""
 
     def __init__(
-        self, transport: Transport, network: Network, loop: asyncio.AbstractEventLoop, *, is_for_resends: bool = False
+        self, transport: Transport, network: Network, loop: asyncio.AbstractEventLoop, parent: "Batcher | None" = None
     ) -> None:
+        self._budget: ResendBudget = parent._budget if parent else ResendBudget()
         self._transport, self._network, self._loop = transport, network, loop
         # Requests for a stopped shard have slow attempts. Their resends have their own connections and call interval.
-        self._quota = transport.resend_quota if is_for_resends else transport.submission_quota
-        self._resend_batcher = None if is_for_resends else Batcher(transport, network, loop, is_for_resends=True)
+        self._quota = transport.resend_quota if parent else transport.submission_quota
+        self._resend_batcher = None if parent else Batcher(transport, network, loop, self)
         self._queue: collections.deque[Submission] = collections.deque()
         self._next_flush_index, self._scheduled_flush_index = 0, -1
         self._is_flush_pending = False
@@ -101,11 +102,22 @@ class Batcher:
 
     def _finish_attempt(self, submission: Submission, result: SubmitResult) -> None:
         self._unanswered_count -= 1
+        if not isinstance(result, UnresolvedError):
+            self._budget.record_result()
+        self._plan_resend(submission, result)
+
+    def _plan_resend(self, submission: Submission, result: SubmitResult) -> None:
         if (delay_s := submission.finish_attempt(result)) is not None:
-            is_timeout = isinstance(result, UnresolvedError) and result.code == "timeout"
-            is_slow = is_timeout or submission.timer.has_extended_timeout()
-            batcher = self._resend_batcher if self._resend_batcher and is_slow else self
-            self._loop.call_later(delay_s, batcher.add_submission, submission)
+            self._loop.call_later(delay_s, self._resend_submission, submission, result)
+
+    def _resend_submission(self, submission: Submission, result: SubmitResult) -> None:
+        code = result.code if isinstance(result, UnresolvedError) else None
+        if code == "overloaded" and not self._budget.try_spend():
+            self._plan_resend(submission, result)
+        elif self._resend_batcher and (code == "timeout" or submission.timer.has_extended_timeout()):
+            self._resend_batcher.add_submission(submission)
+        else:
+            self.add_submission(submission)
 
     def _apply_results(self, unanswered: dict[int, Submission], document: dict[str, Any]) -> None:
         """A gateway that does not stream sends all results in order, without `indexes`."""

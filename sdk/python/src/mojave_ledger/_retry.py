@@ -13,6 +13,10 @@ _MIN_RESPONSE_MARGIN_S = 2.0
 _CALL_MARGIN_S = 1.0
 _FIRST_BACKOFF_S = 0.05
 _MAX_BACKOFF_S = 2.0
+# With one, a backlog would not speed up after the overload.
+_RESENDS_PER_RESULT = 2
+_MIN_RESENDS_PER_S = 100
+_MAX_RESEND_BURST = 16_384
 
 
 def compute_response_timeout_s(gateway_timeout_ms: int) -> float:
@@ -22,6 +26,26 @@ def compute_response_timeout_s(gateway_timeout_ms: int) -> float:
 def compute_call_timeout_s(timeout_s: float) -> float:
     """Returns when a call gives up on its background work, which is after its last attempt must have ended."""
     return timeout_s + max(_MIN_RESPONSE_MARGIN_S, min(timeout_s, MAX_ATTEMPT_TIMEOUT_S) / 5) + _CALL_MARGIN_S
+
+
+class ResendBudget:
+    """Allows two resends after `overloaded` per request that got its result, so they cannot sustain an overload."""
+
+    def __init__(self) -> None:
+        self._balance = float(_MIN_RESENDS_PER_S)
+        self._refilled_at = time.monotonic()
+
+    def record_result(self) -> None:
+        self._balance = min(self._balance + _RESENDS_PER_RESULT, _MAX_RESEND_BURST)
+
+    def try_spend(self) -> bool:
+        now = time.monotonic()
+        refill = (now - self._refilled_at) * _MIN_RESENDS_PER_S
+        self._balance, self._refilled_at = max(self._balance, min(self._balance + refill, _MIN_RESENDS_PER_S)), now
+        if self._balance < 1:
+            return False
+        self._balance -= 1
+        return True
 
 
 class RetryTimer:
