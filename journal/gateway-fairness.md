@@ -95,3 +95,5 @@ One or two requests per run took over 1 s. All were of returning fans, in the fl
 So light requests keep their latency, as promised.
 
 On shared cores at a load average of 80 to 90, the same build got 0.9 cores, and light requests had a p99 of 8.8 s. The gateway must parse a request before it knows its rank.
+
+The window's size now follows [measured rates and delays](gateway-flow-control.md).

@@ -14,6 +14,7 @@ With validators from the test build, medians were 9 to 27 s, and two of eight ru
 
 **Tests.** `queues_of_hot_sellers_delay_no_order_or_hold_for_another_seller` and `orders_for_many_sellers_use_at_most_four_windows`.
 
-**Open.** With four or more hot sellers on a pair of shards, all other sellers share the fourth one's window, and the symptom returns.
+**Limit.** With four or more hot sellers on a pair of shards, all other sellers share the fourth one's window, and the symptom returns.
 A window for every hot seller would let a bot gain slots without bound by naming sellers. No other design was tried.
-`queue_of_a_fourth_hot_seller_delays_no_order_or_hold_for_another_seller` is expected to fail.
+
+Superseded by [one window with a reserve](gateway-flow-control.md).

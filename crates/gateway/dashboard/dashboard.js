@@ -2,8 +2,8 @@
 
 import { createElement, formatTime, getElement, updateChildren } from "./elements.js";
 import { renderHeatMap } from "./heat-map.js";
-import { renderPlans, renderShards, renderSummary } from "./panels.js";
-import { listProblems, listRisks } from "./status.js";
+import { renderPlans, renderResults, renderShards, renderSummary } from "./panels.js";
+import { listOverloads, listProblems, listRisks } from "./status.js";
 
 const POLL_INTERVAL_MS = 1000;
 const MIN_FETCH_TIMEOUT_MS = 5000;
@@ -59,9 +59,10 @@ async function refreshPage() {
   if (status !== 200) throw new Error(body?.error?.message ?? `HTTP status ${status}`);
   updatedAtMs = Date.now();
   updateChildren("network-name", [body.network_name]);
-  for (const render of [renderSummary, renderShards, renderHeatMap, renderPlans]) render(body);
-  const [problems, risks] = [listProblems(body), listRisks(body)];
-  if (problems.length > 0) renderStatus("▲ Degraded", [...problems, ...risks], true);
+  for (const render of [renderSummary, renderResults, renderShards, renderHeatMap, renderPlans]) render(body);
+  const [problems, overloads, risks] = [listProblems(body), listOverloads(body), listRisks(body)];
+  if (problems.length > 0) renderStatus("▲ Degraded", [...problems, ...overloads, ...risks], true);
+  else if (overloads.length > 0) renderStatus("■ Overloaded", [...overloads, ...risks], true);
   else if (risks.length > 0) renderStatus("◆ At risk", risks, true, "warning");
   else renderStatus("● Live", [], true, "good");
 }

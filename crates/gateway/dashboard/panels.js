@@ -7,10 +7,11 @@ import {
   formatDuration,
   formatNumber,
   formatTime,
+  getElement,
   renderTable,
   updateChildren,
 } from "./elements.js";
-import { isArchiveLate } from "./status.js";
+import { countAnswers, isArchiveLate } from "./status.js";
 import { computeScale, createRateChart, createTimeAxis } from "./trend.js";
 
 /** The symbol and CSS class of each state. The symbols differ, so that color is not needed. */
@@ -23,6 +24,8 @@ const HEALTH_STYLES = {
   lying: ["≠", "bad"],
   misbehaving: ["✕", "bad"],
 };
+
+const RESULT_CLASSES = { succeeded: "good", rejected: "", refused: "bad" };
 
 /** @param {string} title @param {string} value @param {string} detail @param {string} className */
 function createTile(title, value, detail, className = "") {
@@ -72,8 +75,27 @@ function createProtocolTile(control) {
   return createTile("Protocol", String(control.protocol_version), detail);
 }
 
+/** @param {object} traffic */
+function createLatencyTile({ p50_ms, p99_ms, is_overloaded }) {
+  const detail = p50_ms === null ? "No recent outcome" : `p50 ${formatNumber(p50_ms, " ms")}`;
+  return createTile("Callers' p99", formatNumber(p99_ms, " ms"), detail, is_overloaded ? "bad" : "");
+}
+
 /** @param {object} overview */
-export function renderSummary({ shards, control, conservation }) {
+export function renderResults({ traffic }) {
+  const answerCount = countAnswers(traffic);
+  const rows = traffic.results.map(({ result, cause, count }) => [
+    createElement("td", RESULT_CLASSES[result], result),
+    createElement("td", "", cause),
+    createElement("td", "number", formatNumber(Number(((1000 * count) / traffic.duration_ms).toPrecision(3)))),
+    createElement("td", "number", `${((100 * count) / answerCount).toFixed(1)}%`),
+  ]);
+  if (answerCount > 0) getElement("result-panel").hidden = false;
+  renderTable("results", rows, "No recent request");
+}
+
+/** @param {object} overview */
+export function renderSummary({ shards, control, conservation, traffic }) {
   const validators = shards.flatMap((shard) => shard.validators);
   const healthyCount = validators.filter((validator) => validator.health === "healthy").length;
   const hasRates = shards.some((shard) => shard.entries_per_s !== null);
@@ -82,6 +104,7 @@ export function renderSummary({ shards, control, conservation }) {
   const worstLatency = latencies.length > 0 ? Math.max(...latencies) : null;
   const plannerState = control?.is_planner_paused ? ", planner paused" : "";
   updateChildren("summary", [
+    createLatencyTile(traffic),
     createTile(
       "Entries/s",
       formatNumber(hasRates ? totalRate : null),

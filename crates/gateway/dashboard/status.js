@@ -1,6 +1,6 @@
 // Says in words what is wrong with the network, and what puts it at risk.
 
-import { formatCount, formatDuration } from "./elements.js";
+import { formatCount, formatDuration, formatNumber } from "./elements.js";
 
 /** The archiver stores blocks every few seconds. */
 const MAX_ARCHIVE_LAG_MS = 30_000;
@@ -39,6 +39,17 @@ export function listProblems({ shards, conservation, connection_error }) {
   if (conservation?.tickets.is_conserved === false) problems.unshift("Tickets are not conserved. Run mojave audit.");
   if (conservation?.money.is_conserved === false) problems.unshift("Money is not conserved. Run mojave audit.");
   return problems;
+}
+
+/** @param {object} traffic */
+export const countAnswers = ({ results }) => results.reduce((sum, { count }) => sum + count, 0);
+
+/** @param {object} overview */
+export function listOverloads({ traffic }) {
+  if (!traffic.is_overloaded) return [];
+  const total = `${formatCount(countAnswers(traffic), "request")} in the last ${formatDuration(traffic.duration_ms)}`;
+  const [refusedCount, slowCount] = [formatNumber(traffic.overloaded_count), formatNumber(traffic.slow_count)];
+  return [`Of ${total}, this gateway refused ${refusedCount} as overloaded, and answered ${slowCount} slowly.`];
 }
 
 /** Returns what needs an operator although requests settle. @param {object} overview */

@@ -1,5 +1,7 @@
 //! Errors with a stable code, an HTTP status and a retry delay.
 
+use std::time::Duration;
+
 use axum::Json;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
@@ -95,6 +97,9 @@ pub struct ApiError {
     /// Present unless the error is final.
     #[serde(skip_serializing_if = "Option::is_none")]
     retry_after_ms: Option<u32>,
+    /// Replaces `code` in metrics, where that has several causes.
+    #[serde(skip)]
+    cause: Option<&'static str>,
 }
 
 /// Removes the middle, since a parser's message starts with the field and ends with what it expected.
@@ -120,7 +125,24 @@ impl ApiError {
             message: shorten_message(message.to_string()),
             is_final,
             retry_after_ms,
+            cause: None,
         }
+    }
+
+    pub fn with_cause(self, cause: &'static str) -> Self {
+        Self { cause: Some(cause), ..self }
+    }
+
+    pub fn with_retry_delay(self, delay: Duration) -> Self {
+        Self { retry_after_ms: Some(delay.as_millis() as u32), ..self }
+    }
+
+    pub fn get_code(&self) -> ErrorCode {
+        self.code
+    }
+
+    pub fn get_cause(&self) -> Option<&'static str> {
+        self.cause
     }
 
     pub fn into_message(self) -> String {
@@ -133,6 +155,7 @@ impl ApiError {
             message: code.to_string(),
             is_final: true,
             retry_after_ms: None,
+            cause: None,
         }
     }
 

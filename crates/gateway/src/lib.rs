@@ -21,6 +21,7 @@ mod subject;
 mod text;
 mod tls;
 mod token_file;
+mod traffic;
 
 pub use access::{Authentication, TokenSet};
 pub use connections::ConnectionLimits;

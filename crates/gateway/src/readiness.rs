@@ -82,6 +82,7 @@ async fn build_report(services: Arc<Services>, role: Role, authentication: Authe
     if !authentication.admits_callers() {
         report.problems.push("--token-file is unusable or empty".to_owned());
     }
+    services.monitor.traffic.add_metrics(&mut report);
     let help = "Requests of busy accounts that wait for their turn.";
     report.set_gauge("queued_requests", help, vec![], services.admission.count_queued() as f64);
     if services.has_index() {

@@ -6,10 +6,11 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use axum::Json;
-use mojave_client::Client;
+use futures_util::future::OptionFuture;
+use mojave_client::{Client, Pending};
 use mojave_indexer::{IndexError, IndexReader, ShardProgress};
 use mojave_monitor::ServiceStatus;
-use mojave_types::{AccountId, Answer, Query, ShardId};
+use mojave_types::{AccountId, Answer, BucketId, Query, ShardId};
 use tokio::sync::Semaphore;
 
 use crate::access::CallerId;
@@ -98,7 +99,29 @@ impl Services {
     ) -> Result<T, ApiError> {
         let slot = self.light_page_reads.try_acquire_slot(caller);
         let client_index = if slot.is_some() { LIGHT_CLIENT_COUNT - 1 } else { LIGHT_CLIENT_COUNT };
-        Ok(self.clients[client_index].read_with(query, select).await?)
+        self.read_bucket(query.get_bucket(), || self.clients[client_index].read_with(query, select)).await
+    }
+
+    pub async fn read_row<T: Send + 'static>(
+        &self,
+        query: Query,
+        select: fn(Answer) -> Option<T>,
+    ) -> Result<T, ApiError> {
+        self.read_bucket(query.get_bucket(), || self.client.read_with(query, select)).await
+    }
+
+    /// Fails as soon as the owner of `bucket` is stopped.
+    pub async fn read_bucket<T>(
+        &self,
+        bucket: Option<BucketId>,
+        start_read: impl FnOnce() -> Pending<T>,
+    ) -> Result<T, ApiError> {
+        let owner = bucket.and_then(|bucket| self.monitor.get_topology().find_bucket_owner(bucket));
+        tokio::select! {
+            biased;
+            Some(error) = OptionFuture::from(owner.map(|shard| self.monitor.wait_for_outage(shard))) => Err(error),
+            result = async { start_read().await } => Ok(result?),
+        }
     }
 
     /// The index's timeout includes the wait for a slot. A call that ends leaves no work but its current statement.

@@ -1,11 +1,10 @@
 //! Decides when a request is sent to the ledger, so that busy accounts cannot make others wait.
 //!
 //! The request of a light sender is sent at once while its route has a free slot. The others share a window per route, in turns by the rank of their
-//! sender, then by caller and then by account. The window shrinks while most of its requests are late, so the excess waits
+//! sender, caller, counterparty and account. The window holds what the route drains at a nearly normal latency, so the excess waits
 //! here, where callers are known, and not in the clients that all callers share (`journal/gateway-fairness.md`).
 
 mod connection_shares;
-mod hot_sellers;
 mod route_progress;
 mod route_slots;
 mod slot_queue;
@@ -15,22 +14,27 @@ mod window;
 use std::collections::HashMap;
 use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, SystemTime};
 
-use mojave_types::{AccountId, Operation, SenderRank, SenderRanks, ShardId, SignedRequest, Status};
-use tokio::sync::oneshot;
+use mojave_types::{AccountId, Micros, Operation, SenderRank, SenderRanks, ShardId, SignedRequest, Status};
+use tokio::time::Instant;
 
 use self::connection_shares::{CALL_WEIGHT, ConnectionShares};
-use self::hot_sellers::HotSellers;
 pub use self::route_progress::ProgressKey;
 use self::route_progress::RouteProgress;
 pub use self::route_slots::RouteSlot;
 use self::route_slots::RouteSlots;
-use self::slot_queue::{MAX_QUEUED_COUNT, SlotQueue};
+use self::slot_queue::{MAX_QUEUED_COUNT, Parties};
 use self::sold_out::{PrimaryOrder, SoldOutEvents};
 pub use self::window::Completion;
-use self::window::{INITIAL_ORDER_SIZE, INITIAL_SIZE, MIN_SIZE, WindowSize};
+use self::window::{RequestKind, Slot, Window};
 use crate::access::CallerId;
 use crate::error::{ApiError, Code};
+
+/// A request is late, and frees its slot, after this multiple of its window's target latency.
+const LATE_TARGET_FACTOR: u64 = 4;
+/// The most by which that may exceed the normal latency limit.
+const MAX_LIMIT_FACTOR: u32 = 32;
 
 /// The shards that must work for a hop on an account to execute.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -49,49 +53,12 @@ impl RouteEnd {
 /// The ends of a request's sender and of its counterparty. An outage or overload affects only the routes through it.
 pub type Route = (RouteEnd, RouteEnd);
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum RequestKind {
-    OneWay,
-    RoundTrip,
-    /// Seat holds and their releases. Those of a hot seller keep their slots while validators refuse them.
-    SeatHold,
-    /// These are almost certain to be rejected, so their window has the smallest size.
-    SoldOutOrder,
-}
-
-/// The index is 0 unless [`HotSellers`] selects another.
-type WindowId = (Route, RequestKind, u8);
-
-struct Window {
-    size: WindowSize,
-    used_count: usize,
-    queue: SlotQueue,
-}
-
-impl Window {
-    fn new(kind: RequestKind) -> Self {
-        let slot_count = match kind {
-            RequestKind::OneWay | RequestKind::SeatHold => INITIAL_SIZE,
-            RequestKind::RoundTrip | RequestKind::SoldOutOrder => INITIAL_ORDER_SIZE,
-        };
-        Self { size: WindowSize::new(slot_count), used_count: 0, queue: SlotQueue::default() }
-    }
-
-    fn grant_slots(&mut self, slot_count: usize, ranks: &SenderRanks) {
-        while self.used_count < slot_count
-            && let Some(grant) = self.queue.pop_request(ranks)
-        {
-            self.used_count += usize::from(grant.send(self.size.limit_factor).is_ok());
-        }
-    }
-}
+type WindowId = (Route, RequestKind);
 
 struct State {
     ranks: SenderRanks,
     connection_shares: ConnectionShares,
     sold_out_events: SoldOutEvents,
-    hot_sellers: HotSellers,
-    /// Those with a used slot.
     windows: HashMap<WindowId, Window>,
 }
 
@@ -100,35 +67,31 @@ impl State {
         match PrimaryOrder::from_operation(operation) {
             Some(order) if self.sold_out_events.is_sold_out(order) => RequestKind::SoldOutOrder,
             _ if operation.is_round_trip() => RequestKind::RoundTrip,
-            _ if operation.is_seat_hold_or_release() => RequestKind::SeatHold,
             _ => RequestKind::OneWay,
         }
     }
+}
 
-    /// Returns the window of `operation`, and its seller if validators apply the hot-seller rule to it.
-    fn select_window(&self, route: Route, operation: &Operation) -> (WindowId, Option<AccountId>) {
-        match (self.classify_operation(operation), operation.get_counterparty()) {
-            (kind @ (RequestKind::RoundTrip | RequestKind::SeatHold), Some(seller)) => {
-                (self.hot_sellers.select_window(route, kind, seller), Some(seller))
-            }
-            (kind, _) => ((route, kind, 0), None),
-        }
-    }
+fn get_parties(caller: CallerId, signed: &SignedRequest) -> Parties {
+    let sender = signed.request.key.account;
+    Parties { caller, sender, counterparty: signed.request.operation.get_counterparty().unwrap_or(sender) }
 }
 
 fn create_connection_share_error() -> ApiError {
     let message =
         "calls of busy accounts hold three quarters of the connections, and this one's have the most";
-    ApiError::new(Code::Overloaded, message)
+    ApiError::new(Code::Overloaded, message).with_cause("connection_share")
 }
 
 fn create_full_queue_error() -> ApiError {
     let message = format!("{MAX_QUEUED_COUNT} requests wait for these shards, and this account has the most");
-    ApiError::new(Code::Overloaded, message)
+    ApiError::new(Code::Overloaded, message).with_cause("full_queue")
 }
 
 pub struct Admission {
     state: Mutex<State>,
+    /// One moment, and its time on the wall clock, by which the windows of all gateways probe together.
+    clock_origin: (Instant, Duration),
     pub route_slots: RouteSlots,
     pub route_progress: RouteProgress,
 }
@@ -146,12 +109,11 @@ pub struct Permit {
     pub route_slot: Option<RouteSlot>,
     /// Set if it needs a slot of that window.
     window: Option<WindowId>,
-    /// Set if `hot_sellers` counts it.
-    seller_window: Option<(WindowId, AccountId)>,
-    /// Set while it is queued.
-    grant: Option<oneshot::Receiver<u32>>,
-    /// Multiplies the request's latency limit.
-    pub limit_factor: u32,
+    counterparty: AccountId,
+    slot: Slot,
+    sent_at: Micros,
+    /// That of its window at `sent_at`.
+    target_latency: Micros,
     pub completion: Completion,
     pub effect: Option<Effect>,
 }
@@ -170,11 +132,11 @@ impl Admission {
             ranks: SenderRanks::new(RandomState::new().hash_one(())),
             connection_shares: ConnectionShares::new(max_connections),
             sold_out_events: SoldOutEvents::default(),
-            hot_sellers: HotSellers::default(),
             windows: HashMap::new(),
         };
         Self {
             state: Mutex::new(state),
+            clock_origin: (Instant::now(), SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()),
             route_slots: RouteSlots::default(),
             route_progress: RouteProgress::default(),
         }
@@ -182,6 +144,10 @@ impl Admission {
 
     fn lock_state(&self) -> MutexGuard<'_, State> {
         self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn read_clock(&self) -> Micros {
+        (self.clock_origin.1 + self.clock_origin.0.elapsed()).as_micros() as Micros
     }
 
     pub fn count_queued(&self) -> usize {
@@ -204,8 +170,8 @@ impl Admission {
         if !state.connection_shares.has_capacity((rank, caller, route)) {
             return Err(create_connection_share_error());
         }
-        let window = state.windows.get(&state.select_window(route, &signed.request.operation).0);
-        if window.is_some_and(|window| window.queue.is_full_for(rank, caller, signed.request.key.account)) {
+        let window = state.windows.get(&(route, state.classify_operation(&signed.request.operation)));
+        if window.is_some_and(|window| window.queue.is_full_for(rank, get_parties(caller, signed))) {
             return Err(create_full_queue_error());
         }
         Ok(())
@@ -226,25 +192,22 @@ impl Admission {
         if weight > 0 && !state.connection_shares.try_add((rank, caller, route), weight) {
             return Err(create_connection_share_error());
         }
-        let (id @ (_, kind, _), seller) = state.select_window(route, operation);
+        let (kind, parties) = (state.classify_operation(operation), get_parties(caller, signed));
         let route_slot = rank
             .is_light()
             .then(|| self.route_slots.try_acquire_slot(route, operation.get_counterparty()))
             .flatten();
-        let (window, mut limit_factor) = (route_slot.is_none().then_some(id), 1);
-        let seller_window = window.zip(seller);
-        if let Some((id, seller)) = seller_window {
-            state.hot_sellers.add_request(id, seller);
-        }
-        let grant = window.and_then(|id| {
+        let (window, sent_at) = (route_slot.is_none().then_some((route, kind)), self.read_clock());
+        let (slot, target_latency) = window.map_or((Slot::None, 0), |id| {
             let window = state.windows.entry(id).or_insert_with(|| Window::new(kind));
-            if window.used_count < kind.get_slot_count(&window.size) {
-                window.used_count += 1;
-                limit_factor = window.size.limit_factor;
-                return None;
-            }
-            let sender_key = state.ranks.find_sender_key(caller, caller, signed);
-            Some(window.queue.push_request(rank, caller, signed.request.key.account, sender_key))
+            let slot = window.add_request(
+                rank,
+                parties,
+                state.ranks.find_sender_key(caller, caller, signed),
+                sent_at,
+            );
+            window.grant_slots(&state.ranks, sent_at);
+            (slot, window.get_target_latency())
         });
         let (admission, completion) = (self.clone(), Completion::default());
         Ok(Permit {
@@ -256,18 +219,13 @@ impl Admission {
             weight,
             route_slot,
             window,
-            seller_window,
-            grant,
-            limit_factor,
+            counterparty: parties.counterparty,
+            slot,
+            sent_at,
+            target_latency,
             completion,
             effect: None,
         })
-    }
-}
-
-impl RequestKind {
-    fn get_slot_count(self, size: &WindowSize) -> usize {
-        if self == Self::SoldOutOrder { MIN_SIZE } else { size.slot_count }
     }
 }
 
@@ -277,18 +235,22 @@ impl Permit {
     }
 
     pub fn is_queued(&self) -> bool {
-        self.grant.is_some()
+        matches!(self.slot, Slot::Queued(_))
+    }
+
+    pub fn get_latency_limit(&self, normal_limit: Duration) -> Duration {
+        let limit = Duration::from_micros(self.target_latency.saturating_mul(LATE_TARGET_FACTOR));
+        limit.clamp(normal_limit, normal_limit * MAX_LIMIT_FACTOR)
     }
 
     /// Returns when the request may be sent.
     pub async fn wait_for_turn(&mut self) -> Result<(), ApiError> {
-        let Some(grant) = &mut self.grant else { return Ok(()) };
+        let Slot::Queued(grant) = &mut self.slot else { return Ok(()) };
         let result = grant.await;
-        self.grant = None;
-        result.map(|limit_factor| self.limit_factor = limit_factor).map_err(|_| {
-            self.window = None;
-            create_full_queue_error()
-        })
+        self.slot = if result.is_ok() { Slot::Regular } else { Slot::None };
+        self.target_latency = result.map_err(|_| create_full_queue_error())?;
+        self.sent_at = self.admission.read_clock();
+        Ok(())
     }
 }
 
@@ -297,9 +259,6 @@ impl Drop for Permit {
         let state = &mut *self.admission.lock_state();
         if self.weight > 0 {
             state.connection_shares.remove((self.rank, self.caller, self.route), self.weight);
-        }
-        if let Some((id, seller)) = self.seller_window {
-            state.hot_sellers.remove_request(id, seller);
         }
         // The ranks limit all other requests, whatever their effect.
         if let Some(effect) =
@@ -310,15 +269,10 @@ impl Drop for Permit {
         if let (Some(order), Some(Effect::Executed(status))) = (self.order, self.effect) {
             state.sold_out_events.record_status(order, status);
         }
-        // Slots are granted under the lock, so none can arrive after this check.
-        let has_slot = self.grant.take().is_none_or(|mut grant| grant.try_recv().is_ok());
-        let Some(id @ (_, kind, _)) = self.window.filter(|_| has_slot) else { return };
-        let Some(window) = state.windows.get_mut(&id) else { return };
-        window.used_count -= 1;
-        window.size.record_completion(self.completion, !window.queue.is_empty());
-        window.grant_slots(kind.get_slot_count(&window.size), &state.ranks);
-        if window.used_count == 0 {
-            state.windows.remove(&id);
+        if let Some(window) = self.window.and_then(|id| state.windows.get_mut(&id)) {
+            let (slot, now) = (std::mem::take(&mut self.slot), self.admission.read_clock());
+            window.remove_request(self.counterparty, slot, self.completion, self.sent_at, now);
+            window.grant_slots(&state.ranks, now);
         }
     }
 }

@@ -1,9 +1,11 @@
+use std::collections::VecDeque;
 use std::net::Ipv4Addr;
 
 use futures_util::FutureExt;
 use mojave_crypto::{PublicKey, Signature};
 use mojave_types::{AccountId, EventId, Operation, RejectCode, Request, RequestId, RequestKey, SeatChoice};
 
+use super::window::{INITIAL_ORDER_SIZE, INITIAL_SIZE, MIN_SIZE};
 use super::*;
 
 const ROUTE: Route = (RouteEnd::new(ShardId(0)), RouteEnd::new(ShardId(1)));
@@ -150,17 +152,39 @@ fn caller_whose_new_accounts_have_no_effect_loses_the_light_rank() {
     assert!(!request_permit(&admission, 0, 300, TRANSFER).has_window());
 }
 
-#[test]
-fn window_grows_with_timely_results_and_shrinks_with_late_ones() {
-    for (completion, count, expected) in [
-        (Completion::Timely, 100, INITIAL_SIZE + 100),
-        (Completion::Late, 100, INITIAL_SIZE - 100),
-        (Completion::Late, INITIAL_SIZE, MIN_SIZE),
-    ] {
-        let admission = create_admission();
-        let mut permits = request_permits(&admission, 0, 0, 3 * INITIAL_SIZE);
-        complete_requests(&mut permits, count, completion);
-        assert_eq!(count_decided(&mut permits), (UNQUEUED_REQUEST_COUNT + expected, 0));
+/// Floods a ledger that serves 10,000 requests/s after `delay` for 20 s. Returns the rate and the mean latency of the last 10 s.
+async fn flood_ledger(admission: &Arc<Admission>, delay: Duration) -> (u32, Duration) {
+    let (mut queued, mut sent) = (VecDeque::new(), VecDeque::new());
+    let (mut completed_count, mut total_latency) = (0, Duration::ZERO);
+    for tick in 0..1000 {
+        queued.extend(request_permits(admission, 0, 0, 8000 - queued.len()));
+        for mut permit in std::mem::take(&mut queued) {
+            match tokio::task::unconstrained(permit.wait_for_turn()).now_or_never() {
+                Some(_) => sent.push_back((Instant::now(), permit)),
+                None => queued.push_back(permit),
+            }
+        }
+        tokio::time::advance(Duration::from_millis(20)).await;
+        let due_count = sent.iter().take(200).filter(|(sent_at, _)| sent_at.elapsed() >= delay).count();
+        for (sent_at, mut permit) in sent.drain(..due_count) {
+            permit.completion = Completion::Timely;
+            if tick >= 500 {
+                completed_count += 1;
+                total_latency += sent_at.elapsed();
+            }
+            drop(permit);
+        }
+    }
+    (completed_count / 10, total_latency / completed_count)
+}
+
+#[tokio::test(start_paused = true)]
+async fn window_fills_the_ledger_without_a_long_queue_as_its_delay_changes() {
+    let admission = create_admission();
+    for delay in [100, 1000, 100].map(Duration::from_millis) {
+        let (rate, latency) = flood_ledger(&admission, delay).await;
+        let max_latency = delay * 3 / 2 + Duration::from_millis(250);
+        assert!(rate >= 8500 && latency <= max_latency, "{delay:?}: {rate}/s in {latency:?}");
     }
 }
 
@@ -174,27 +198,8 @@ fn abandoned_requests_leave_no_state() {
         }
         drop(permits);
         let state = admission.lock_state();
-        assert!(state.connection_shares.is_empty() && state.windows.is_empty());
+        assert!(state.connection_shares.is_empty() && state.windows.values().all(Window::is_empty));
     }
-}
-
-#[test]
-fn ledger_that_is_slow_for_another_reason_does_not_keep_the_window_small() {
-    let mut size = WindowSize::new(INITIAL_SIZE);
-    let mut complete_at_latency = |latency_in_limits: f64, count| {
-        for _ in 0..count {
-            let completion = match latency_in_limits / f64::from(size.limit_factor) {
-                ..0.25 => Completion::Fast,
-                0.25..1.0 => Completion::Timely,
-                _ => Completion::Late,
-            };
-            size.record_completion(completion, true);
-        }
-        (size.limit_factor, size.slot_count)
-    };
-    assert_eq!(complete_at_latency(3.0, INITIAL_SIZE - MIN_SIZE), (1, MIN_SIZE));
-    assert_eq!(complete_at_latency(3.0, 2 * MIN_SIZE + 1000), (4, MIN_SIZE + 1000));
-    assert_eq!(complete_at_latency(0.4, 1000).0, 1);
 }
 
 #[test]
@@ -240,7 +245,7 @@ fn queued_seat_holds_delay_neither_transfers_nor_orders() {
     let holds: Vec<_> =
         (0..=FIRST_QUEUED_INDEX).map(|_| request_permit(&admission, 0, 0, hold.clone())).collect();
     assert!(holds.last().unwrap().is_queued());
-    for operation in [TRANSFER, build_order(1)] {
+    for operation in [Operation::Transfer { to: AccountId([8; 16]), amount: 1 }, build_order(1)] {
         let permit = request_permit(&admission, 0, 0, operation);
         assert!(permit.has_window() && !permit.is_queued());
     }
@@ -256,38 +261,43 @@ fn build_order_and_hold(seller_number: u8) -> [Operation; 2] {
 }
 
 #[test]
-fn queues_of_hot_sellers_delay_no_order_or_hold_for_another_seller() {
-    assert_other_seller_is_not_queued(3);
+fn queues_of_any_number_of_hot_sellers_delay_no_order_or_hold_for_another_seller() {
+    for hot_seller_count in [1, 3, 4, 100] {
+        let admission = create_admission();
+        let operations = (0..hot_seller_count).flat_map(build_order_and_hold).cycle().take(30_000);
+        let mut crowd: Vec<_> =
+            operations.map(|operation| request_permit(&admission, 0, 0, operation)).collect();
+        // Only their first requests end, which the gateway could not tell from those for a cold seller.
+        crowd.retain(|permit| !matches!(permit.slot, Slot::Reserve));
+        for (seller_number, expected) in [(0, true), (hot_seller_count - 1, true), (hot_seller_count, false)]
+        {
+            for operation in build_order_and_hold(seller_number) {
+                let permit = request_permit(&admission, 0, 0, operation);
+                assert!(permit.has_window());
+                assert_eq!(permit.is_queued(), expected, "seller {seller_number} of {hot_seller_count}");
+            }
+        }
+    }
 }
 
-/// The bug is open: `journal/hot-seller-filled-gateway-window.md`.
 #[test]
-#[should_panic(expected = "another seller's request is queued")]
-fn queue_of_a_fourth_hot_seller_delays_no_order_or_hold_for_another_seller() {
-    assert_other_seller_is_not_queued(4);
-}
-
-fn assert_other_seller_is_not_queued(hot_seller_count: u8) {
+fn queued_counterparties_take_turns() {
     let admission = create_admission();
-    let mut crowd = Vec::new();
-    for operation in (0..hot_seller_count).flat_map(build_order_and_hold) {
-        crowd.extend((0..=FIRST_QUEUED_INDEX).map(|_| request_permit(&admission, 0, 0, operation.clone())));
-        assert!(crowd.last().unwrap().is_queued());
-    }
-    for operation in build_order_and_hold(hot_seller_count) {
-        let permit = request_permit(&admission, 0, 0, operation);
-        assert!(permit.has_window());
-        assert!(!permit.is_queued(), "another seller's request is queued");
-    }
+    drop(request_permits(&admission, 0, 0, 1 << 14));
+    let mut hot = request_permits(&admission, 0, 0, 3 * INITIAL_SIZE);
+    let transfer = Operation::Transfer { to: AccountId([8; 16]), amount: 1 };
+    let mut other: Vec<_> = (0..300).map(|_| request_permit(&admission, 0, 0, transfer.clone())).collect();
+    assert!(other[299].is_queued());
+    complete_requests(&mut hot, 600, Completion::Inconclusive);
+    assert_eq!(count_decided(&mut other), (300, 0));
 }
 
 #[test]
-fn orders_for_many_sellers_use_at_most_four_windows() {
+fn orders_for_many_sellers_get_only_the_window_and_its_reserve() {
     let admission = create_admission();
     let orders = (0..50).flat_map(|seller_number| vec![build_order_and_hold(seller_number)[0].clone(); 300]);
     let mut permits: Vec<_> = orders.map(|order| request_permit(&admission, 0, 0, order)).collect();
-    assert_eq!(count_decided(&mut permits), (UNQUEUED_REQUEST_COUNT + 4 * INITIAL_ORDER_SIZE, 0));
+    assert_eq!(count_decided(&mut permits), (UNQUEUED_REQUEST_COUNT + INITIAL_ORDER_SIZE + MIN_SIZE, 0));
     drop(permits);
-    let state = admission.lock_state();
-    assert!(state.hot_sellers.is_empty() && state.windows.is_empty());
+    assert!(admission.lock_state().windows.values().all(Window::is_empty));
 }

@@ -7,6 +7,7 @@ mod false_replies;
 mod heights;
 mod leads;
 mod move_log;
+mod outages;
 mod probe;
 mod sample;
 mod shard;
@@ -33,17 +34,21 @@ use self::false_replies::FalseReplies;
 pub use self::heights::Freshness;
 use self::leads::Leads;
 use self::move_log::MoveLog;
+use self::outages::ShardOutage;
 use self::probe::SAMPLE_INTERVAL;
 use self::sample::{Sample, Sampler};
 use self::shard::ShardOverview;
 use self::timeline::ShardTimeline;
 pub use self::topology::Topology;
+use crate::error::ApiError;
+use crate::traffic::{Traffic, TrafficSummary};
 
 #[derive(Serialize, ToSchema)]
 pub struct Overview {
     network_name: String,
     /// The time that each `rate_history` covers.
     history_duration_ms: u64,
+    traffic: TrafficSummary,
     shards: Vec<ShardOverview>,
     /// Null unless shard 0 answered.
     control: Option<ControlOverview>,
@@ -67,6 +72,8 @@ pub struct Monitor {
     client: Client,
     sampler: Arc<Sampler>,
     pub leads: Leads,
+    pub traffic: Arc<Traffic>,
+    outages: Vec<ShardOutage>,
     history: Mutex<History>,
     first_sample: SetOnce<()>,
 }
@@ -81,6 +88,8 @@ impl Monitor {
             client: client.clone(),
             sampler: sampler.clone(),
             leads: Leads::start(runtime, client.clone(), sampler),
+            traffic: Arc::default(),
+            outages: client.network().shards().map(|_| ShardOutage::default()).collect(),
             history,
             first_sample: SetOnce::new(),
         });
@@ -88,7 +97,12 @@ impl Monitor {
         monitor.lock_history().topology.record_ownership(&genesis_ownership);
         for shard in client.network().shards() {
             runtime.spawn(monitor.clone().fetch_ownership(shard));
+            let monitor = monitor.clone();
+            runtime.spawn(async move {
+                monitor.outages[shard.index()].follow_shard(&monitor.sampler, shard).await
+            });
         }
+        runtime.spawn(monitor.traffic.clone().run_intervals());
         let (recorder, clients) = (monitor.clone(), [other_clients, vec![client]].concat());
         runtime.spawn(async move {
             loop {
@@ -125,19 +139,26 @@ impl Monitor {
         self.lock_history().topology.clone()
     }
 
-    /// Returns whether the samples show no quorum of `shard`.
-    pub fn lacks_quorum(&self, shard: ShardId) -> bool {
-        let lacks_quorum = |timeline: &ShardTimeline| !timeline.heights.has_quorum();
-        self.first_sample.initialized()
-            && self.lock_history().timelines.get(shard.index()).is_some_and(lacks_quorum)
+    /// Notes that `shard` has certified a caller's request.
+    pub fn record_progress(&self, shard: ShardId) {
+        self.outages[shard.index()].record_progress();
     }
 
-    /// Learns of earlier moves from `shard`, since the control shard may be down when the gateway starts.
+    pub fn require_running_shard(&self, shard: ShardId) -> Result<(), ApiError> {
+        self.outages[shard.index()].get_error(shard).map_or(Ok(()), Err)
+    }
+
+    pub async fn wait_for_outage(&self, shard: ShardId) -> ApiError {
+        self.outages[shard.index()].wait_for_error(shard).await
+    }
+
+    /// Learns of moves from `shard`, at the start and whenever the control shard is down.
     async fn fetch_ownership(self: Arc<Self>, shard: ShardId) {
         loop {
             let result = self.client.read_shard(shard, Query::Ownership).await;
             if let Ok(Answer::Ownership(ownership)) = result.map(|read| read.answer) {
-                return self.lock_history().topology.record_ownership(&ownership);
+                self.lock_history().topology.record_ownership(&ownership);
+                self.wait_for_outage(CONTROL_SHARD).await;
             }
             tokio::time::sleep(SAMPLE_INTERVAL).await;
         }
@@ -204,6 +225,7 @@ impl Monitor {
         Overview {
             network_name: network.genesis.name.clone(),
             history_duration_ms: sample_count as u64 * SAMPLE_INTERVAL.as_millis() as u64,
+            traffic: self.traffic.build_summary(),
             shards,
             control: ControlOverview::new(network, &sample, timelines, plan_loads, moves),
             conservation: Conservation::new(network, &sample),

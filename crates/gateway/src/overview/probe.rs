@@ -27,6 +27,10 @@ struct ProbeState<T> {
 }
 
 impl<T> ProbeState<T> {
+    fn is_overdue(&self) -> bool {
+        self.sent_at.is_some_and(|sent_at| sent_at.elapsed() > self.get_overdue_time())
+    }
+
     fn get_overdue_time(&self) -> Duration {
         // The lower of two, since the reply that ends an outage says nothing about the delay.
         let latency = self.replies.iter().flatten().map(|reply| reply.latency).min().unwrap_or_default();
@@ -97,6 +101,10 @@ impl<T: Send + Sync + 'static> Probe<T> {
         self.0.borrow().get_overdue_time()
     }
 
+    pub fn is_overdue(&self) -> bool {
+        self.0.borrow().is_overdue()
+    }
+
     pub fn get_answer_time(&self) -> Option<Instant> {
         self.0.borrow().answered_at
     }
@@ -104,10 +112,6 @@ impl<T: Send + Sync + 'static> Probe<T> {
     /// Returns the newest reply and the one before it, or neither if the next one is overdue.
     pub fn get_replies(&self) -> [Option<Arc<Reply<T>>>; 2] {
         let state = self.0.borrow();
-        if state.sent_at.is_some_and(|sent_at| sent_at.elapsed() > state.get_overdue_time()) {
-            [None, None]
-        } else {
-            state.replies.clone()
-        }
+        if state.is_overdue() { [None, None] } else { state.replies.clone() }
     }
 }

@@ -128,6 +128,19 @@ impl Sampler {
         self.shards.get(shard.index()).map(|probes| probes.header.get_overdue_time()).unwrap_or_default()
     }
 
+    pub fn is_read_overdue(&self, shard: ShardId) -> bool {
+        self.shards[shard.index()].header.is_overdue()
+    }
+
+    /// Returns when a quorum of `shard` last answered.
+    pub fn get_answer_time(&self, shard: ShardId) -> Option<Instant> {
+        self.shards[shard.index()].header.get_answer_time()
+    }
+
+    pub fn has_any_answer(&self) -> bool {
+        self.shards.iter().any(|probes| probes.header.get_answer_time().is_some())
+    }
+
     /// Waits only in the gateway's first seconds, so that a pending first reply does not look like an outage.
     pub async fn take_sample(&self) -> Sample {
         self.control.wait_for_first_call(self.started_at).await;

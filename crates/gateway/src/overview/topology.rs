@@ -15,7 +15,7 @@ const READS_PER_LATENCY_LIMIT: u32 = 10;
 /// The base latency follows a longer route by this factor per sample, which is too slow to follow an overload.
 const BASE_DRIFT_FACTOR: f64 = 1.02;
 
-/// It may be outdated, which affects only timeouts and the order in which requests are sent.
+/// It may be outdated, which affects only timeouts, refusals and the order in which requests are sent.
 #[derive(Clone, Default)]
 pub struct Topology {
     ownership: Option<Arc<Ownership>>,
@@ -54,7 +54,11 @@ impl Topology {
     }
 
     pub fn find_owner(&self, account: AccountId) -> Option<ShardId> {
-        self.ownership.as_ref()?.owners.get(account.bucket().index()).copied()
+        self.find_bucket_owner(account.bucket())
+    }
+
+    pub fn find_bucket_owner(&self, bucket: BucketId) -> Option<ShardId> {
+        self.ownership.as_ref()?.owners.get(bucket.index()).copied()
     }
 
     pub fn find_route(&self, request: &Request) -> Route {

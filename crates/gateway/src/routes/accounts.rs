@@ -25,7 +25,7 @@ pub struct Account {
 #[utoipa::path(get, path = "/v1/accounts/{account}", tag = "accounts", params(("account" = AccountId, Path)),
     responses((status = OK, description = "The account", body = Account), ErrorResponses))]
 pub async fn get_account(services: State, Path(id): Path<AccountId>) -> ApiResult<Account> {
-    let account = services.client.get_account(id.0).await?;
+    let account = services.read_bucket(Some(id.0.bucket()), || services.client.get_account(id.0)).await?;
     let account =
         account.ok_or_else(|| ApiError::new(Code::NotFound, format!("account {} does not exist", id.0)))?;
     Ok(Json(Account {
@@ -59,9 +59,15 @@ pub async fn get_request(
     Path(path): Path<(AccountId, RequestId)>,
 ) -> ApiResult<RequestRecord> {
     let key = RequestKey { account: path.0.0, id: path.1.0 };
-    let found = services.client.look_up(key).await?.ok_or_else(|| {
-        ApiError::new(Code::NotFound, format!("account {} has no record of request {}", key.account, key.id))
-    })?;
+    let found = services
+        .read_bucket(Some(key.account.bucket()), || services.client.look_up(key))
+        .await?
+        .ok_or_else(|| {
+            ApiError::new(
+                Code::NotFound,
+                format!("account {} has no record of request {}", key.account, key.id),
+            )
+        })?;
     let record = found.record;
     Ok(Json(RequestRecord {
         digest: Digest(record.digest),

@@ -43,7 +43,7 @@ pub struct Sale {
     responses((status = OK, description = "The sale", body = Sale), ErrorResponses))]
 pub async fn get_sale(services: State, Path(id): Path<EventId>) -> ApiResult<Sale> {
     let select = |answer| if let Answer::Sale(sale) = answer { Some(sale) } else { None };
-    let sale = services.client.read_with(types::Query::Sale(id.into()), select).await?;
+    let sale = services.read_row(types::Query::Sale(id.into()), select).await?;
     let types::Sale { rules, escrow } = sale.ok_or_else(|| id.build_not_found_error())?;
     let rules = SaleRules {
         max_tickets_per_account: rules.max_tickets_per_account,

@@ -4,6 +4,7 @@ use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::http::Version;
 use futures_util::future::{MaybeDone, OptionFuture, Shared, maybe_done};
 use futures_util::stream::FuturesUnordered;
 use futures_util::{FutureExt, Stream, StreamExt, stream};
@@ -23,6 +24,8 @@ use crate::text::decode_hex;
 
 /// A batch lets other connections have its thread after admitting this many requests.
 const REQUESTS_PER_TURN: usize = 16;
+/// The ratio of the default limits on HTTP/2 calls and on connections, by which such a call counts less.
+const STREAMS_PER_CONNECTION: usize = 8;
 /// A route is stalled once saved requests are late, and none has ended for this many normal latency limits.
 const STALL_LIMIT_FACTOR: u32 = 2;
 const STALL_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -45,26 +48,18 @@ pub struct Resolution {
     pub error: Option<ApiError>,
 }
 
-#[derive(Clone, Copy)]
-struct LatencyLimit {
-    sent_at: Instant,
-    duration: Duration,
-}
-
-impl LatencyLimit {
-    /// `result` is `None` if the limit has passed.
-    fn classify_result(&self, result: Option<&SubmitResult>) -> Completion {
-        match result {
-            Some(Ok(_)) if self.sent_at.elapsed() < self.duration / 4 => Completion::Fast,
-            // A refusing shard does no work for a request, so a small window would only delay the error.
-            Some(Ok(_) | Err(ClientError::CredentialRefused(_))) => Completion::Timely,
-            Some(Err(_)) => Completion::Inconclusive,
-            None => Completion::Late,
-        }
-    }
+/// Returns whether the latency of `result`, which is `None` if it is late, says anything about the ledger's capacity.
+fn is_latency_sample(result: Option<&SubmitResult>) -> bool {
+    // A shard that refuses the credential does no work for a request, so a small window would only delay the error.
+    matches!(result, None | Some(Ok(_) | Err(ClientError::CredentialRefused(_))))
 }
 
 type SubmitResult = Result<Outcome, ClientError>;
+
+fn create_full_route_error() -> ApiError {
+    let message = "too many requests wait for these shards; the request may still settle, so resend it";
+    ApiError::new(Code::Overloaded, message).with_cause("full_route")
+}
 
 /// A request that is in a client. Dropping it cancels the client's call.
 struct SentRequest {
@@ -77,7 +72,7 @@ struct SentRequest {
     counterparty: Option<AccountId>,
     /// Whether the progress of its route counts it as saved, late and unfinished.
     is_late: bool,
-    limit: LatencyLimit,
+    late_at: Instant,
     batch: Arc<Batch>,
 }
 
@@ -85,11 +80,11 @@ struct SentRequest {
 struct Call(Option<SentRequest>);
 
 impl SentRequest {
-    /// Returns the result, unless `limit` passes first or the request is saved on a stalled route. Each of these ends
+    /// Returns the result, unless `late_at` passes first or the request is saved on a stalled route. Each of these ends
     /// `permit`.
     async fn wait_with_permit(&mut self) -> Option<SubmitResult> {
         self.permit.as_ref()?;
-        let (limit, (source, destination)) = (self.limit, self.progress_key.route);
+        let (source, destination) = self.progress_key.route;
         let wait_for_stall = async {
             (&mut self.first).await;
             while !self.batch.is_route_stalled(self.progress_key) {
@@ -98,10 +93,10 @@ impl SentRequest {
         };
         let result = tokio::select! {
             biased;
-            result = timeout_at(limit.sent_at + limit.duration, &mut self.last) => result.ok(),
+            result = timeout_at(self.late_at, &mut self.last) => result.ok(),
             // The source shard has done its part in time, and its backlog limit bounds such requests.
             () = wait_for_stall, if source != destination => {
-                self.permit.take()?.completion = Completion::Timely;
+                self.permit = None;
                 return None;
             }
         };
@@ -114,7 +109,9 @@ impl SentRequest {
             Some(Ok(_) | Err(ClientError::Refused(_) | ClientError::IdConflict(_))) => Some(Effect::Wasted),
             _ => None,
         };
-        permit.completion = limit.classify_result(result.as_ref());
+        if is_latency_sample(result.as_ref()) {
+            permit.completion = if result.is_some() { Completion::Timely } else { Completion::Late };
+        }
         result
     }
 
@@ -180,43 +177,42 @@ impl SentRequest {
         Pin::new(&mut self.first).output_mut().cloned()
     }
 
-    /// `awaited_stage` is the stage that `wait_for` names, unless that is the last one.
-    async fn wait_for_resolution(&mut self, awaited_stage: Option<Shared<Pending<Outcome>>>) -> Resolution {
+    /// `awaited_stage` is the stage that `wait_for` names, unless that is the last one. `outage` ends the wait early.
+    async fn wait_for_resolution(
+        &mut self,
+        awaited_stage: Option<Shared<Pending<Outcome>>>,
+        outage: impl Future<Output = ApiError>,
+    ) -> Resolution {
         let deadline = self.batch.deadline;
         let wait_for_result = async {
             tokio::select! {
                 biased;
-                Some(result) = OptionFuture::from(awaited_stage) => Some(result),
-                result = self.wait_for_last() => result,
+                Some(result) = OptionFuture::from(awaited_stage) => Ok(result),
+                result = self.wait_for_last() => result.ok_or_else(create_full_route_error),
+                error = outage => Err(error),
             }
         };
         let result = timeout_at(deadline, wait_for_result).await;
         let error = match result {
-            Ok(Some(Ok(outcome))) => {
+            Ok(Ok(Ok(outcome))) => {
                 let error = match outcome.status() {
                     Status::Rejected(code) => Some(ApiError::from_rejection(code)),
                     _ => None,
                 };
                 return Resolution { outcome: Some(outcome), error };
             }
-            Ok(Some(Err(ClientError::IdConflict(outcome)))) => {
+            Ok(Ok(Err(ClientError::IdConflict(outcome)))) => {
                 let error = ClientError::IdConflict(outcome.clone()).into();
                 return Resolution { outcome: Some(*outcome), error: Some(error) };
             }
-            Ok(Some(Err(error))) => error.into(),
-            Ok(None) => ApiError::new(
-                Code::Overloaded,
-                "too many requests wait for these shards; the request may still settle, so resend it",
-            ),
+            Ok(Ok(Err(error))) => error.into(),
+            Ok(Err(error)) => error,
             Err(_) => {
                 ApiError::new(Code::Timeout, "timeout_ms passed; the request may still settle, so resend it")
             }
         };
-        let saved = if self.batch.wait_for == WaitFor::Settled {
-            self.get_first_result().and_then(Result::ok)
-        } else {
-            None
-        };
+        let saved =
+            self.get_first_result().and_then(Result::ok).filter(|_| self.batch.wait_for != WaitFor::Saved);
         Resolution { outcome: saved, error: Some(error) }
     }
 }
@@ -249,15 +245,44 @@ struct Batch {
 }
 
 impl Batch {
-    fn is_route_stalled(&self, key: ProgressKey) -> bool {
+    fn is_route_idle(&self, key: ProgressKey) -> bool {
         let max_idle_duration = self.topology.get_normal_latency_limit() * STALL_LIMIT_FACTOR;
+        self.admission.route_progress.get_idle_duration(key, Instant::now()) > max_idle_duration
+    }
+
+    fn is_route_stalled(&self, key: ProgressKey) -> bool {
         let (_, destination) = key.route;
-        destination
-            .handoff_source
-            .into_iter()
-            .chain([destination.owner])
-            .any(|shard| self.monitor.lacks_quorum(shard))
-            || self.admission.route_progress.get_idle_duration(key, Instant::now()) > max_idle_duration
+        let is_stopped = |shard| self.monitor.require_running_shard(shard).is_err();
+        destination.handoff_source.into_iter().chain([destination.owner]).any(is_stopped)
+            || self.is_route_idle(key)
+    }
+
+    /// Returns once the sender's shard is stopped, or `first` is saved and a later hop cannot execute.
+    async fn wait_for_outage(&self, key: ProgressKey, first: Shared<Pending<Outcome>>) -> ApiError {
+        let (source, destination) = key.route;
+        let wait_until_idle = async {
+            while !self.is_route_idle(key) {
+                tokio::time::sleep(self.topology.get_normal_latency_limit()).await;
+            }
+            let message =
+                format!("the request is saved, and waits for shard {}; resend it", destination.owner);
+            ApiError::new(Code::Unavailable, message).with_cause("stalled_route")
+        };
+        let result = tokio::select! {
+            biased;
+            result = first => result,
+            error = self.monitor.wait_for_outage(source.owner) => return error,
+        };
+        result.iter().for_each(|outcome| self.monitor.record_progress(outcome.header().shard));
+        if !result.is_ok_and(|outcome| !outcome.status().is_final()) {
+            return std::future::pending().await;
+        }
+        tokio::select! {
+            biased;
+            error = self.monitor.wait_for_outage(destination.owner) => error,
+            error = self.monitor.wait_for_outage(source.owner), if key.is_round_trip => error,
+            error = wait_until_idle => error,
+        }
     }
 
     /// Validators throttle a connection for invalid signatures, and all callers share the connections, so none may pass.
@@ -271,6 +296,7 @@ impl Batch {
             decode_hex(text).map_err(|error| ApiError::new(Code::Malformed, error))?;
         signed.request.operation.check_form().map_err(|error| ApiError::new(Code::Malformed, error))?;
         let route = self.topology.find_route(&signed.request);
+        self.monitor.require_running_shard(route.0.owner)?;
         self.admission.check_capacity(caller, &signed, route)?;
         if !signed.verify(self.light_client.network()) {
             return Err(Refusal::BadSignature.into());
@@ -288,8 +314,12 @@ impl Batch {
         if permit.is_queued() {
             let message =
                 "timeout_ms passed while the request was queued behind others of its account; resend it";
-            let turn = timeout_at(self.deadline, permit.wait_for_turn()).await;
-            turn.map_err(|_| ApiError::new(Code::Timeout, message))??;
+            tokio::select! {
+                turn = timeout_at(self.deadline, permit.wait_for_turn()) => {
+                    turn.map_err(|_| ApiError::new(Code::Timeout, message).with_cause("timeout_in_queue"))??
+                }
+                error = self.monitor.wait_for_outage(route.0.owner) => return Err(error),
+            }
         }
         let client = if permit.has_window() { &self.busy_client } else { &self.light_client };
         let progress_key = ProgressKey { route, is_round_trip: request.request.operation.is_round_trip() };
@@ -301,7 +331,8 @@ impl Batch {
             WaitFor::Allocated => Some(allocated.shared()),
             WaitFor::Settled => None,
         };
-        let duration = self.topology.get_normal_latency_limit() * permit.limit_factor;
+        let late_at = Instant::now() + permit.get_latency_limit(self.topology.get_normal_latency_limit());
+        let outage = self.wait_for_outage(progress_key, first.clone());
         let mut call = Call(None);
         let sent = call.0.insert(SentRequest {
             first: maybe_done(first),
@@ -311,10 +342,10 @@ impl Batch {
             progress_key,
             counterparty,
             is_late: false,
-            limit: LatencyLimit { sent_at: Instant::now(), duration },
+            late_at,
             batch: self.clone(),
         });
-        Ok(sent.wait_for_resolution(awaited_stage).await)
+        Ok(sent.wait_for_resolution(awaited_stage, outage).await)
     }
 }
 
@@ -339,11 +370,12 @@ fn run_in_turns<F: Future>(calls: impl ExactSizeIterator<Item = F>) -> impl Stre
 pub fn submit_requests(
     services: &Services,
     caller: CallerId,
+    http_version: Version,
     requests: Vec<String>,
     wait_for: WaitFor,
     timeout: Duration,
 ) -> impl Stream<Item = (usize, Resolution)> + Unpin + use<> {
-    let (topology, deadline) = (services.monitor.get_topology(), Instant::now() + timeout);
+    let (topology, started_at) = (services.monitor.get_topology(), Instant::now());
     let [light_client, busy_client] = services.select_clients();
     let batch = Arc::new(Batch {
         admission: services.admission.clone(),
@@ -352,7 +384,7 @@ pub fn submit_requests(
         busy_client,
         topology,
         wait_for,
-        deadline,
+        deadline: started_at + timeout,
     });
     services.status.add_count(
         "submitted_requests",
@@ -360,16 +392,25 @@ pub fn submit_requests(
         vec![],
         requests.len() as u64,
     );
-    let batch_size = requests.len();
+    let batch_size =
+        requests.len() * if http_version == Version::HTTP_2 { STREAMS_PER_CONNECTION } else { 1 };
     let calls = requests.into_iter().enumerate().map(move |(index, text)| {
         let admitted = batch.admit_request(caller, &text, batch_size);
         let batch = batch.clone();
         async move {
+            let key = admitted.as_ref().ok().map(|(signed, ..)| signed.request.key);
             let result = match admitted {
                 Ok((request, route, permit)) => batch.resolve_request(request, route, permit).await,
                 Err(error) => Err(error),
             };
             let resolution = result.unwrap_or_else(|error| Resolution { outcome: None, error: Some(error) });
+            resolution
+                .outcome
+                .iter()
+                .for_each(|outcome| batch.monitor.record_progress(outcome.header().shard));
+            let latency = started_at.elapsed();
+            let slow_key = key.filter(|_| latency > batch.topology.get_normal_latency_limit());
+            batch.monitor.traffic.record_answer(resolution.error.as_ref(), latency, slow_key);
             (index, resolution)
         }
     });
@@ -384,12 +425,8 @@ mod tests {
 
     #[test]
     fn refused_credential_grows_the_window_unlike_a_refused_request() {
-        let limit = LatencyLimit { sent_at: Instant::now(), duration: Duration::from_secs(1) };
-        let classify_error = |error| limit.classify_result(Some(&Err(error)));
-        assert!(
-            classify_error(ClientError::CredentialRefused(CredentialError::Expired)) == Completion::Timely
-        );
-        assert!(classify_error(ClientError::Refused(Refusal::UnknownKey)) == Completion::Inconclusive);
+        assert!(is_latency_sample(Some(&Err(ClientError::CredentialRefused(CredentialError::Expired)))));
+        assert!(!is_latency_sample(Some(&Err(ClientError::Refused(Refusal::UnknownKey)))));
     }
 
     #[test]

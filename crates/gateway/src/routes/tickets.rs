@@ -184,8 +184,7 @@ pub async fn get_ticket(
 ) -> ApiResult<Ticket> {
     let holder = holder.account.0;
     let select = |answer| if let Answer::Ticket(ticket) = answer { Some(ticket) } else { None };
-    let ticket =
-        services.client.read_with(types::Query::Ticket { holder, ticket: path.into() }, select).await?;
+    let ticket = services.read_row(types::Query::Ticket { holder, ticket: path.into() }, select).await?;
     let ticket = ticket
         .ok_or_else(|| ApiError::new(Code::NotFound, format!("account {holder} does not hold the ticket")))?;
     Ok(Json(ticket.into()))

@@ -32,6 +32,8 @@ pub struct ShardState {
     pub liar: Option<ValidatorIndex>,
     /// If set, each submission is answered as `saved`. Otherwise it is refused for its signature.
     pub is_saving: bool,
+    /// These shards answer reads, but no submission.
+    pub stalled_shards: Vec<ShardId>,
     pub submitted_keys: BTreeSet<RequestKey>,
     /// The holders whose tickets each connection has asked for. A message with only such reads is never answered.
     pub queued_pages: HashMap<(ValidatorId, Peer), BTreeSet<AccountId>>,
@@ -105,6 +107,7 @@ impl ShardState {
             ClientMessage::GetStatus { id } => {
                 ServerMessage::Status { id, status: self.status.clone().into() }
             }
+            ClientMessage::Submit(_) if self.stalled_shards.contains(&shard) => return None,
             ClientMessage::Submit(signed) if self.is_saving => {
                 self.certify_saved_entry(network, signed.request)
             }
@@ -166,6 +169,7 @@ pub fn start_committees(shard_count: u16, shards: &[ShardId]) -> (Arc<Network>, 
         slow_shard: None,
         liar: None,
         is_saving: false,
+        stalled_shards: Vec::new(),
         submitted_keys: BTreeSet::new(),
         queued_pages: HashMap::new(),
         _silent_validator: silent_validator,

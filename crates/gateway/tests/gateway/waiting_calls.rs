@@ -13,7 +13,7 @@ use serde_json::json;
 use crate::fixture::{Fixture, wait_until};
 use crate::index_lag::start_indexed_gateway;
 use crate::limits::{assert_write_is_admitted, open_stream};
-use crate::mock_committee::{ShardState, start_committee, start_committees, start_first_committee};
+use crate::mock_committee::{ShardState, start_committee, start_committees};
 
 const MAX_CONNECTIONS: usize = 16;
 
@@ -23,7 +23,7 @@ fn create_account_id(shard_index: usize) -> AccountId {
     accounts.find(|account| account.bucket().index() % 2 == shard_index).unwrap()
 }
 
-/// Shard 1 is stopped. It returns once the gateway has the ownership of buckets.
+/// Returns once the gateway has the ownership of buckets.
 fn wait_for_ownership(fixture: &Fixture) {
     wait_until(|| {
         fixture.get_path("/ready").status == 200
@@ -87,8 +87,9 @@ fn streamed_writes_to_a_stopped_shard_leave_connections_for_other_calls() {
 }
 
 #[test]
-fn first_requests_for_a_stopped_shard_leave_client_capacity_for_reads() {
-    let (network, _state) = start_first_committee(2);
+fn first_requests_for_a_stalled_shard_leave_client_capacity_for_reads() {
+    let (network, state) = start_committees(2, &[ShardId(0), ShardId(1)]);
+    state.lock().unwrap().stalled_shards = vec![ShardId(1)];
     let client_config = ClientConfig { max_in_flight: 20_000, timeout: 600_000_000, ..Default::default() };
     let fixture = Fixture::connect(network, client_config, GatewayConfig::default()).unwrap();
     wait_for_ownership(&fixture);
@@ -178,8 +179,9 @@ fn gateway_that_starts_without_shard_0_has_a_window_per_route() {
 }
 
 #[test]
-fn bodies_for_a_stopped_shard_leave_capacity_for_other_batches() {
-    let (fixture, _state) = start_saving_gateway(&[ShardId(0)]);
+fn bodies_for_a_stalled_shard_leave_capacity_for_other_batches() {
+    let (fixture, state) = start_saving_gateway(&[ShardId(0), ShardId(1)]);
+    state.lock().unwrap().stalled_shards = vec![ShardId(1)];
     let open_largest_call = |shard_index| {
         let request = fixture.sign_operation(create_account_id(shard_index), Operation::FreezeAccount);
         let mut body = json!({"requests": [request], "wait_for": "saved", "timeout_ms": 600_000}).to_string();
@@ -197,7 +199,8 @@ fn bodies_for_a_stopped_shard_leave_capacity_for_other_batches() {
 
 #[test]
 fn requests_that_wait_for_a_handoff_leave_the_window_to_other_buckets() {
-    let (network, state) = start_committees(3, &[ShardId(0)]);
+    let (network, state) = start_committees(3, &[ShardId(0), ShardId(1)]);
+    state.lock().unwrap().stalled_shards = vec![ShardId(1)];
     let find_account = |shard_index| {
         let mut accounts = std::iter::repeat_with(|| AccountId(rand::random()));
         accounts.find(|account| account.bucket().index() % 3 == shard_index).unwrap()
@@ -238,6 +241,39 @@ fn payments_to_a_stopped_shard_are_saved_beyond_the_size_of_the_window() {
 #[test]
 fn payments_over_a_cut_link_are_saved_beyond_the_size_of_the_window() {
     assert_payments_are_saved(&[ShardId(0), ShardId(1)]);
+}
+
+#[test]
+fn calls_that_need_a_stopped_shard_or_a_cut_link_do_not_wait_for_their_timeout() {
+    let [healthy, other] = [0, 1].map(create_account_id);
+    let send_transfer = |fixture: &Fixture, sender, to| {
+        let request = fixture.sign_operation(sender, Operation::Transfer { to, amount: 1 });
+        let response = fixture.post_json("/v1/requests", &json!({"request": request, "timeout_ms": 600_000}));
+        assert_eq!(response.get_error(), (503, "unavailable", false));
+        response.body["outcome"]["status"].clone()
+    };
+    let (fixture, _state) = start_saving_gateway(&[ShardId(0)]);
+    // The first call is in progress when the gateway detects the outage.
+    (0..2).for_each(|_| assert!(send_transfer(&fixture, other, healthy).is_null()));
+    wait_until(|| send_transfer(&fixture, healthy, other) == "saved");
+    for path in
+        [format!("accounts/{other}"), format!("accounts/{other}/tickets"), format!("events/{other}/1/sale")]
+    {
+        let response = fixture.get_path(&format!("/v1/{path}?timeout_ms=600000"));
+        assert_eq!(response.get_error(), (503, "unavailable", false));
+    }
+    let (fixture, _state) = start_saving_gateway(&[ShardId(0), ShardId(1)]);
+    wait_until(|| send_transfer(&fixture, healthy, other) == "saved");
+}
+
+#[test]
+fn outage_ends_once_its_shard_answers() {
+    let (fixture, state) = start_saving_gateway(&[ShardId(0), ShardId(1)]);
+    let path = format!("/v1/accounts/{}?timeout_ms=600000", create_account_id(1));
+    for (delay_s, expected_status) in [(3600, 503), (0, 404)] {
+        state.lock().unwrap().slow_shard = Some((ShardId(1), Duration::from_secs(delay_s)));
+        wait_until(|| fixture.get_path(&path).status == expected_status);
+    }
 }
 
 fn assert_payments_are_saved(running_shards: &[ShardId]) {
