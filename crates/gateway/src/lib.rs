@@ -17,6 +17,7 @@ mod readiness;
 mod routes;
 mod server;
 mod services;
+mod signatures;
 mod subject;
 mod text;
 mod tls;

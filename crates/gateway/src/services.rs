@@ -19,6 +19,7 @@ use crate::error::{ApiError, Code};
 use crate::long_polls::LongPolls;
 use crate::overview::{Freshness, Monitor};
 use crate::page_reads::LightPageReads;
+use crate::signatures::SharedVerifier;
 
 /// Requests that need no slot in a window have clients of their own, since a client's backlog and a validator's limits
 /// apply to a whole connection (`journal/gateway-fairness.md`).
@@ -41,6 +42,7 @@ pub struct Services {
     pub client: Client,
     pub monitor: Arc<Monitor>,
     pub admission: Arc<Admission>,
+    pub verifier: Arc<SharedVerifier>,
     /// The counters of `/metrics`.
     pub status: ServiceStatus,
     clients: Vec<Client>,
@@ -67,6 +69,7 @@ impl Services {
             client: clients[0].clone(),
             monitor,
             admission: Arc::new(Admission::new(max_connections)),
+            verifier: SharedVerifier::new(clients[0].network().clone()),
             status: ServiceStatus::default(),
             clients,
             call_count: AtomicUsize::new(0),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::http::Version;
 use futures_util::future::{MaybeDone, OptionFuture, Shared, maybe_done};
-use futures_util::stream::FuturesUnordered;
+use futures_util::stream::{BoxStream, FuturesUnordered};
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use mojave_client::{Client, ClientError, Outcome, Pending};
 use mojave_types::{AccountId, Refusal, SignedRequest, Status, Step};
@@ -20,6 +20,7 @@ use crate::admission::{Admission, Completion, Effect, Permit, ProgressKey, Route
 use crate::error::{ApiError, Code};
 use crate::overview::{Monitor, Topology};
 use crate::services::Services;
+use crate::signatures::{SharedVerifier, verify_requests};
 use crate::text::decode_hex;
 
 /// A batch lets other connections have its thread after admitting this many requests.
@@ -54,6 +55,7 @@ fn is_latency_sample(result: Option<&SubmitResult>) -> bool {
     matches!(result, None | Some(Ok(_) | Err(ClientError::CredentialRefused(_))))
 }
 
+type AdmissionResult = Result<(SignedRequest, Route, Permit), ApiError>;
 type SubmitResult = Result<Outcome, ClientError>;
 
 fn create_full_route_error() -> ApiError {
@@ -237,10 +239,15 @@ impl Drop for Call {
 struct Batch {
     admission: Arc<Admission>,
     monitor: Arc<Monitor>,
+    verifier: Arc<SharedVerifier>,
+    caller: CallerId,
+    /// The number of requests that count as one connection.
+    requests_per_connection: usize,
     light_client: Client,
     busy_client: Client,
     topology: Topology,
     wait_for: WaitFor,
+    started_at: Instant,
     deadline: Instant,
 }
 
@@ -285,24 +292,56 @@ impl Batch {
         }
     }
 
-    /// Validators throttle a connection for invalid signatures, and all callers share the connections, so none may pass.
-    fn admit_request(
-        &self,
-        caller: CallerId,
-        text: &str,
-        batch_size: usize,
-    ) -> Result<(SignedRequest, Route, Permit), ApiError> {
+    /// Makes the checks that are cheaper than that of the signature.
+    fn parse_request(&self, text: &str) -> Result<(SignedRequest, Route), ApiError> {
         let signed: SignedRequest =
             decode_hex(text).map_err(|error| ApiError::new(Code::Malformed, error))?;
         signed.request.operation.check_form().map_err(|error| ApiError::new(Code::Malformed, error))?;
         let route = self.topology.find_route(&signed.request);
         self.monitor.require_running_shard(route.0.owner)?;
-        self.admission.check_capacity(caller, &signed, route)?;
-        if !signed.verify(self.light_client.network()) {
+        self.admission.check_capacity(self.caller, &signed, route)?;
+        Ok((signed, route))
+    }
+
+    /// Validators throttle a connection for invalid signatures, and all callers share the connections, so none may pass.
+    fn admit_request(
+        &self,
+        (signed, route): (SignedRequest, Route),
+        has_valid_signature: bool,
+    ) -> AdmissionResult {
+        if !has_valid_signature {
             return Err(Refusal::BadSignature.into());
         }
-        let permit = self.admission.request_permit(caller, &signed, route, batch_size)?;
+        let permit =
+            self.admission.request_permit(self.caller, &signed, route, self.requests_per_connection)?;
         Ok((signed, route, permit))
+    }
+
+    fn admit_requests(&self, texts: impl Iterator<Item = String>) -> Vec<AdmissionResult> {
+        let parsed: Vec<_> = texts.map(|text| self.parse_request(&text)).collect();
+        let requests = parsed.iter().flatten().map(|(signed, _)| signed);
+        let mut results = verify_requests(self.light_client.network(), requests).into_iter();
+        parsed.into_iter().map(|request| self.admit_request(request?, results.next() == Some(true))).collect()
+    }
+
+    async fn admit_only_request(&self, text: &str) -> AdmissionResult {
+        let (signed, route) = self.parse_request(text)?;
+        let is_valid = self.verifier.verify_request(&signed).await;
+        self.admit_request((signed, route), is_valid)
+    }
+
+    async fn answer_request(self: Arc<Self>, admitted: AdmissionResult) -> Resolution {
+        let key = admitted.as_ref().ok().map(|(signed, ..)| signed.request.key);
+        let result = match admitted {
+            Ok((request, route, permit)) => self.resolve_request(request, route, permit).await,
+            Err(error) => Err(error),
+        };
+        let resolution = result.unwrap_or_else(|error| Resolution { outcome: None, error: Some(error) });
+        resolution.outcome.iter().for_each(|outcome| self.monitor.record_progress(outcome.header().shard));
+        let latency = self.started_at.elapsed();
+        let slow_key = key.filter(|_| latency > self.topology.get_normal_latency_limit());
+        self.monitor.traffic.record_answer(resolution.error.as_ref(), latency, slow_key);
+        resolution
     }
 
     async fn resolve_request(
@@ -374,16 +413,21 @@ pub fn submit_requests(
     requests: Vec<String>,
     wait_for: WaitFor,
     timeout: Duration,
-) -> impl Stream<Item = (usize, Resolution)> + Unpin + use<> {
+) -> BoxStream<'static, (usize, Resolution)> {
     let (topology, started_at) = (services.monitor.get_topology(), Instant::now());
     let [light_client, busy_client] = services.select_clients();
     let batch = Arc::new(Batch {
         admission: services.admission.clone(),
         monitor: services.monitor.clone(),
+        verifier: services.verifier.clone(),
+        caller,
+        requests_per_connection: requests.len()
+            * if http_version == Version::HTTP_2 { STREAMS_PER_CONNECTION } else { 1 },
         light_client,
         busy_client,
         topology,
         wait_for,
+        started_at,
         deadline: started_at + timeout,
     });
     services.status.add_count(
@@ -392,29 +436,22 @@ pub fn submit_requests(
         vec![],
         requests.len() as u64,
     );
-    let batch_size =
-        requests.len() * if http_version == Version::HTTP_2 { STREAMS_PER_CONNECTION } else { 1 };
-    let calls = requests.into_iter().enumerate().map(move |(index, text)| {
-        let admitted = batch.admit_request(caller, &text, batch_size);
-        let batch = batch.clone();
-        async move {
-            let key = admitted.as_ref().ok().map(|(signed, ..)| signed.request.key);
-            let result = match admitted {
-                Ok((request, route, permit)) => batch.resolve_request(request, route, permit).await,
-                Err(error) => Err(error),
-            };
-            let resolution = result.unwrap_or_else(|error| Resolution { outcome: None, error: Some(error) });
-            resolution
-                .outcome
-                .iter()
-                .for_each(|outcome| batch.monitor.record_progress(outcome.header().shard));
-            let latency = started_at.elapsed();
-            let slow_key = key.filter(|_| latency > batch.topology.get_normal_latency_limit());
-            batch.monitor.traffic.record_answer(resolution.error.as_ref(), latency, slow_key);
-            (index, resolution)
+    if requests.len() == 1 {
+        let call = async move {
+            let admitted = batch.admit_only_request(&requests[0]).await;
+            (0, batch.answer_request(admitted).await)
+        };
+        return stream::once(call).boxed();
+    }
+    let (request_count, mut texts, mut turn) = (requests.len(), requests.into_iter(), Vec::new().into_iter());
+    let calls = (0..request_count).map(move |index| {
+        if turn.as_slice().is_empty() {
+            turn = batch.admit_requests(texts.by_ref().take(REQUESTS_PER_TURN)).into_iter();
         }
+        let admitted = turn.next().expect("each text has a result");
+        batch.clone().answer_request(admitted).map(move |resolution| (index, resolution))
     });
-    Box::pin(run_in_turns(calls))
+    run_in_turns(calls).boxed()
 }
 
 #[cfg(test)]
