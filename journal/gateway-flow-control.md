@@ -1,0 +1,35 @@
+# One rule for a gateway's windows, and no waiting for a stopped shard
+
+## Problem
+
+- A window gained or lost one slot per result, against a limit of 1 s, so it settled where half of its requests took that long.
+- A route had four windows for [hot sellers](hot-seller-filled-gateway-window.md), so a fourth hot seller delayed all other sellers.
+- A call for a stopped shard held its connection for 10 s, and then again. With one of four shards down at 8,000 requests/s, a shared pool settled nothing after 19 s.
+  HTTP/2 alone did not help: the calls filled its limit on streams instead.
+
+## Windows
+
+A window now takes its size from `mojave-flow`, as validators do. These options for hot accounts were compared by reasoning:
+
+| Option | Verdict |
+|---|---|
+| A window per counterparty | A bot gains slots by naming counterparties |
+| Only turns by counterparty in the queue | A turn needs a free slot, and a hot seller's refused orders keep theirs |
+| Those turns, and a reserve of which a counterparty may use a quarter of the free part | Chosen. It needs no list of hot accounts, covers payments too, and gives a bot a quarter more slots instead of four times as many. |
+
+An account's first request still needs no slot, so a sudden crowd of fans does not wait for a window to grow. Validators limit those.
+A window is kept while idle, since its base latency is worth keeping. A timely first round trip sets that base, or each new bulk sender would wait for a probe.
+
+Removed: `LAST_WINDOW_INDEX`, `HOT_REQUEST_COUNT`, the window of seat holds, and the streaks that doubled and halved the limit.
+
+## Stopped shards
+
+An overdue quorum read alone does not show an outage, since an overloaded shard delays reads, and refusing all its requests would waste its capacity.
+So the shard must also have certified no request for as long. The source of a handoff ends no call early: while the control shard is down, the gateway cannot learn that the handoff is done.
+
+Quick errors mean more resends, so `retry_after_ms` grows with the outage.
+
+## Resends of the SDKs
+
+A refused request was resent about once a second until its timeout, so resends grew with the backlog. Now each result pays for two resends after `overloaded`,
+beyond 100 per second. With one per result, a backlog would gain only those 100 per second after the overload.
