@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 use std::io;
 
 use mojave_types::{
-    AccountId, Answer, BucketId, Entry, Epoch, EventId, Query, ReceiptBody, RejectCode, Status, Step, Value,
+    AccountId, Answer, BucketId, Entry, Epoch, EventId, Operation, Query, ReceiptBody, RejectCode, Status,
+    Step, Value,
 };
 
 use crate::Context;
@@ -233,6 +234,8 @@ impl Replay<'_, '_> {
 
         let id_time_ms = entry.key.id.timestamp_ms();
         let max_id_lead_ms = self.context.network.genesis.parameters.max_id_lead_ms;
+        let repeats_recall = matches!(operation, Operation::RecallTicket { ticket, .. }
+            if self.bucket.has_open_recall(*ticket));
         let problems = [
             (entry.account != entry.key.account, "it ran on another account than its sender"),
             (!operation.is_well_formed(), "it is malformed"),
@@ -240,6 +243,7 @@ impl Replay<'_, '_> {
                 operation.get_scan_token().is_some_and(|token| !token.verify(self.context.network)),
                 "its token has an invalid signature",
             ),
+            (repeats_recall && entry.status == Status::Saved, "another recall of its seat is in transit"),
             (is_permitted.is_none(), "it has no valid signature by a key of the account"),
             (id_time_ms < self.get_watermarks(position.block).0, "its id is below the watermark"),
             (id_time_ms > time_ms.saturating_add(max_id_lead_ms), "its id is too far ahead of ledger time"),

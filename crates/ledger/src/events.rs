@@ -35,11 +35,13 @@ pub fn load_event(state: &mut impl EventReader, event: EventId) -> Option<EventR
     load_pages(state, event).map(|(row, _)| row)
 }
 
-/// Stores `ranges` in place of those of `row`, which are at most as many, so that every old page is overwritten.
+/// Stores `ranges` in place of those of `row`, and empties the pages that they do not need.
 pub fn replace_ranges(state: &mut impl LedgerState, event: EventId, row: &EventRow, ranges: &[SeatRange]) {
-    for (page_index, chunk) in (0..).zip(ranges.chunks(RANGES_PER_PAGE)) {
+    let page_count = ranges.len().max(row.ranges.len()).div_ceil(RANGES_PER_PAGE);
+    let chunks = ranges.chunks(RANGES_PER_PAGE).chain(std::iter::repeat(&[][..]));
+    for (page_index, chunk) in (0..).zip(chunks.take(page_count)) {
         let flags = if page_index == 0 { row } else { &EventRow::default() };
-        if state.load_event_page(event, page_index).is_none_or(|page| page.ranges != chunk) {
+        if state.load_event_page(event, page_index).unwrap_or_default().ranges != chunk {
             state.write_event_page(event, page_index, &EventRow { ranges: chunk.to_vec(), ..*flags });
         }
     }

@@ -29,6 +29,7 @@ pub use managed_sale::load_buyer;
 pub use operations::{RequestEffects, apply_request};
 pub use payouts::get_returnable_slot;
 pub use receipts::{ReceiptEffects, apply_receipt};
+pub use refunds::check_open_recall;
 pub use requests::{Sender, authenticate_sender};
 pub use reserves::load_reserves;
 pub use rows::{CancellationQuota, EventRow, RangeProgress, SaleKey, SeatPage, TicketRow};

@@ -140,11 +140,11 @@ fn apply_operation<S: LedgerState>(
         }
         Operation::UpdateSeats { event_number, seats, face_price, opens_at_ms, is_withdrawn } => {
             let managed = ManagedSale::load_uncancelled(state, environment, get_own_event(event_number))?;
-            managed.update_seats(state, seats, face_price, opens_at_ms, is_withdrawn)?;
+            managed.update_seats(state, environment, seats, face_price, opens_at_ms, is_withdrawn)?;
         }
         Operation::SetRows { event_number, first_seat, ref row_lengths } => {
             let managed = ManagedSale::load_uncancelled(state, environment, get_own_event(event_number))?;
-            managed.set_rows(state, first_seat, row_lengths)?;
+            managed.set_rows(state, environment, first_seat, row_lengths)?;
         }
         Operation::HoldSeats { event, ref seats, max_total } => {
             sender.check_funds(state, environment, max_total)?;
@@ -163,7 +163,10 @@ fn apply_operation<S: LedgerState>(
             return emit_receipt(payer, ReceiptBody::Capture { hold, amount });
         }
         Operation::RecallTicket { ticket, holder, refund, premium } => {
-            return emit_receipt(holder, start_recall(state, environment, sender, ticket, refund, premium)?);
+            return emit_receipt(
+                holder,
+                start_recall(state, environment, sender, request.key.id, ticket, refund, premium)?,
+            );
         }
         Operation::ReleaseEscrow { event_number } => {
             let amount = release_escrow(state, environment, sender.handle, get_own_event(event_number))?;

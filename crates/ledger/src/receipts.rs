@@ -173,11 +173,18 @@ pub fn apply_receipt<S: LedgerState>(
             }
         }
         ReceiptBody::Recalled { event, seat } => {
-            finish_recall(state, environment, event, seat);
+            finish_recall(state, environment, receipt.key.id, event, seat);
             ReceiptEffects::new(Status::Settled, 0)
         }
         ReceiptBody::RecallReturn { event, amount, escrowed, code } => {
-            restore_escrow(state, environment, handle.expect("the sender exists"), event, escrowed);
+            restore_escrow(
+                state,
+                environment,
+                handle.expect("the sender exists"),
+                receipt.key.id,
+                event,
+                escrowed,
+            );
             ReceiptEffects::new(Status::Rejected(code), amount)
         }
     }

@@ -1,6 +1,9 @@
 //! Refunds that a holder claims, recalls by the issuer, and the escrow that pays for both.
 
-use mojave_types::{AccountId, Amount, EventId, ReceiptBody, RejectCode, Seat, TicketId, TicketState};
+use mojave_types::{
+    AccountId, Amount, EventId, Operation, OverloadCause, ReceiptBody, Refusal, RejectCode, RequestId, Seat,
+    SignedRequest, TicketId, TicketState,
+};
 
 use crate::managed_sale::ManagedSale;
 use crate::orders::compute_share;
@@ -60,22 +63,48 @@ pub fn accept_refund_claim<S: LedgerState>(
     Ok(())
 }
 
+/// Refuses a recall of a seat that has one in transit. A rejection would be final, although the first recall may fail.
+#[inline]
+pub fn check_open_recall<S: LedgerState>(
+    state: &mut S,
+    signed: &SignedRequest,
+    sender: &Sender<S::AccountHandle>,
+) -> Result<(), Refusal> {
+    if let Operation::RecallTicket { ticket, .. } = signed.request.operation
+        && sender.id == ticket.event.issuer
+        && sender.check_permission(signed).is_ok()
+        && state.load_sale_row(SaleKey::OpenRecall(ticket.event, ticket.seat))
+    {
+        return Err(OverloadCause::ChannelBacklog.into());
+    }
+    Ok(())
+}
+
 /// Returns the receipt for the holder.
 pub fn start_recall<S: LedgerState>(
     state: &mut S,
     environment: &Environment<'_>,
     sender: &Sender<S::AccountHandle>,
+    id: RequestId,
     ticket: TicketId,
     refund: Amount,
     premium: Amount,
 ) -> Result<ReceiptBody, RejectCode> {
     require(sender.id == ticket.event.issuer, RejectCode::NotAuthorized)?;
     let mut managed = ManagedSale::load(state, environment, ticket.event)?;
+    let serializes_recalls = environment.protocol.serializes_recalls;
+    let is_void = serializes_recalls
+        && state.load_ticket(sender.id, ticket).is_some_and(|row| row.state == TicketState::Void);
+    require(!is_void, RejectCode::TicketNotHeld)?;
     let shortfall = refund.saturating_sub(managed.sale.escrow);
     sender.check_funds(state, environment, shortfall.saturating_add(premium))?;
     let escrowed = debit_escrow(state, environment, &mut managed, sender.handle, refund);
     managed.sale.pending_recall_count += 1;
     managed.save(state);
+    if serializes_recalls {
+        state.write_sale_row(SaleKey::OpenRecall(ticket.event, ticket.seat), &true);
+        state.write_sale_row(SaleKey::RecalledSeat(sender.id, id), &Some(ticket.seat));
+    }
     Ok(ReceiptBody::Recall { ticket, refund, premium, escrowed })
 }
 
@@ -98,8 +127,17 @@ pub fn take_recalled_ticket(
 fn take_pending_recall(
     state: &mut impl LedgerState,
     environment: &Environment<'_>,
+    id: RequestId,
     event: EventId,
 ) -> ManagedSale {
+    let key = SaleKey::RecalledSeat(event.issuer, id);
+    // `LedgerState` requires a load of each row before its deletion.
+    if let Some(seat) = state.load_sale_row(key)
+        && state.load_sale_row(SaleKey::OpenRecall(event, seat))
+    {
+        state.write_sale_row(key, &None::<u32>);
+        state.write_sale_row(SaleKey::OpenRecall(event, seat), &false);
+    }
     let mut managed = ManagedSale::load(state, environment, event)
         .expect("a recall starts at its event, which is never deleted");
     managed.sale.pending_recall_count -= 1;
@@ -110,10 +148,11 @@ fn take_pending_recall(
 pub fn finish_recall(
     state: &mut impl LedgerState,
     environment: &Environment<'_>,
+    id: RequestId,
     event: EventId,
     seat: Seat,
 ) {
-    let mut managed = take_pending_recall(state, environment, event);
+    let mut managed = take_pending_recall(state, environment, id, event);
     if managed.row.is_cancelled {
         add_ticket(state, event.issuer, event, seat, TicketState::Void);
         managed.sale.void_count += 1;
@@ -129,10 +168,11 @@ pub fn restore_escrow<S: LedgerState>(
     state: &mut S,
     environment: &Environment<'_>,
     issuer: S::AccountHandle,
+    id: RequestId,
     event: EventId,
     escrowed: Amount,
 ) {
-    let mut managed = take_pending_recall(state, environment, event);
+    let mut managed = take_pending_recall(state, environment, id, event);
     let advance: Amount = state.load_sale_row(SaleKey::EscrowAdvance(event));
     let repayment = advance.min(escrowed);
     if repayment > 0 {

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::{
-    AccountId, Amount, EventId, FlagPair, SaleRules, SeatRange, SeatSpan, Ticket, TicketId, TicketState,
-    TicketTerms,
+    AccountId, Amount, EventId, FlagPair, RequestId, SaleRules, SeatRange, SeatSpan, Ticket, TicketId,
+    TicketState, TicketTerms,
 };
 
 pub const SEATS_PER_PAGE: u32 = 512;
@@ -128,16 +128,24 @@ pub enum SaleKey {
     EscrowAdvance(EventId),
     /// Whether the event's cancellation was sent to all shards.
     AnnouncedCancellation(EventId),
+    /// The first seats of the ranges that merge with their predecessors once they are equal.
+    MergeableBoundaries(EventId),
+    /// Whether a recall of the seat is in transit.
+    OpenRecall(EventId, u32),
+    /// The seat of a recall in transit, which its return does not name.
+    RecalledSeat(AccountId, RequestId),
 }
 
 impl SaleKey {
     /// Returns the account under which the row is stored.
     pub fn get_owner(self) -> AccountId {
         match self {
-            Self::Reserves(account) | Self::DailyUsage(account) => account,
+            Self::Reserves(account) | Self::DailyUsage(account) | Self::RecalledSeat(account, _) => account,
             Self::Sale(event)
             | Self::EscrowAdvance(event)
             | Self::AnnouncedCancellation(event)
+            | Self::MergeableBoundaries(event)
+            | Self::OpenRecall(event, _)
             | Self::Buyer(event, _)
             | Self::SeatBlock(event, _)
             | Self::SearchNode(event, ..) => event.issuer,

@@ -173,6 +173,10 @@ pub struct ProtocolConfig {
     pub keeps_expired_revocations: bool,
     /// Whether only an author's newest committed vertex signals a version. Otherwise its highest signal counts for ever.
     pub replaces_version_signals: bool,
+    /// Whether the parts of a split seat range merge once they are equal again.
+    pub merges_seat_ranges: bool,
+    /// Whether a recall is refused while another of its seat is in transit, and rejected at once if the ticket is void.
+    pub serializes_recalls: bool,
 }
 
 /// Indexed by version, from 1. The entry of a released version never changes.
@@ -227,6 +231,8 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     rejects_repeated_cancellations: false,
     keeps_expired_revocations: false,
     replaces_version_signals: false,
+    merges_seat_ranges: false,
+    serializes_recalls: false,
 };
 
 const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
@@ -278,6 +284,8 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     rejects_repeated_cancellations: false,
     keeps_expired_revocations: false,
     replaces_version_signals: false,
+    merges_seat_ranges: false,
+    serializes_recalls: false,
 };
 
 const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
@@ -325,8 +333,13 @@ const PROTOCOL_4: ProtocolConfig = ProtocolConfig {
     ..PROTOCOL_3
 };
 
-const PROTOCOL_5: ProtocolConfig =
-    ProtocolConfig { version: ProtocolVersion::V5, reports_demand: true, ..PROTOCOL_4 };
+const PROTOCOL_5: ProtocolConfig = ProtocolConfig {
+    version: ProtocolVersion::V5,
+    merges_seat_ranges: true,
+    serializes_recalls: true,
+    reports_demand: true,
+    ..PROTOCOL_4
+};
 
 /// The configuration that every shard replicates. The operator changes it, at an epoch boundary.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

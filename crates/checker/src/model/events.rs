@@ -19,6 +19,17 @@ fn to_seats(span: SeatSpan) -> Range<u32> {
     span.first_seat..span.first_seat.saturating_add(span.seat_count)
 }
 
+/// Joins the equal neighbors at each of `boundaries`.
+fn merge_ranges(ranges: &mut Vec<SeatRange>, boundaries: &BTreeSet<u32>) {
+    for index in (1..ranges.len()).rev() {
+        let (left, right) = (ranges[index - 1], ranges[index]);
+        let continuation = SeatRange { first_seat: get_end(&left), seat_count: right.seat_count, ..left };
+        if right == continuation && boundaries.contains(&right.first_seat) {
+            ranges[index - 1].seat_count += ranges.remove(index).seat_count;
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct EventState {
     /// In ascending order of seats.
@@ -26,6 +37,7 @@ pub struct EventState {
     sold_seats: HashSet<u32>,
     withdrawn_seats: HashSet<u32>,
     row_starts: BTreeSet<u32>,
+    mergeable_boundaries: BTreeSet<u32>,
     holds: BTreeMap<u32, (AccountId, HeldSeat)>,
     holds_by_account: BTreeSet<(AccountId, u32)>,
     holds_by_expiry: BTreeSet<(u64, u32)>,
@@ -221,7 +233,12 @@ impl EventState {
         }
     }
 
-    pub fn set_rows(&mut self, first_seat: u32, row_lengths: &[u16]) -> Result<(), RejectCode> {
+    pub fn set_rows(
+        &mut self,
+        first_seat: u32,
+        row_lengths: &[u16],
+        merges_ranges: bool,
+    ) -> Result<(), RejectCode> {
         let mut starts = vec![first_seat];
         for &length in row_lengths {
             let start = starts[starts.len() - 1].checked_add(length.into());
@@ -229,6 +246,12 @@ impl EventState {
             starts.push(start.ok_or(RejectCode::InvalidArgument)?);
         }
         self.row_starts.retain(|seat| !(first_seat..starts[starts.len() - 1]).contains(seat));
+        if merges_ranges {
+            let inner_seats = first_seat.saturating_add(1)..starts[starts.len() - 1];
+            let boundaries = self.ranges.iter().map(|range| range.first_seat);
+            self.mergeable_boundaries.extend(boundaries.filter(|seat| inner_seats.contains(seat)));
+            merge_ranges(&mut self.ranges, &self.mergeable_boundaries);
+        }
         self.row_starts.extend(starts);
         Ok(())
     }
@@ -238,9 +261,10 @@ impl EventState {
         span: SeatSpan,
         update: impl Fn(&mut SeatRange),
         is_withdrawn: Option<bool>,
+        merges_ranges: bool,
     ) -> Result<(), RejectCode> {
         let seats = to_seats(span);
-        let mut ranges = self.ranges.clone();
+        let (mut ranges, mut boundaries) = (self.ranges.clone(), self.mergeable_boundaries.clone());
         require(self.list_ranges(seats.clone()).next().is_some(), RejectCode::InvalidArgument)?;
         require(
             is_withdrawn.is_none() || span.seat_count <= MAX_SEATS_PER_UPDATE,
@@ -256,6 +280,8 @@ impl EventState {
                     ..range
                 };
                 let (start, end) = (old.first_seat.max(seats.start), get_end(old).min(seats.end));
+                let is_split = |seat: &u32| merges_ranges && old.first_seat < *seat && *seat < get_end(old);
+                boundaries.extend([start, end].into_iter().filter(is_split));
                 ranges.retain(|range| range != old);
                 ranges.extend([
                     cut(*old, old.first_seat, start),
@@ -266,8 +292,9 @@ impl EventState {
         }
         ranges.retain(|range| range.seat_count > 0);
         ranges.sort_by_key(|range| range.first_seat);
+        merge_ranges(&mut ranges, &boundaries);
         require(ranges.len() <= MAX_RANGES_PER_EVENT, RejectCode::InvalidArgument)?;
-        self.ranges = ranges;
+        (self.ranges, self.mergeable_boundaries) = (ranges, boundaries);
         if let Some(is_withdrawn) = is_withdrawn {
             for seat in seats {
                 _ = if is_withdrawn {

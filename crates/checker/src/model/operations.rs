@@ -206,11 +206,15 @@ impl Bucket<'_> {
                     range.terms.face_price = face_price.unwrap_or(range.terms.face_price);
                     range.opens_at_ms = opens_at_ms.unwrap_or(range.opens_at_ms);
                 };
-                event.update_seats(seats, update, is_withdrawn).map(|()| Effect::settle())
+                event
+                    .update_seats(seats, update, is_withdrawn, conditions.protocol.merges_seat_ranges)
+                    .map(|()| Effect::settle())
             }
             Operation::SetRows { event_number, first_seat, ref row_lengths } => {
                 let (event, _) = self.find_uncancelled_sale(get_own_event(event_number), conditions)?;
-                event.set_rows(first_seat, row_lengths).map(|()| Effect::settle())
+                event
+                    .set_rows(first_seat, row_lengths, conditions.protocol.merges_seat_ranges)
+                    .map(|()| Effect::settle())
             }
             Operation::HoldSeats { event, ref seats, max_total } => {
                 self.require_funds(sender, max_total, conditions)?;
@@ -231,10 +235,15 @@ impl Bucket<'_> {
             Operation::RecallTicket { ticket, holder, refund, premium } => {
                 require(sender == ticket.event.issuer, RejectCode::NotAuthorized)?;
                 require(self.events.contains_key(&ticket.event), RejectCode::UnknownEvent)?;
+                if conditions.protocol.serializes_recalls {
+                    let state = self.tickets.get(&(sender, ticket)).map(|ticket| ticket.state);
+                    require(state != Some(TicketState::Void), RejectCode::TicketNotHeld)?;
+                }
                 let escrowed = self
                     .debit_refund(ticket.event, refund, premium, conditions)
                     .ok_or(RejectCode::InsufficientFunds)?;
-                self.sales.entry(ticket.event).or_default().pending_recall_count += 1;
+                let exclusive_seat = conditions.protocol.serializes_recalls.then_some(ticket.seat);
+                self.sales.entry(ticket.event).or_default().pending_recalls.insert(id, exclusive_seat);
                 Ok(Effect::emit(holder, ReceiptBody::Recall { ticket, refund, premium, escrowed }))
             }
             Operation::ReleaseEscrow { event_number } => {

@@ -30,7 +30,7 @@ pub fn answer_query(bucket: &mut Bucket, query: &Query, account_time_ms: u64) ->
             Answer::NextEvent(event.map(|(event, _)| EventSummary {
                 number: event.number,
                 pending_recall_count:
-                    bucket.sales.get(event).map_or(0, |sale| sale.pending_recall_count.cast_unsigned()),
+                    bucket.sales.get(event).map_or(0, |sale| sale.pending_recalls.len() as u64),
             }))
         }
         Query::UnsoldSeats { event, first_seat, limit } => {

@@ -123,7 +123,7 @@ impl Bucket<'_> {
             }
             ReceiptBody::Recalled { event, seat } => {
                 self.accept_recalled_seat(event, seat);
-                self.sales.entry(event).or_default().pending_recall_count -= 1;
+                self.sales.entry(event).or_default().pending_recalls.remove(&id);
                 Effect::settle()
             }
             ReceiptBody::RecallReturn { event, amount, escrowed, code } => {
@@ -132,7 +132,7 @@ impl Bucket<'_> {
                 let repayment = escrowed.min(*advance);
                 *advance -= repayment;
                 self.add_escrow(event, escrowed - repayment);
-                self.sales.entry(event).or_default().pending_recall_count -= 1;
+                self.sales.entry(event).or_default().pending_recalls.remove(&id);
                 Effect::reject(code)
             }
         }

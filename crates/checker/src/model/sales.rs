@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use mojave_types::{
     AccountId, Amount, Buyer, EventId, HeldSeat, MAX_HELD_SEATS, MAX_RESERVATION_MS, ReceiptBody, RejectCode,
-    SaleRules, Seat, SeatChoice, TicketId, TicketState,
+    RequestId, SaleRules, Seat, SeatChoice, TicketId, TicketState,
 };
 
 use super::events::EventState;
@@ -17,8 +17,8 @@ pub struct SaleState {
     pub escrow: Amount,
     /// The part of refunds that the escrow lacked, less what failed recalls have repaid.
     pub advance: Amount,
-    /// The recalls that were sent, less those that have come back.
-    pub pending_recall_count: i64,
+    /// The recalls in transit, each with its seat if it excludes other recalls of that.
+    pub pending_recalls: BTreeMap<RequestId, Option<u32>>,
     pub admitted_accounts: BTreeSet<AccountId>,
     bought_counts: BTreeMap<AccountId, u32>,
 }
@@ -173,6 +173,11 @@ impl Bucket<'_> {
         Some(escrowed)
     }
 
+    pub fn has_open_recall(&self, ticket: TicketId) -> bool {
+        let sale = self.sales.get(&ticket.event);
+        sale.is_some_and(|sale| sale.pending_recalls.values().any(|seat| *seat == Some(ticket.seat)))
+    }
+
     /// Applies a `Recall` to `holder`.
     pub(super) fn recall_ticket(
         &mut self,
@@ -216,7 +221,7 @@ impl Bucket<'_> {
         let genesis = self.genesis.document;
         let (event, sale) = self.find_sale(id, conditions.account_time_ms)?;
         let until_ms = sale.rules.escrow_until_ms.ok_or(RejectCode::InvalidArgument)?;
-        require(until_ms <= conditions.time_ms && sale.pending_recall_count == 0, RejectCode::EscrowLocked)?;
+        require(until_ms <= conditions.time_ms && sale.pending_recalls.is_empty(), RejectCode::EscrowLocked)?;
         require(
             !event.is_cancelled || event.count_sold_seats() == void_count as u64,
             RejectCode::EscrowLocked,

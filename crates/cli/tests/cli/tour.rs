@@ -462,10 +462,8 @@ fn concurrent_refunds_of_one_event_send_one_recall() {
     });
 }
 
-/// The bug is open: `journal/concurrent-refunds-repeated-recalls.md`. A run's index lacks the recalls that another machine
-/// sends at the same time.
+/// A run's index lacks the recalls that another machine sends at the same time.
 #[test]
-#[should_panic(expected = "the issuer has paid for two recalls")]
 fn refund_does_not_repeat_a_concurrent_recall_of_another_machine() {
     assert_one_recall_is_in_transit(true, |shell, _, refund, _| {
         (0..2).for_each(|_| shell.expect_error(refund, "1 tickets are not refunded"));

@@ -56,6 +56,7 @@ impl HopExecutor<'_> {
             self.environment.genesis.fee_account,
             request,
         )?;
+        mojave_ledger::check_open_recall(&mut self.ledger, signed, &sender)?;
         self.records.reserve_record(self.ledger.state, bucket, key)?;
         self.add_cost(bucket, REQUEST_COST);
 

@@ -235,8 +235,8 @@ fn recalls_that_fail_free_no_escrow() {
     let mut sale = start_escrowed_sale();
     let ([fan, other], issuer) = (sale.test.get_wallets(), sale.event.issuer);
     let ticket = sale.test.buy_ticket(fan, 0);
-    let requests = [3000, 9000, 7000]
-        .map(|refund| sale.test.sign(issuer, build_recall(TicketId { seat: 9, ..ticket }, fan, refund)));
+    let requests = [(7, 3000), (8, 9000), (9, 7000)]
+        .map(|(seat, refund)| sale.test.sign(issuer, build_recall(TicketId { seat, ..ticket }, fan, refund)));
     requests.iter().for_each(|signed| assert_eq!(sale.test.submit(signed).unwrap().status, Status::Saved));
     sale.test.buy_ticket(other, 1);
     let build_transfer = |amount| Operation::Transfer { to: fan, amount };

@@ -99,7 +99,15 @@ fn extreme_arguments_pass_the_history_check() {
             for (sender, operation) in draw_operations(&test, hold, rng) {
                 if rng.random() {
                     let signed = test.sign(sender, operation);
-                    test.submit(&signed).unwrap();
+                    // A recall waits for the previous one of its seat.
+                    if let Err(refusal) = test.submit(&signed) {
+                        assert!(
+                            matches!(signed.request.operation, Operation::RecallTicket { .. }),
+                            "{refusal:?}"
+                        );
+                        test.drain();
+                        test.submit(&signed).unwrap();
+                    }
                     if matches!(signed.request.operation, Operation::HoldFunds { .. }) {
                         hold = signed.request.key.id;
                     }

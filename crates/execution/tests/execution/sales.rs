@@ -288,3 +288,111 @@ fn new_seat_choices_are_malformed_before_protocol_3() {
         assert_eq!(test.submit(&signed), Err(Refusal::Malformed));
     }
 }
+
+impl TestSale {
+    fn count_ranges(&mut self) -> usize {
+        let answer = self.test.read(Query::Event(self.event));
+        let Answer::Event(Some(event)) = answer else { panic!("expected an event, got {answer:?}") };
+        event.ranges.len()
+    }
+
+    fn issue_seats(&mut self, first_seat: u32, seat_count: u32) {
+        let range = SeatRange { first_seat, seat_count, terms: DERIVED_TICKET_TERMS, opens_at_ms: 0 };
+        assert_eq!(self.run_as_issuer(Operation::IssueTickets { event_number: 0, range }), Settled);
+    }
+
+    fn raise_and_restore_price(&mut self, seats: std::ops::Range<u32>) {
+        for price in [9000, DERIVED_TICKET_TERMS.face_price] {
+            assert_eq!(self.update_seats(seats.clone(), Some(price), None, None), Settled);
+        }
+    }
+
+    /// Buys 4 adjacent seats from seat 5,000 on.
+    fn buy_issued_seats(&mut self) -> Seats {
+        let ([fan], within) = (self.test.get_wallets(), Some(SeatSpan { first_seat: 5000, seat_count: 100 }));
+        self.buy(fan, SeatChoice::Adjacent { count: 4, within })
+    }
+}
+
+#[test]
+fn restored_price_merges_its_ranges() {
+    let mut sale = TestSale::new(SaleRules::default());
+    sale.issue_seats(5000, 6);
+    assert_eq!(sale.update_seats(5002..5004, Some(9000), None, None), Settled);
+    // The failed search stores a bound, which the merge must reset.
+    assert_eq!(sale.buy_issued_seats(), Err(SeatUnavailable));
+    sale.raise_and_restore_price(5002..5004);
+    assert_eq!(sale.buy_issued_seats(), Ok(vec![5000, 5001, 5002, 5003]));
+    (0..200).for_each(|index| sale.raise_and_restore_price(4 * index + 1..4 * index + 3));
+    assert_eq!(sale.count_ranges(), 2);
+    sale.test.verify_history();
+}
+
+#[test]
+fn merged_ranges_leave_no_stale_page() {
+    let mut sale = TestSale::new(SaleRules::default());
+    for seat in (1..60).step_by(2) {
+        assert_eq!(sale.update_seats(seat..seat + 1, Some(9000), None, None), Settled);
+    }
+    assert_eq!(sale.count_ranges(), 61);
+    sale.raise_and_restore_price(0..100);
+    (0..40).for_each(|index| sale.issue_seats(5000 + index, 1));
+    assert_eq!(sale.count_ranges(), 41);
+    sale.test.verify_history();
+}
+
+#[test]
+fn separately_issued_rows_stay_separate() {
+    let mut sale = TestSale::new(SaleRules::default());
+    [5000, 5003].into_iter().for_each(|first_seat| sale.issue_seats(first_seat, 3));
+    sale.raise_and_restore_price(5001..5005);
+    assert_eq!((sale.count_ranges(), sale.buy_issued_seats()), (3, Err(SeatUnavailable)));
+    assert_eq!(sale.set_rows(5000, &[3, 3]), Settled);
+    assert_eq!((sale.count_ranges(), sale.buy_issued_seats()), (2, Err(SeatUnavailable)));
+    sale.test.verify_history();
+}
+
+#[test]
+fn ranges_that_protocol_4_has_split_merge_once_their_rows_are_set() {
+    let mut sale = TestSale::with_protocol(SaleRules::default(), ProtocolVersion::V4);
+    sale.issue_seats(5000, 6);
+    sale.raise_and_restore_price(5002..5004);
+    assert_eq!((sale.set_rows(5000, &[6]), sale.buy_issued_seats()), (Settled, Err(SeatUnavailable)));
+    let version = ProtocolVersion::V5;
+    (0..2).for_each(|shard| sale.test.report_version(shard, 0..4, version));
+    sale.test.drain();
+    assert_eq!(
+        sale.test.decide_plan(PlanAction::ActivateProtocol { version, ignored_validators: vec![] }),
+        None
+    );
+    sale.test.drain();
+    assert_eq!(
+        (sale.set_rows(5000, &[6]), sale.buy_issued_seats()),
+        (Settled, Ok(vec![5000, 5001, 5002, 5003]))
+    );
+    sale.test.verify_history();
+}
+
+#[test]
+fn second_recall_of_a_seat_is_refused_until_the_first_has_returned() {
+    for (first_refund, expected) in [(5000, Rejected(TicketNotHeld)), (4999, Status::Saved)] {
+        let mut sale = TestSale::new(SaleRules::default());
+        let ([holder], issuer) = (sale.test.get_wallets(), sale.event.issuer);
+        let [ticket, other] = [0, 1].map(|seat| sale.test.buy_ticket(holder, seat));
+        assert_eq!(sale.run_as_issuer(Operation::CancelEvent { event_number: 0 }), Settled);
+        let balance = sale.test.get_balance(issuer);
+        let [first, second, unrelated] =
+            [(ticket, first_refund), (ticket, 5000), (other, 5000)].map(|(ticket, refund)| {
+                sale.test.sign(issuer, Operation::RecallTicket { ticket, holder, refund, premium: 0 })
+            });
+        assert_eq!(sale.test.submit(&first).unwrap().status, Status::Saved);
+        assert!(matches!(sale.test.submit(&second), Err(Refusal::Overloaded { .. })));
+        assert_eq!(sale.test.submit(&first).unwrap().step, Step::Replay);
+        assert_eq!(sale.test.submit(&unrelated).unwrap().balance, balance - first_refund - 5000);
+        sale.test.drain();
+        assert_eq!(sale.test.submit(&second).unwrap().status, expected);
+        sale.test.drain();
+        assert_eq!([issuer, holder].map(|id| sale.test.get_balance(id)), [balance - 10_000, INITIAL_BALANCE]);
+        sale.test.verify_history();
+    }
+}
