@@ -75,12 +75,6 @@ function createProtocolTile(control) {
   return createTile("Protocol", String(control.protocol_version), detail);
 }
 
-/** @param {object} traffic */
-function createLatencyTile({ p50_ms, p99_ms, is_overloaded }) {
-  const detail = p50_ms === null ? "No recent outcome" : `p50 ${formatNumber(p50_ms, " ms")}`;
-  return createTile("Callers' p99", formatNumber(p99_ms, " ms"), detail, is_overloaded ? "bad" : "");
-}
-
 /** @param {object} overview */
 export function renderResults({ traffic }) {
   const answerCount = countAnswers(traffic);
@@ -91,11 +85,13 @@ export function renderResults({ traffic }) {
     createElement("td", "number", `${((100 * count) / answerCount).toFixed(1)}%`),
   ]);
   if (answerCount > 0) getElement("result-panel").hidden = false;
+  const latencies = `: p50 ${formatNumber(traffic.p50_ms, " ms")}, p99 ${formatNumber(traffic.p99_ms, " ms")}`;
+  updateChildren("latencies", traffic.p50_ms === null ? [] : [latencies]);
   renderTable("results", rows, "No recent request");
 }
 
 /** @param {object} overview */
-export function renderSummary({ shards, control, conservation, traffic }) {
+export function renderSummary({ shards, control, conservation }) {
   const validators = shards.flatMap((shard) => shard.validators);
   const healthyCount = validators.filter((validator) => validator.health === "healthy").length;
   const hasRates = shards.some((shard) => shard.entries_per_s !== null);
@@ -104,7 +100,6 @@ export function renderSummary({ shards, control, conservation, traffic }) {
   const worstLatency = latencies.length > 0 ? Math.max(...latencies) : null;
   const plannerState = control?.is_planner_paused ? ", planner paused" : "";
   updateChildren("summary", [
-    createLatencyTile(traffic),
     createTile(
       "Entries/s",
       formatNumber(hasRates ? totalRate : null),

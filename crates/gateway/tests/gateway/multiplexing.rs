@@ -27,7 +27,7 @@ fn run_with_connection(fixture: &Fixture, test: impl AsyncFnOnce(SendRequest<Byt
     let stream = fixture.connect_stream();
     stream.set_nonblocking(true).unwrap();
     tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
-        // h2 allows unread small responses in proportion to this window, and a test may get 1,000 at once.
+        // An exhausted window splits responses into small frames, for which h2 closes the connection.
         let (sender, connection) = h2::client::Builder::new()
             .initial_connection_window_size(16 << 20)
             .handshake(tokio::net::TcpStream::from_std(stream).unwrap())
