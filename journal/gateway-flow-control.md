@@ -33,3 +33,21 @@ Quick errors mean more resends, so `retry_after_ms` grows with the outage.
 
 A refused request was resent about once a second until its timeout, so resends grew with the backlog. Now each result pays for two resends after `overloaded`,
 beyond 100 per second. With one per result, a backlog would gain only those 100 per second after the overload.
+
+## Measurements
+
+`mojave bench` with a 50 ms round trip. Each pair is one run of both versions at the same time, on 32 shared cores at a load average of 30 to 37. The new build had no LTO.
+Every check passed, with nothing unresolved.
+
+| Workload | Figure | Before | After |
+|---|---|---|---|
+| 2 shards of 4, one gateway, 1,000 fans/s beside 30,000/s from 2,000 bots | The fans' p50 and p99 | 235, 511 ms | 247, 529 ms |
+| | Entries executed | 2.46 million | 2.27 million |
+| 4 shards of 4, two gateways, 8,000/s, one shard killed for 25 s | Settled/s about 7, 12, 17 and 23 s into the outage | 4,676, 1,032, 1,267, 0 | 4,404, 5,255, 3,770, 3,946 |
+| | p99 of the requests that the outage does not involve | 16.9 s | 4.8 s |
+| | p99 of all | 26.6 s | 30.4 s |
+
+The backlog ends about 4 s later than before, probably since the gateway must notice the recovery and its callers then wait out `retry_after_ms`.
+The generator's one thread also sends every resend, and sent 13% of the requests late, against 41% before.
+
+At a load average of 400, with commits of several seconds, the first workload left over 200 requests unresolved. The old version was not run beside it.
