@@ -30,6 +30,11 @@ impl Item {
     pub fn get_min_version(&self) -> ProtocolVersion {
         match self {
             Self::Witness(_) | Self::Attestation(Attestation::Sealed { .. }) => ProtocolVersion::V2,
+            Self::Attestation(
+                Attestation::Checkpoint(_)
+                | Attestation::StagedWithRoot { .. }
+                | Attestation::CheckpointNeeded { .. },
+            ) => ProtocolVersion::V5,
             Self::Request(signed) => signed.request.operation.get_min_version(),
             Self::Prove { .. }
             | Self::Bundle(_)

@@ -173,6 +173,8 @@ pub struct ProtocolConfig {
     pub keeps_expired_revocations: bool,
     /// Whether only an author's newest committed vertex signals a version. Otherwise its highest signal counts for ever.
     pub replaces_version_signals: bool,
+    /// Whether some snapshots and all staged buckets get certified roots, and a header covers the digest of its commit.
+    pub has_checkpoints: bool,
 }
 
 /// Indexed by version, from 1. The entry of a released version never changes.
@@ -227,6 +229,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     rejects_repeated_cancellations: false,
     keeps_expired_revocations: false,
     replaces_version_signals: false,
+    has_checkpoints: false,
 };
 
 const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
@@ -278,6 +281,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     rejects_repeated_cancellations: false,
     keeps_expired_revocations: false,
     replaces_version_signals: false,
+    has_checkpoints: false,
 };
 
 const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
@@ -325,8 +329,12 @@ const PROTOCOL_4: ProtocolConfig = ProtocolConfig {
     ..PROTOCOL_3
 };
 
-const PROTOCOL_5: ProtocolConfig =
-    ProtocolConfig { version: ProtocolVersion::V5, reports_demand: true, ..PROTOCOL_4 };
+const PROTOCOL_5: ProtocolConfig = ProtocolConfig {
+    version: ProtocolVersion::V5,
+    has_checkpoints: true,
+    reports_demand: true,
+    ..PROTOCOL_4
+};
 
 /// The configuration that every shard replicates. The operator changes it, at an epoch boundary.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -390,7 +390,13 @@ mod tests {
             let items = accept_item(Some(Item::Bundle(create_bundle(sequence, body, time_ms))));
             let items = Vec::from_iter(items.iter().map(|item| (config.id.index, item)));
             let eligible = config.network.committee_size.members();
-            executor.execute(BlockInput { timestamp_ms: time_ms, eligible, position: &[], items: &items });
+            executor.execute(BlockInput {
+                timestamp_ms: time_ms,
+                eligible,
+                position: &[],
+                summary: Default::default(),
+                items: &items,
+            });
             let results = [0, 1].map(|_| {
                 let (mut bundle, mut read_cost) = (create_bundle(0, CREDIT, time_ms), 0);
                 (guard.filter_bundle(&mut bundle, &expiries, &executor, &mut read_cost), read_cost > 0)
@@ -410,7 +416,13 @@ mod tests {
         let items = accept_item(Some(Item::Request(hold)));
         let items = Vec::from_iter(items.iter().map(|item| (config.id.index, item)));
         let eligible = config.network.committee_size.members();
-        executor.execute(BlockInput { timestamp_ms: stop_time_ms, eligible, position: &[], items: &items });
+        executor.execute(BlockInput {
+            timestamp_ms: stop_time_ms,
+            eligible,
+            position: &[],
+            summary: Default::default(),
+            items: &items,
+        });
         assert!(executor.has_hold_end_by(until_ms));
         let mut guard = HoldGuard {
             arrived_hold_ends_ms: has_arrived.then_some(until_ms).into_iter().collect(),
