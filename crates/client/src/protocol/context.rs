@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use mojave_flow::{HotAccounts, RetryBudget};
 use mojave_types::{
-    BlockHeader, ClientMessage, Height, Micros, Network, RateLimiter, Refusal, RequestId, SenderRanks,
-    ShardId, ValidatorId, ValidatorIndex, ValidatorSet, compute_backoff, encode_into,
+    BlockHeader, ClientMessage, Height, Micros, Network, Refusal, RequestId, SenderRanks, ShardId,
+    ValidatorId, ValidatorIndex, ValidatorSet, compute_backoff, encode_into,
 };
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
@@ -33,9 +34,6 @@ const MAX_MOVE_POLL_COUNT: u8 = 12;
 const MOVE_POLL_DELAY: Micros = 5000;
 /// One turn sends this many submissions and watches to one validator of a shard before it takes the next.
 const MAX_RUN_LENGTH: usize = 32;
-/// A shard that answers nothing gets this many resends per second. The first answer releases the others.
-const STALLED_RESENDS_PER_S: u64 = 100;
-const STALLED_RESEND_BURST: u64 = 64;
 
 pub struct ShardState {
     /// The validator that gets this turn's messages, so that they share one write, and how many it has got.
@@ -56,7 +54,7 @@ pub struct ShardState {
     pub probe_latency: LatencyEstimate,
     pub read_latency: LatencyEstimate,
     pub round_trips: RoundTrips,
-    pub stalled_resends: RateLimiter,
+    pub retry_budget: RetryBudget,
     pub send_queues: SendQueues,
     pub backup_watches: BackupWatches,
 }
@@ -76,6 +74,7 @@ pub struct Context {
     pub shards: Vec<ShardState>,
     pub routes: Routes,
     pub sender_ranks: SenderRanks,
+    pub hot_accounts: HotAccounts,
     pub timers: Timers,
     pub counters: ClientCounters,
     pub invalid_reply_counts: BTreeMap<ValidatorId, u64>,
@@ -108,7 +107,7 @@ impl Context {
             probe_latency: LatencyEstimate::default(),
             read_latency: LatencyEstimate::default(),
             round_trips: RoundTrips::new(size),
-            stalled_resends: RateLimiter::new(STALLED_RESENDS_PER_S, STALLED_RESEND_BURST),
+            retry_budget: RetryBudget::default(),
             send_queues: SendQueues::new(config.backlog_drain_time),
             backup_watches: BackupWatches::default(),
         });
@@ -116,6 +115,7 @@ impl Context {
             shards: shards.collect(),
             routes: Routes::new(network.shard_count()),
             sender_ranks: SenderRanks::new(rng.random()),
+            hot_accounts: HotAccounts::default(),
             network,
             config,
             rng,

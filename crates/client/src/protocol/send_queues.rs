@@ -18,17 +18,19 @@ const MAX_RANK_GROUP: u8 = 7;
 pub struct SendClass {
     /// Each queue has probes of its own, so neighboring ranks share one.
     rank_group: u8,
-    /// The shard that answers an order or another round trip. Validators push back on those per shard.
-    seller_shard: Option<ShardId>,
+    /// Validators refuse requests per channel, and those for its hot accounts first.
+    counterparty_shard: Option<ShardId>,
+    is_counterparty_hot: bool,
 }
 
 impl SendClass {
-    pub fn new(rank: SenderRank, seller_shard: Option<ShardId>) -> Self {
-        Self { rank_group: rank.0.div_ceil(2).min(MAX_RANK_GROUP), seller_shard }
+    pub fn new(rank: SenderRank, counterparty_shard: ShardId, is_counterparty_hot: bool) -> Self {
+        let rank_group = rank.0.div_ceil(2).min(MAX_RANK_GROUP);
+        Self { rank_group, counterparty_shard: Some(counterparty_shard), is_counterparty_hot }
     }
 
-    pub fn with_seller_shard(self, seller_shard: Option<ShardId>) -> Self {
-        Self { seller_shard, ..self }
+    pub fn with_counterparty_shard(self, shard: ShardId) -> Self {
+        Self { counterparty_shard: Some(shard), ..self }
     }
 }
 

@@ -5,7 +5,7 @@ use mojave_types::{ClientId, OverloadCause, Refusal, RequestKey, SignedRequest};
 use super::watches::Watch;
 use super::{ClientContext, ClientService};
 use crate::hold_guard::{can_meet_holds_in, can_order_request};
-use crate::mempool::{Seller, Slot};
+use crate::mempool::Slot;
 use crate::outbox::Outbox;
 
 impl ClientService {
@@ -16,18 +16,19 @@ impl ClientService {
         context: &mut ClientContext<'_>,
     ) {
         let (key, operation) = (request.request.key, &request.request.operation);
-        let sends_reply = operation.is_round_trip();
-        let seller =
-            operation.get_counterparty().filter(|_| sends_reply || operation.is_seat_hold_or_release());
-        let seller = seller.map(|account| match context.executor.check_route(account.bucket()) {
-            Err(Refusal::WrongShard { owner }) => Seller { shard: owner, account, sends_reply },
-            _ => Seller { shard: self.config.id.shard, account, sends_reply },
+        let counterparty = operation.get_counterparty().map(|account| {
+            match context.executor.check_route(account.bucket()) {
+                Err(Refusal::WrongShard { owner }) => (account, owner),
+                _ => (account, self.config.id.shard),
+            }
         });
         let result = self.check_request(client, &request, context).and_then(|()| {
-            match context.mempool.admission.throttle_request(client, request, seller, context.now)? {
-                Some((request, slot)) => self.admit_request(client, request, slot, context),
-                None => Ok(()),
+            if let Some((request, slot)) =
+                context.mempool.admission.throttle_request(client, request, counterparty, context.now)?
+            {
+                self.admit_request(client, request, slot, context);
             }
+            Ok(())
         });
         if let Err(refusal) = result {
             // An operation of an inactive protocol may have expired by now.
@@ -44,23 +45,22 @@ impl ClientService {
         {
             let key = request.request.key;
             // Its bucket may have moved meanwhile, for example.
-            match self
-                .check_request(client, &request, context)
-                .and_then(|()| self.admit_request(client, request, slot, context))
-            {
-                // Verification has had its part of this turn.
-                Ok(()) => context.outbox.schedule_poll(Some(context.now)),
-                Err(refusal) => self.refuse_request(client, key, refusal, context.outbox),
+            match self.check_request(client, &request, context) {
+                Ok(()) => {
+                    self.admit_request(client, request, slot, context);
+                    // Verification has had its part of this turn.
+                    context.outbox.schedule_poll(Some(context.now));
+                }
+                Err(refusal) => {
+                    context.mempool.admission.throttle.free_slot(slot);
+                    self.refuse_request(client, key, refusal, context.outbox);
+                }
             }
         }
-        for (client, request) in context.mempool.admission.throttle.take_dropped() {
-            self.refuse_request(
-                client,
-                request.request.key,
-                OverloadCause::PendingRequests.into(),
-                context.outbox,
-            );
+        for (client, request, cause) in context.mempool.admission.throttle.take_dropped() {
+            self.refuse_request(client, request.request.key, cause.into(), context.outbox);
         }
+        context.outbox.schedule_poll(context.mempool.admission.throttle.next_deadline());
     }
 
     fn refuse_request(&mut self, client: ClientId, key: RequestKey, refusal: Refusal, outbox: &mut Outbox) {
@@ -105,7 +105,7 @@ impl ClientService {
         request: SignedRequest,
         slot: Slot,
         context: &mut ClientContext<'_>,
-    ) -> Result<(), Refusal> {
+    ) {
         let key = request.request.key;
         let watch = Watch {
             client,
@@ -114,8 +114,7 @@ impl ClientService {
             signature: Some(request.signature),
             created_at: context.get_chain_time(),
         };
-        context.mempool.admission.admit(client, request, slot, context.now)?;
+        context.mempool.admission.admit(client, request, slot, context.now);
         self.watches.insert(key, watch);
-        Ok(())
     }
 }

@@ -1,164 +1,178 @@
-//! The requests that share one window of the throttle: those in flight, and those that wait for a slot.
+//! One queue of the throttle: the window of its requests in flight, and the requests that wait for a slot.
 
-use mojave_types::{
-    AccountId, ClientId, FairClass, FairQueue, LatencyWindow, Micros, SenderRank, SignedRequest,
-};
+use mojave_flow::{Window, WindowConfig};
+use mojave_types::{ClientId, FairClass, FairQueue, Micros, SenderRank, SignedRequest};
 
-use super::backlog::Backlog;
-use super::throttle::{Seller, Slot};
+use super::throttle::Slot;
 
-/// The size of a queued request is this divided by the queue's capacity, which follows the window.
+/// The size of a queued request is this divided by the queue's capacity, which follows the drain rate.
 const QUEUE_SIZE: usize = 1 << 24;
 const MIN_QUEUE_CAPACITY: usize = 32;
-/// The weight of one block in the mean number of light requests in flight.
-const MEAN_WEIGHT: f64 = 1.0 / 16.0;
 /// Without a flood, busy senders have this many slots per light request in flight, whatever the latency.
 const ORDINARY_BUSY_FACTOR: usize = 3;
+/// The weight of one request in the busy share.
+const SHARE_WEIGHT: f64 = 1.0 / 64.0;
+/// The busy shares at which a flood starts and ends. The refunds of a large seller are most of a shard's ordinary
+/// transfers, and a flood whose client backs off is little more than what the window admits.
+const FLOOD_START_SHARE: f64 = 0.9;
+const FLOOD_END_SHARE: f64 = 0.5;
+/// The least size of the window for busy senders, relative to that of the lane.
+const BUSY_SIZE_DIVISOR: usize = 16;
 
-/// A rank, or a credential or a connection within it. The ranks have equal shares, so one with few requests does not
-/// wait, whichever the bots have. The senders within a rank have equal rates within a factor of two.
+/// The levels of the fair queue, from the outermost. A sender chooses its counterparties, so those only divide the share
+/// of its credential.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) struct RankedClient {
+pub(super) struct QueueClass {
+    /// Ranks have equal shares, so one with few requests does not wait, whichever the bots have.
     pub rank: SenderRank,
     /// Wasteful connections are counted apart, so many of them can have any rank. They share none with other connections.
     pub is_wasteful: bool,
+    pub credential: Option<ClientId>,
+    pub is_counterparty_hot: Option<bool>,
     pub client: Option<ClientId>,
 }
 
-impl FairClass for RankedClient {
+impl FairClass for QueueClass {
     fn get_parent(&self) -> Option<Self> {
-        self.client.map(|client| Self { client: client.get_parent(), ..*self })
+        let mut parent = *self;
+        (parent.client.take().is_some()
+            || parent.is_counterparty_hot.take().is_some()
+            || parent.credential.take().is_some())
+        .then_some(parent)
     }
 }
 
 pub(super) struct Lane {
-    pub window: LatencyWindow,
-    /// How many commits a request takes until its slot is free.
-    hop_count: usize,
-    initial_size: usize,
-    busy_count: usize,
-    light_count: usize,
-    /// Busy senders may have this many requests in flight beyond the window. The busy ones among ordinary users thus
-    /// keep enough slots beside a flood, at any rate.
-    mean_light_count: f64,
-    queue: FairQueue<RankedClient, (SignedRequest, Option<Seller>)>,
-    committed: Backlog,
+    pub window: Window,
+    /// The part of `window` that busy senders hold.
+    busy_window: Window,
+    min_size: usize,
+    /// The part of the recent requests that came from busy senders.
+    busy_share: f64,
+    is_flooded: bool,
+    queue: FairQueue<QueueClass, (SignedRequest, Slot)>,
+    /// When a request last completed, or entered the empty window.
+    progressed_at: Micros,
 }
 
 impl Lane {
-    pub fn new(initial_size: usize, hop_count: usize) -> Self {
+    pub fn new(config: WindowConfig) -> Self {
         Self {
-            window: LatencyWindow::new(initial_size),
-            hop_count,
-            initial_size,
-            busy_count: 0,
-            light_count: 0,
-            mean_light_count: 0.0,
+            window: Window::new(config),
+            busy_window: Window::new(WindowConfig::for_spare_capacity(
+                config.min_size.div_ceil(BUSY_SIZE_DIVISOR),
+            )),
+            min_size: config.min_size,
+            busy_share: 0.0,
+            is_flooded: false,
             queue: FairQueue::new(1, QUEUE_SIZE),
-            committed: Backlog::default(),
+            progressed_at: 0,
         }
     }
 
-    fn get_slot_count(&self) -> usize {
-        let light_count = self.mean_light_count as usize;
-        if self.window.is_flooded() {
-            self.window.get_size() + light_count
+    pub fn record_arrival(&mut self, is_light: bool) {
+        self.busy_share += SHARE_WEIGHT * (f64::from(!is_light) - self.busy_share);
+        self.is_flooded = self.busy_share > if self.is_flooded { FLOOD_END_SHARE } else { FLOOD_START_SHARE };
+    }
+
+    /// Busy senders have slots in proportion to the light requests in flight. The busy ones among ordinary users thus keep
+    /// enough beside a flood, at any rate.
+    fn has_busy_slot(&self) -> bool {
+        let busy_count = self.busy_window.count_in_flight();
+        let light_count = self.window.count_in_flight() - busy_count;
+        let min_slot_count = if self.is_flooded {
+            self.min_size / BUSY_SIZE_DIVISOR + light_count
         } else {
-            self.initial_size + ORDINARY_BUSY_FACTOR * light_count
-        }
+            self.min_size + ORDINARY_BUSY_FACTOR * light_count
+        };
+        self.busy_share <= FLOOD_END_SHARE || busy_count < min_slot_count || self.busy_window.has_free_slot()
     }
 
-    pub fn has_free_slot(&self) -> bool {
-        self.window.is_mostly_light() || self.busy_count < self.get_slot_count()
+    /// Returns whether a slot is free, and otherwise records the shortage. `must_yield` is true for a busy sender while
+    /// there are occasional users to protect.
+    fn check_slot(&mut self, must_yield: bool) -> bool {
+        if !self.window.has_free_slot() {
+            self.window.record_shortage();
+            return false;
+        }
+        if must_yield && !self.has_busy_slot() {
+            self.busy_window.record_shortage();
+            return false;
+        }
+        true
+    }
+
+    /// Returns whether a new request may take a slot without waiting.
+    pub fn can_admit(&mut self, is_light: bool, is_protected: bool) -> bool {
+        self.check_slot(is_protected && !is_light) && (is_light || self.queue.is_empty())
+    }
+
+    /// Returns when the lane counts as stalled unless a request completes. A server that is only overloaded completes some
+    /// in each round.
+    pub fn get_stall_time(&self) -> Option<Micros> {
+        let latency = self.window.get_target_latency().max(self.window.get_mean_latency().unwrap_or(0));
+        let timeout = latency.saturating_add(self.window.get_slack()).saturating_mul(3);
+        (self.window.count_in_flight() > 0).then(|| self.progressed_at.saturating_add(timeout))
+    }
+
+    pub fn is_stalled(&self, now: Micros) -> bool {
+        self.get_stall_time().is_some_and(|stall_time| stall_time <= now)
     }
 
     pub fn has_queue(&self) -> bool {
         !self.queue.is_empty()
     }
 
-    /// Returns whether the shard of `seller` is `congestion_delay` late with many orders, and a large part is for it.
-    pub fn is_seller_congested(&self, seller: AccountId, congestion_delay: Micros, now: Micros) -> bool {
-        let max_age = self.window.get_base_latency().unwrap_or(0).saturating_add(congestion_delay);
-        self.committed.is_seller_congested(seller, self.initial_size, now.saturating_sub(max_age))
-    }
-
-    /// Returns the dropped requests. The queue holds what half a commit frees, since a client resends a request that
+    /// Returns the dropped requests. The queue holds what drains in about one round, since a client resends a request that
     /// takes much longer than usual.
     pub fn push_request(
         &mut self,
-        class: RankedClient,
+        class: QueueClass,
         request: SignedRequest,
-        seller: Option<Seller>,
-    ) -> impl Iterator<Item = (ClientId, SignedRequest)> + use<> {
-        let capacity = (self.get_slot_count() / (2 * self.hop_count)).max(MIN_QUEUE_CAPACITY);
-        let dropped = self.queue.push(class, (request, seller), QUEUE_SIZE / capacity, 1);
-        dropped.into_iter().filter_map(|(class, (request, _))| Some((class.client?, request)))
+        slot: Slot,
+    ) -> impl Iterator<Item = (ClientId, SignedRequest, Slot)> + use<> {
+        let full_window = if self.window.has_free_slot() { &self.busy_window } else { &self.window };
+        let capacity = full_window.count_drained_within(self.window.get_slack() / 2);
+        let size = QUEUE_SIZE / capacity.max(MIN_QUEUE_CAPACITY);
+        let dropped = self.queue.push(class, (request, slot), size, 1);
+        dropped.into_iter().filter_map(|(class, (request, slot))| Some((class.client?, request, slot)))
     }
 
-    pub fn pop_request(&mut self) -> Option<(ClientId, SignedRequest, Slot)> {
-        let (class, (request, seller)) = self.queue.pop()?;
-        Some((class.client?, request, Slot { seller, is_light: false }))
+    /// Returns the next queued request if a slot is free for it, or if the lane is stalled.
+    pub fn pop_request(
+        &mut self,
+        is_protected: bool,
+        now: Micros,
+    ) -> Option<(QueueClass, (SignedRequest, Slot))> {
+        (self.has_queue() && (self.check_slot(is_protected) || self.is_stalled(now)))
+            .then(|| self.queue.pop())?
     }
 
-    pub fn occupy_slot(&mut self, slot: Slot) {
-        *if slot.is_light { &mut self.light_count } else { &mut self.busy_count } += 1;
-    }
-
-    pub fn free_slot(&mut self, slot: Slot) {
-        *if slot.is_light { &mut self.light_count } else { &mut self.busy_count } -= 1;
-    }
-
-    pub fn record_commit(&mut self, slot: Slot, admitted_at: Micros) {
-        self.committed.push_request(slot, admitted_at);
-    }
-
-    pub fn has_committed_requests(&self) -> bool {
-        self.committed.len() > 0
-    }
-
-    /// Frees the slots of the requests up to whose commit the channel is acknowledged. Every order has a reply, which
-    /// carries the acknowledgement, so that takes as long as a purchase. Both counts are 0 without a channel.
-    pub fn follow_channel(&mut self, sent_count: u64, acknowledged_count: u64, now: Micros) {
-        self.committed.record_execution(sent_count);
-        // At the start of a flood, the first request of each bot is light too.
-        let light_count =
-            (self.light_count as f64).min(2.0 * self.mean_light_count + MIN_QUEUE_CAPACITY as f64);
-        self.mean_light_count += MEAN_WEIGHT * (light_count - self.mean_light_count);
-        let demand = (self.busy_count + self.queue.len()).saturating_sub(self.mean_light_count as usize);
-        while let Some((slot, admitted_at)) = self.committed.pop_acknowledged_request(acknowledged_count) {
-            self.free_slot(slot);
-            let latency = now.saturating_sub(admitted_at);
-            self.window.record_latency(latency, now);
-            if !slot.is_light {
-                self.window.adjust_size(latency, demand);
-            }
+    pub fn occupy_slot(&mut self, is_light: bool, now: Micros) {
+        if self.window.count_in_flight() == 0 {
+            self.progressed_at = now;
+        }
+        self.window.occupy_slot(now);
+        if !is_light {
+            self.busy_window.occupy_slot(now);
         }
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use mojave_types::ShardId;
-
-    use super::*;
-    use crate::mempool::backlog::MAX_COMMITTED_COUNT;
-
-    /// Execution rejects the orders, so they add nothing to the channel's backlog, and each names another seller.
-    #[test]
-    fn orders_behind_a_segment_that_is_never_acknowledged_are_bounded() {
-        let mut lane = Lane::new(256, 3);
-        for number in 0..100_000_u64 {
-            let (seller, now) = (AccountId(u128::from(number).to_le_bytes()), 1000 * number);
-            if !lane.is_seller_congested(seller, 200_000, now) {
-                let seller = Seller { shard: ShardId(1), account: seller, sends_reply: true };
-                let slot = Slot { seller: Some(seller), is_light: false };
-                lane.occupy_slot(slot);
-                lane.record_commit(slot, now);
-                lane.follow_channel(1, 0, now);
-            }
+    pub fn free_slot(&mut self, is_light: bool) {
+        self.window.free_slot();
+        if !is_light {
+            self.busy_window.free_slot();
         }
-        assert!(lane.committed.len() <= MAX_COMMITTED_COUNT, "{} orders are kept", lane.committed.len());
-        lane.follow_channel(1, 1, 100_000_000);
-        assert!(!lane.is_seller_congested(AccountId([0; 16]), 200_000, 100_000_000));
+    }
+
+    pub fn complete_request(&mut self, is_light: bool, admitted_at: Micros, now: Micros) {
+        let latency = now.saturating_sub(admitted_at);
+        self.progressed_at = now;
+        self.window.complete_request(latency, now);
+        if is_light {
+            self.busy_window.record_latency(latency, now);
+        } else {
+            self.busy_window.complete_request(latency, now);
+        }
     }
 }

@@ -1,7 +1,6 @@
 //! The items that wait for this validator's next proposal, other than bundles.
 
 mod admission;
-mod backlog;
 mod count_table;
 mod lane;
 mod protocol_queue;
@@ -16,7 +15,7 @@ use rand_chacha::ChaCha20Rng;
 
 use self::admission::Admission;
 use self::protocol_queue::ProtocolQueue;
-pub(crate) use self::throttle::{Seller, Slot};
+pub(crate) use self::throttle::Slot;
 use crate::commit_time::CommitTime;
 use crate::config::Config;
 use crate::outbox::Outbox;

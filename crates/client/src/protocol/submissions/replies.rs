@@ -1,6 +1,6 @@
 //! How a submission reacts to refusals and verified entries.
 
-use mojave_types::{AccountId, Entry, OverloadCause, ProtocolVersion, Refusal, Step, ValidatorId};
+use mojave_types::{AccountId, Entry, ProtocolVersion, Refusal, Step, ValidatorId};
 
 use super::Submission;
 use super::leg::{LegState, ROLES, Role, increment};
@@ -78,8 +78,8 @@ impl Submission {
             context.routes.request_refresh(from.shard);
         }
         let earlier_count = increment(&mut leg.refusal_count);
-        // After f+1 refusals an honest validator is overloaded. A congested channel concerns this request only.
-        let is_shard_overloaded = matches!(refusal, Refusal::Overloaded { cause, .. } if cause != OverloadCause::ChannelBacklog)
+        // After f+1 refusals an honest validator is overloaded.
+        let is_shard_overloaded = matches!(refusal, Refusal::Overloaded { .. })
             && (usize::from(earlier_count) >= context.network.committee_size.max_faulty()
                 || context.shards[from.shard.index()].send_queues.has_backlog(self.class));
         if is_shard_overloaded && self.is_submit(role) {
@@ -128,6 +128,7 @@ impl Submission {
         };
         let (leg, entry, now) = (&self.legs[role as usize], outcome.entry(), context.now);
         let state = &mut context.shards[from.shard.index()];
+        state.retry_budget.record_answer();
         // An answer this soon after the newest attempt was not ordered because of it.
         let age = now.saturating_sub(leg.current.sent_at);
         let is_prompt = state.save_latency.get_mean().is_none_or(|mean| age < mean * 3 / 4);

@@ -86,17 +86,28 @@ impl Submission {
         submission.started_at = started_at;
         submission.is_round_trip = body.operation.is_round_trip();
         submission.has_recipient &= !submission.is_round_trip;
-        let seller_shard = submission.is_round_trip.then(|| submission.get_counterparty_shard(context));
-        submission.class =
-            SendClass::new(context.sender_ranks.record_request((), (), &request), seller_shard);
+        let is_hot = body
+            .operation
+            .get_counterparty()
+            .is_some_and(|account| context.hot_accounts.record_request(account));
+        let rank = context.sender_ranks.record_request((), (), &request);
+        submission.class = SendClass::new(rank, submission.get_counterparty_shard(context), is_hot);
         submission.request = Some(request);
         submission.send(Role::Sender, context);
-        let sender_shard = submission.get_sender_validator().shard;
-        let is_sent = submission.legs[Role::Sender as usize].is_waiting();
-        if is_sent && submission.has_recipient && submission.get_counterparty_shard(context) != sender_shard {
-            submission.send(Role::Recipient, context);
-        }
+        submission.watch_recipient(context);
         submission
+    }
+
+    /// Watches the recipient of a `Submit` that has just been sent, if another shard owns it.
+    fn watch_recipient(&mut self, context: &mut Context) {
+        let [sender, recipient] = &self.legs;
+        if sender.is_waiting()
+            && recipient.state == LegState::Idle
+            && self.has_recipient
+            && self.get_counterparty_shard(context) != sender.current.validator.shard
+        {
+            self.send(Role::Recipient, context);
+        }
     }
 
     /// Watches both ends of a request that is known to be executed.
@@ -167,6 +178,10 @@ impl Submission {
     pub(super) fn enqueue(&mut self, shard: ShardId, context: &mut Context) {
         let leg = &mut self.legs[Role::Sender as usize];
         (leg.state, leg.due_at, leg.current.validator.shard) = (LegState::Queued, Micros::MAX, shard);
+        // The watch on the recipient may expire during the wait.
+        if self.has_recipient {
+            self.legs[Role::Recipient as usize].stop();
+        }
         context.shards[shard.index()].send_queues.push(self.class, self.call, self.started_at, context.now);
     }
 
@@ -182,6 +197,7 @@ impl Submission {
     pub fn release(&mut self, context: &mut Context) {
         if self.legs[Role::Sender as usize].state == LegState::Queued {
             self.send(Role::Sender, context);
+            self.watch_recipient(context);
         }
     }
 
@@ -273,10 +289,10 @@ impl Submission {
                     self.set_due_time(role, late_at.min(context.add_to_now(ESTIMATE_POLL_INTERVAL)), context);
                 }
                 LegState::Sent if self.is_submit(role) => self.check_late_submit(context),
-                LegState::Sent => self.resend_after_timeout(role, context),
+                LegState::Sent => self.resend_within_budget(role, context),
                 LegState::Overtaken => {
                     self.blame_silent_validator(context);
-                    self.resend_after_timeout(role, context);
+                    self.resend_within_budget(role, context);
                 }
             }
         }
@@ -294,7 +310,7 @@ impl Submission {
         }
         let age = context.now.saturating_sub(leg.current.sent_at);
         if age >= state.save_latency.get_timeout(&context.config, leg.timeout_count)
-            && state.stalled_resends.try_spend(1, context.now)
+            && state.retry_budget.try_spend_min_rate(context.now)
         {
             // The account may have left this shard, which then cannot say so.
             context.refresh_routes(Some(leg.current.validator.shard));
@@ -326,6 +342,19 @@ impl Submission {
         }
     }
 
+    /// Repeats a late message if the retry budget of its shard allows it. After `MAX_RETRY_TIMEOUT` it needs no budget, so
+    /// no call starves and no watch expires.
+    fn resend_within_budget(&mut self, role: Role, context: &mut Context) {
+        let attempt = self.legs[role as usize].current;
+        let age = context.now.saturating_sub(attempt.sent_at);
+        let budget = &mut context.shards[attempt.validator.shard.index()].retry_budget;
+        if age >= MAX_RETRY_TIMEOUT || budget.try_spend(context.now) {
+            return self.resend_after_timeout(role, context);
+        }
+        let delay = (age / 2).max(context.config.min_retry_timeout).min(MAX_RETRY_TIMEOUT - age);
+        self.set_due_time(role, context.add_to_now(delay), context);
+    }
+
     fn resend_after_timeout(&mut self, role: Role, context: &mut Context) {
         let leg = &mut self.legs[role as usize];
         let is_repeated = increment(&mut leg.timeout_count) > 0;
@@ -345,8 +374,7 @@ impl Submission {
 
     /// Moves a queued `Submit` to the queue that a new one like it would join. Only the answers to that one pace it.
     fn follow_move(&mut self, context: &mut Context) {
-        let class =
-            self.class.with_seller_shard(self.is_round_trip.then(|| self.get_counterparty_shard(context)));
+        let class = self.class.with_counterparty_shard(self.get_counterparty_shard(context));
         let leg = &mut self.legs[Role::Sender as usize];
         let shard = leg.hint.unwrap_or_else(|| context.routes.get_owner(leg.account.bucket()));
         if leg.state == LegState::Queued && (shard, class) != (leg.current.validator.shard, self.class) {
