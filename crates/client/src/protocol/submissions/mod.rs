@@ -78,12 +78,13 @@ impl Submissions {
 
     /// Ends `call`, and sends a deferred call of its key instead.
     pub fn cancel(&mut self, call: CallId, context: &mut Context) {
-        let Some(submission) = self.calls.get(call) else {
+        let Some(submission) = self.calls.get_mut(call) else {
             self.deferred.remove(call);
             return;
         };
         let key = submission.key;
         submission.leave_send_queue(context);
+        submission.free_backlog_slot(None, context);
         self.remove(call);
         if let Some(next) = self.deferred.pop_with_key(key) {
             self.insert(Submission::submit(next.call, next.request, next.started_at, context));
@@ -202,6 +203,7 @@ impl Submissions {
                 if entry.digest != submission.digest {
                     self.finish(call, Err(ClientError::IdConflict(Box::new(outcome))), context);
                 } else if entry.status.is_final() {
+                    submission.record_outcome(context);
                     self.finish(call, Ok(outcome), context);
                 } else {
                     saved_calls.push(call);

@@ -84,6 +84,10 @@ impl Submission {
                 || context.shards[from.shard.index()].send_queues.has_backlog(self.class));
         if is_shard_overloaded && self.is_submit(role) {
             self.enqueue(from.shard, context);
+            let state = &mut context.shards[from.shard.index()];
+            if let Some(mean_latency) = state.save_latency.get_mean() {
+                state.send_queues.record_refusal(self.class, mean_latency, context.now);
+            }
         } else {
             let delay = context.compute_refusal_delay(refusal, earlier_count);
             self.send_after(role, delay, context);
@@ -153,12 +157,7 @@ impl Submission {
             _ => {}
         }
         if self.is_submit(role) {
-            state.send_queues.record_answer(
-                self.class,
-                age,
-                state.save_latency.get_mean().unwrap_or(age),
-                now,
-            );
+            state.send_queues.record_answer(self.class);
         }
         // The previous validator refused what this one served, or had the watched entry and kept it.
         let is_old = is_replay || outcome.header().height.saturating_add(2) <= state.newest_height;

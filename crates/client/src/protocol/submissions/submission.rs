@@ -35,6 +35,10 @@ pub struct Submission {
     pub(super) has_recipient: bool,
     pub(super) is_round_trip: bool,
     pub(super) class: SendClass,
+    /// When the `Submit` was first sent, or last left a send queue.
+    released_at: Option<Micros>,
+    /// The shard and the class in whose backlog window it has a slot.
+    backlog_slot: Option<(ShardId, SendClass)>,
     /// Whether the caller expects an `Allocated` event.
     pub(super) awaits_allocation: bool,
     /// Indexed by role. The recipient's leg is used only if `has_recipient`.
@@ -69,6 +73,8 @@ impl Submission {
             has_recipient: counterparty != key.account,
             is_round_trip: false,
             class: SendClass::default(),
+            released_at: None,
+            backlog_slot: None,
             awaits_allocation: false,
             legs: [Leg::new(key.account), Leg::new(counterparty)],
             permanent_refusals: Vec::new(),
@@ -93,7 +99,10 @@ impl Submission {
         let rank = context.sender_ranks.record_request((), (), &request);
         submission.class = SendClass::new(rank, submission.get_counterparty_shard(context), is_hot);
         submission.request = Some(request);
+        submission.released_at = Some(context.now);
         submission.send(Role::Sender, context);
+        let sender_shard = submission.get_sender_validator().shard;
+        context.shards[sender_shard.index()].send_queues.record_arrival(submission.class, context.now);
         submission.watch_recipient(context);
         submission
     }
@@ -176,6 +185,7 @@ impl Submission {
 
     /// Makes the `Submit` wait for its turn at the overloaded `shard`.
     pub(super) fn enqueue(&mut self, shard: ShardId, context: &mut Context) {
+        self.free_backlog_slot(None, context);
         let leg = &mut self.legs[Role::Sender as usize];
         (leg.state, leg.due_at, leg.current.validator.shard) = (LegState::Queued, Micros::MAX, shard);
         // The watch on the recipient may expire during the wait.
@@ -193,9 +203,31 @@ impl Submission {
         }
     }
 
+    pub(super) fn free_backlog_slot(&mut self, latency: Option<Micros>, context: &mut Context) {
+        if let Some((shard, class)) = self.backlog_slot.take() {
+            context.shards[shard.index()].send_queues.free_backlog_slot(class, latency, context.now);
+        }
+    }
+
+    /// Passes the latency of the final outcome to the backlog window of its route.
+    pub(super) fn record_outcome(&mut self, context: &mut Context) {
+        let Some(latency) = self.released_at.map(|time| context.now.saturating_sub(time)) else { return };
+        if self.backlog_slot.is_some() {
+            return self.free_backlog_slot(Some(latency), context);
+        }
+        let shard = self.get_sender_validator().shard;
+        context.shards[shard.index()].send_queues.record_latency(self.class, latency, context.now);
+    }
+
     /// Sends the `Submit` if it is still queued.
     pub fn release(&mut self, context: &mut Context) {
         if self.legs[Role::Sender as usize].state == LegState::Queued {
+            let shard = self.get_sender_validator().shard;
+            let queues = &mut context.shards[shard.index()].send_queues;
+            self.backlog_slot = queues
+                .occupy_backlog_slot(self.class, self.started_at, context.now)
+                .then_some((shard, self.class));
+            self.released_at = Some(context.now);
             self.send(Role::Sender, context);
             self.watch_recipient(context);
         }
