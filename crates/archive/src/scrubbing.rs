@@ -191,8 +191,10 @@ impl Scrubber {
     /// Returns the first readable blocks at or above `height`.
     fn find_readable_blocks(&self, mut height: Height) -> Result<Option<ConfirmedBlocks>> {
         loop {
-            if let Some(blocks) = self.read_blocks(height)? {
-                return Ok(Some(blocks));
+            match self.read_blocks(height) {
+                Ok(None) => {}
+                Err(error) if error.is::<OfflineObject>() => {}
+                result => return result,
             }
             match self.archive.get_segments(self.shard).find_next_start(height)? {
                 Some(next_height) => height = next_height,

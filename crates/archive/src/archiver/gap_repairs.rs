@@ -14,6 +14,7 @@ use mojave_types::{Height, ValidatorId};
 use super::block_repairs::repair_blocks;
 use super::committee::Committee;
 use super::shard::ShardContext;
+use crate::objects::OfflineObject;
 
 /// A round lists one group of segments, and retries one gap.
 const ROUND_INTERVAL: Duration = Duration::from_secs(2);
@@ -84,7 +85,11 @@ impl GapRepairs {
             return Ok(*end_height);
         }
         let segments = self.context.get_segments();
-        if heights.is_empty() || segments.read_header_hash(heights.start)?.is_some() {
+        let is_stored = |height| match segments.read_header_hash(height) {
+            Err(error) if error.is::<OfflineObject>() => Ok(true),
+            result => result.map(|hash| hash.is_some()),
+        };
+        if heights.is_empty() || is_stored(heights.start)? {
             return Ok(heights.start);
         }
         let end_height = segments.find_next_start(heights.start)?.unwrap_or(heights.end);
