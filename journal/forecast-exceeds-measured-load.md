@@ -6,3 +6,4 @@
 - **Fix.** Protocol 4 has no such floor. Loads decide the verdicts of plans, so protocol 3 keeps it.
 - **Cost.** On a quiet network the planner no longer spreads a seller before the sale. `mojave plan spread` does.
 - **Test.** `forecasts_on_a_quiet_network_are_bounded_by_its_measured_load_from_protocol_4`.
+- [planner-demand.md](planner-demand.md) removes that cost from protocol 5.

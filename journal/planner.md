@@ -112,3 +112,5 @@ The timeout was in ledger time, which stops on an idle network, and assumed 10 M
 would need consensus on byte counts. The planner reads a counter in the validators' status instead. Requiring f+1 validators to report progress would abort a move that waits for one slow
 honest validator, so at first one sufficed. Then one faulty validator could block an abort for good. The two cases give the same reports, so progress without f+1 reporters now counts for
 4 timeouts: a liar delays the first abort from 21 s to 81 s, and a slow validator gets twice as long with each attempt.
+
+[planner-demand.md](planner-demand.md) replaces planning on the first report.

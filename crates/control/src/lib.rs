@@ -3,6 +3,7 @@
 
 #![deny(clippy::disallowed_methods)]
 
+mod demand;
 mod plan_check;
 mod sale_forecast;
 mod state;
@@ -11,7 +12,8 @@ mod system;
 mod tests;
 mod verdict_history;
 
-pub use plan_check::{check_plan, project_shard_loads};
-pub use sale_forecast::{SaleForecast, UpcomingSale};
+pub use demand::ShardDemands;
+pub use plan_check::{check_plan, check_sale_plan, project_shard_loads, retain_comparable_shards};
+pub use sale_forecast::{SaleForecast, UpcomingSale, estimate_sale_cost};
 pub use state::{ControlEffect, ControlState, LoadReport};
 pub use system::SystemControl;

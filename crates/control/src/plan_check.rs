@@ -1,16 +1,19 @@
 //! The deterministic check of a plan. The planner and previews run it too, before they submit.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use mojave_types::{
-    BUCKET_COUNT, BucketMove, ControlView, MAX_REVOKED_CREDENTIALS, MovePhase, Network, Plan, PlanAction,
-    PlanRejection, ProtocolVersion, ValidatorId, ValidatorIndex,
+    BUCKET_COUNT, BucketId, BucketMove, ControlView, MAX_REVOKED_CREDENTIALS, MovePhase, Network, Plan,
+    PlanAction, PlanRejection, ProtocolVersion, ShardId, ValidatorId, ValidatorIndex,
 };
 
 use crate::system::is_revocation_needed;
 
 /// The smallest reduction of the peak load for which the planner may move buckets.
 const MIN_PEAK_REDUCTION_PERCENT: u64 = 2;
+/// A plan for a sale may raise a destination to this share of the mean load, or to a load that no shard notices.
+const MAX_SALE_DESTINATION_PERCENT: u64 = 125;
+const NEGLIGIBLE_COST_PER_S: u64 = 2000;
 
 fn require(condition: bool, rejection: PlanRejection) -> Result<(), PlanRejection> {
     if condition { Ok(()) } else { Err(rejection) }
@@ -109,15 +112,69 @@ fn check_benefit(network: &Network, view: &ControlView, routes: &[BucketMove]) -
         view.ledger_time_ms < *until_ms && routes.iter().any(|route| route.bucket == *bucket)
     });
     require(!is_cooling_down, PlanRejection::CoolingDown)?;
+    let [loads_before, loads_after] = [&[], routes].map(|routes| project_shard_loads(network, view, routes));
+    let mut shards: Vec<_> = network.shards().collect();
+    if view.system_config.protocol_version.find_config().is_some_and(|protocol| protocol.reports_demand) {
+        let costs = view.loads.iter().map(|load| f64::from(load.cost_per_s));
+        retain_comparable_shards(&mut shards, view, costs, compute_mean(&loads_before) as f64);
+    }
+    let mean_load = compute_mean(&shards.iter().map(|shard| loads_before[shard.index()]).collect::<Vec<_>>());
+    check_peak(routes, mean_load, &loads_before, &loads_after)
+}
 
+/// Removes the owners of buckets whose entry in `costs` exceeds `mean_load`. No move can even out such a bucket, so its
+/// shard would raise the mean and hide other hot shards.
+pub fn retain_comparable_shards(
+    shards: &mut Vec<ShardId>,
+    view: &ControlView,
+    costs: impl Iterator<Item = f64>,
+    mean_load: f64,
+) {
+    for (owner, _) in view.ownership.owners.iter().zip(costs).filter(|(_, cost)| *cost > mean_load) {
+        shards.retain(|shard| shard != owner);
+    }
+}
+
+/// Like [`check_plan`] for the planner, but a plan may lower the peak of the upcoming `seat_counts` instead of that of the
+/// load. It may then move only buckets with such seats, and must not make a destination hot.
+pub fn check_sale_plan(
+    network: &Network,
+    view: &ControlView,
+    plan: &Plan,
+    seat_counts: &[(BucketId, u32)],
+) -> Result<(), PlanRejection> {
+    let result = check_plan(network, view, plan, false);
+    let (Err(PlanRejection::Useless), PlanAction::Move(routes)) = (result, &plan.action) else {
+        return result;
+    };
+    let seat_counts: BTreeMap<_, _> = seat_counts.iter().copied().collect();
+    let loads = project_shard_loads(network, view, routes);
+    let max_load = (compute_mean(&loads) * MAX_SALE_DESTINATION_PERCENT / 100).max(NEGLIGIBLE_COST_PER_S);
+    let is_allowed = |route: &BucketMove| {
+        seat_counts.contains_key(&route.bucket) && loads[route.destination.index()] <= max_load
+    };
+    require(routes.iter().all(is_allowed), PlanRejection::Useless)?;
+    let [counts_before, counts_after] =
+        [&[], &routes[..]].map(|routes| sum_by_projected_owner(network, view, routes, seat_counts.clone()));
+    check_peak(routes, compute_mean(&counts_before), &counts_before, &counts_after)
+}
+
+fn compute_mean(loads: &[u64]) -> u64 {
+    loads.iter().sum::<u64>() / loads.len().max(1) as u64
+}
+
+fn check_peak(
+    routes: &[BucketMove],
+    mean_load: u64,
+    loads_before: &[u64],
+    loads_after: &[u64],
+) -> Result<(), PlanRejection> {
     let find_peak = |loads: &[u64]| {
         let touched = routes.iter().flat_map(|route| [route.source, route.destination]);
         touched.map(|shard| loads[shard.index()]).max().unwrap_or(0)
     };
-    let loads_before = project_shard_loads(network, view, &[]);
-    let mean_load = loads_before.iter().sum::<u64>() / loads_before.len() as u64;
-    let peak_before = find_peak(&loads_before);
-    let peak_after = find_peak(&project_shard_loads(network, view, routes));
+    let peak_before = find_peak(loads_before);
+    let peak_after = find_peak(loads_after);
     require(
         peak_before > mean_load && peak_after * 100 <= peak_before * (100 - MIN_PEAK_REDUCTION_PERCENT),
         PlanRejection::Useless,
@@ -127,13 +184,23 @@ fn check_benefit(network: &Network, view: &ControlView, routes: &[BucketMove]) -
 /// Returns each shard's cost per second once the moves in progress and `routes` have completed.
 /// `routes` must name valid buckets and shards.
 pub fn project_shard_loads(network: &Network, view: &ControlView, routes: &[BucketMove]) -> Vec<u64> {
+    let costs = (0..).map(BucketId).zip(view.loads.iter().map(|load| load.cost_per_s));
+    sum_by_projected_owner(network, view, routes, costs)
+}
+
+fn sum_by_projected_owner(
+    network: &Network,
+    view: &ControlView,
+    routes: &[BucketMove],
+    amounts: impl IntoIterator<Item = (BucketId, u32)>,
+) -> Vec<u64> {
     let mut owners = view.ownership.owners.clone();
     for route in view.moves.iter().map(|status| &status.route).chain(routes) {
         owners[route.bucket.index()] = route.destination;
     }
     let mut loads = vec![0; network.shard_count()];
-    for (owner, load) in owners.iter().zip(&view.loads) {
-        loads[owner.index()] += u64::from(load.cost_per_s);
+    for (bucket, amount) in amounts {
+        loads[owners[bucket.index()].index()] += u64::from(amount);
     }
     loads
 }

@@ -1,6 +1,7 @@
-//! The load that sales are expected to bring when they open, so that the planner spreads their buckets beforehand.
+//! The sales that open soon, so that the planner spreads their buckets beforehand.
 //!
-//! Anyone can issue seats, so the forecast is bounded by the measured load, and cannot hide a shard that is really hot.
+//! Anyone can issue seats, so they are kept apart from the measured load, and cannot hide a shard that is really hot.
+//! Protocols 3 and 4 add a bounded forecast to that load instead.
 
 use std::collections::BTreeMap;
 
@@ -14,6 +15,8 @@ const SALE_DURATION_S: u64 = 60;
 const COST_PER_SEAT: u64 = 2 * RECEIPT_COST as u64;
 /// A bucket keeps the opening times with the most seats.
 const MAX_OPENINGS_PER_BUCKET: usize = 4;
+/// A bucket counts with at most this many seats, so that one fake sale does not outweigh a real one on many buckets.
+const MAX_SEATS_PER_BUCKET: u64 = 50_000;
 /// All forecasts together are at most this share of the measured load.
 const MAX_TOTAL_PERCENT: u64 = 60;
 /// That of one bucket is at most this fraction of a shard's mean load, so it displaces no other bucket.
@@ -33,6 +36,11 @@ pub struct SaleForecast {
     seat_counts: BTreeMap<(BucketId, u64), u32>,
 }
 
+/// Returns the cost per second that `seat_count` seats are expected to cause once they open.
+pub fn estimate_sale_cost(seat_count: u64) -> u64 {
+    seat_count * COST_PER_SEAT / SALE_DURATION_S
+}
+
 impl SaleForecast {
     pub fn add_sale(&mut self, sale: UpcomingSale, ledger_time_ms: u64) {
         let UpcomingSale { bucket, opens_at_ms, seat_count } = sale;
@@ -47,6 +55,22 @@ impl SaleForecast {
         }
     }
 
+    fn count_upcoming_seats(&self, time_ms: u64) -> BTreeMap<BucketId, u64> {
+        let mut seat_counts: BTreeMap<BucketId, u64> = BTreeMap::new();
+        for (&(bucket, opens_at_ms), seat_count) in &self.seat_counts {
+            if (1..=LEAD_TIME_MS).contains(&opens_at_ms.saturating_sub(time_ms)) {
+                *seat_counts.entry(bucket).or_default() += u64::from(*seat_count);
+            }
+        }
+        seat_counts
+    }
+
+    /// Returns the seats of each bucket that open soon after `time_ms`.
+    pub fn list_upcoming_seats(&self, time_ms: u64) -> Vec<(BucketId, u32)> {
+        let seat_counts = self.count_upcoming_seats(time_ms).into_iter();
+        seat_counts.map(|(bucket, count)| (bucket, count.min(MAX_SEATS_PER_BUCKET) as u32)).collect()
+    }
+
     /// Adds the sales that open soon after `ledger_time_ms` to the measured `loads`, which are indexed by bucket.
     /// The limits apply to a measured cost of at least `min_base_cost`.
     pub fn add_costs(
@@ -56,17 +80,11 @@ impl SaleForecast {
         shard_count: usize,
         ledger_time_ms: u64,
     ) {
-        let mut seat_counts: BTreeMap<BucketId, u64> = BTreeMap::new();
-        for (&(bucket, opens_at_ms), seat_count) in &self.seat_counts {
-            if (1..=LEAD_TIME_MS).contains(&opens_at_ms.saturating_sub(ledger_time_ms)) {
-                *seat_counts.entry(bucket).or_default() += u64::from(*seat_count);
-            }
-        }
+        let seat_counts = self.count_upcoming_seats(ledger_time_ms);
         let measured_cost =
             loads.iter().map(|load| u64::from(load.cost_per_s)).sum::<u64>().max(min_base_cost);
         let max_bucket_cost = measured_cost / shard_count as u64 / MIN_BUCKETS_PER_SHARD;
-        let compute_cost =
-            |seat_count: &u64| (seat_count * COST_PER_SEAT / SALE_DURATION_S).min(max_bucket_cost);
+        let compute_cost = |seat_count: &u64| estimate_sale_cost(*seat_count).min(max_bucket_cost);
         let total_cost = seat_counts.values().map(compute_cost).sum::<u64>().max(1);
         let percent = (measured_cost * MAX_TOTAL_PERCENT / total_cost).min(100);
         for (bucket, seat_count) in &seat_counts {

@@ -7,11 +7,13 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::{
-    BUCKET_COUNT, BucketId, BucketLoad, BucketMove, ControlView, Epoch, MoveId, MovePhase, MoveStatus,
-    Network, Ownership, PlanAction, PlanVerdict, ShardEvent, ShardId, SignedPlan, SystemConfig,
+    BUCKET_COUNT, BucketId, BucketLoad, BucketMove, ControlView, DemandReport, DemandView, Epoch, MoveId,
+    MovePhase, MoveStatus, Network, Ownership, PlanAction, PlanVerdict, ShardEvent, ShardId, SignedPlan,
+    SystemConfig,
 };
 
-use crate::plan_check::check_plan;
+use crate::demand::ShardDemands;
+use crate::plan_check::{check_plan, check_sale_plan};
 use crate::sale_forecast::{SaleForecast, UpcomingSale};
 use crate::system::SystemControl;
 use crate::verdict_history::VerdictHistory;
@@ -79,6 +81,9 @@ pub struct ControlState {
     /// It is stored separately too.
     #[borsh(skip)]
     pub sales: Arc<SaleForecast>,
+    /// It is stored separately too.
+    #[borsh(skip)]
+    pub demands: ShardDemands,
     /// The time of the validators' clocks, while ledger time stands still ahead of it. Sales open by that time.
     #[borsh(skip)]
     clock_time_ms: Option<u64>,
@@ -102,6 +107,7 @@ impl ControlState {
             verdicts: VerdictHistory::default(),
             system: SystemControl::new(network),
             sales: Arc::default(),
+            demands: ShardDemands::default(),
             clock_time_ms: None,
         }
     }
@@ -132,7 +138,12 @@ impl ControlState {
             return;
         }
         let view = self.build_view(ledger_time_ms);
-        let rejection = check_plan(network, &view, &signed.plan, is_from_operator).err();
+        let rejection = if self.reports_demand() && !is_from_operator {
+            let seat_counts = self.sales.list_upcoming_seats(self.clock_time_ms.unwrap_or(ledger_time_ms));
+            check_sale_plan(network, &view, &signed.plan, &seat_counts).err()
+        } else {
+            check_plan(network, &view, &signed.plan, is_from_operator).err()
+        };
 
         let mut plan = signed.plan.clone();
         // Only a rejected plan can be longer. This bounds the size of the history.
@@ -206,6 +217,7 @@ impl ControlState {
     pub fn apply_load_report(&mut self, shard: ShardId, report: LoadReport, ledger_time_ms: u64) {
         let Some(reported_at_ms) = self.reported_at_ms.get_mut(shard.index()) else { return };
         *reported_at_ms = ledger_time_ms;
+        self.demands.0.remove(&shard);
 
         let mut is_measured: Vec<bool> = self.ownership.owners.iter().map(|owner| *owner == shard).collect();
         for status in self.moves.iter().filter(|status| status.phase == MovePhase::Switched) {
@@ -223,6 +235,15 @@ impl ControlState {
                 self.loads[bucket.index()] = load;
             }
         }
+    }
+
+    /// Adds to the load report that `shard` has just sent.
+    pub fn apply_demand_report(&mut self, shard: ShardId, mut report: DemandReport) {
+        for costs in [&mut report.refused_costs, &mut report.read_costs] {
+            costs.retain(|(bucket, _)| bucket.index() < BUCKET_COUNT);
+        }
+        report.read_costs.retain(|(bucket, _)| self.ownership.get_owner(*bucket) == shard);
+        self.demands.0.insert(shard, Arc::new(report));
     }
 
     pub fn apply_upcoming_sale(&mut self, sale: UpcomingSale, ledger_time_ms: u64) {
@@ -274,17 +295,43 @@ impl ControlState {
         }
     }
 
-    pub fn build_view(&self, ledger_time_ms: u64) -> ControlView {
+    fn reports_demand(&self) -> bool {
+        self.system.config.protocol_version.find_config().is_some_and(|protocol| protocol.reports_demand)
+    }
+
+    fn is_report_outdated(&self, shard: ShardId, ledger_time_ms: u64) -> bool {
         let lifetime_ms = self.report_interval_ms.saturating_mul(REPORT_LIFETIME_INTERVALS);
+        let reported_at_ms = self.reported_at_ms.get(shard.index());
+        reported_at_ms.is_none_or(|time_ms| ledger_time_ms > time_ms.saturating_add(lifetime_ms))
+    }
+
+    fn list_current_demands(&self, ledger_time_ms: u64) -> ShardDemands {
+        let mut demands = self.demands.clone();
+        demands.0.retain(|shard, _| !self.is_report_outdated(*shard, ledger_time_ms));
+        demands
+    }
+
+    /// The upcoming seats are those at `sale_time_ms`, since ledger time stands still on an idle network.
+    pub fn build_demand_view(&self, ledger_time_ms: u64, sale_time_ms: u64) -> DemandView {
+        DemandView {
+            upcoming_seat_counts: self.sales.list_upcoming_seats(sale_time_ms),
+            ..self.list_current_demands(ledger_time_ms).build_view(&self.ownership)
+        }
+    }
+
+    pub fn build_view(&self, ledger_time_ms: u64) -> ControlView {
         let loads = self.loads.iter().zip(&self.ownership.owners).map(|(load, owner)| {
-            let is_outdated = ledger_time_ms > self.reported_at_ms[owner.index()].saturating_add(lifetime_ms);
+            let is_outdated = self.is_report_outdated(*owner, ledger_time_ms);
             if is_outdated { BucketLoad { cost_per_s: 0, ..*load } } else { *load }
         });
         let mut loads: Vec<_> = loads.collect();
-        let protocol = self.system.config.protocol_version.find_config();
-        let min_base_cost = protocol.map_or(0, |protocol| protocol.min_forecast_base_cost);
-        let sale_time_ms = self.clock_time_ms.unwrap_or(ledger_time_ms);
-        self.sales.add_costs(&mut loads, min_base_cost, self.reported_at_ms.len(), sale_time_ms);
+        self.list_current_demands(ledger_time_ms).add_costs(&mut loads);
+        if !self.reports_demand() {
+            let protocol = self.system.config.protocol_version.find_config();
+            let min_base_cost = protocol.map_or(0, |protocol| protocol.min_forecast_base_cost);
+            let sale_time_ms = self.clock_time_ms.unwrap_or(ledger_time_ms);
+            self.sales.add_costs(&mut loads, min_base_cost, self.reported_at_ms.len(), sale_time_ms);
+        }
         let cooling_down = (self.move_ended_at_ms.iter())
             .map(|(bucket, ended_at_ms)| (*bucket, ended_at_ms.saturating_add(self.cooldown_ms)))
             .filter(|(_, until_ms)| ledger_time_ms < *until_ms);

@@ -2,8 +2,8 @@
 
 use mojave_types::testing::{build_genesis, derive_key};
 use mojave_types::{
-    BucketId, BucketLoad, BucketMove, ControlView, Epoch, Genesis, MoveId, MovePhase, Network, Plan,
-    PlanAction, PlanRejection, ProtocolVersion, ShardEvent, ShardId, SignedPlan, decode, encode,
+    BucketId, BucketLoad, BucketMove, ControlView, DemandReport, Epoch, Genesis, MoveId, MovePhase, Network,
+    Plan, PlanAction, PlanRejection, ProtocolVersion, ShardEvent, ShardId, SignedPlan, decode, encode,
 };
 
 use crate::verdict_history::MAX_STALE_VERDICTS_PER_AUTHOR;
@@ -274,4 +274,51 @@ fn forecasts_on_a_quiet_network_are_bounded_by_its_measured_load_from_protocol_4
         let forecast_cost: u32 = fixture.build_view().loads[1..].iter().map(|load| load.cost_per_s).sum();
         assert_eq!(forecast_cost, expected_cost, "protocol {protocol_version}");
     }
+}
+
+#[test]
+fn demand_adds_to_the_loads_until_its_shard_reports_again_or_is_silent() {
+    let mut fixture = Fixture::new();
+    let get_costs =
+        |fixture: &Fixture| [1, 5, 17, 2].map(|bucket| fixture.build_view().loads[bucket].cost_per_s);
+    let report_demand = |fixture: &mut Fixture| {
+        fixture.report(2, &[], 0);
+        let refused_costs =
+            [(1, 500), (5, 9000), (17, 9000), (4096, 1)].map(|(id, cost)| (BucketId(id), cost));
+        let read_costs = vec![(BucketId(2), 70), (BucketId(1), 70)];
+        fixture.state.apply_demand_report(
+            ShardId(2),
+            DemandReport { refused_costs: refused_costs.into(), read_costs },
+        );
+    };
+    report_demand(&mut fixture);
+    assert_eq!(get_costs(&fixture), [1500, 4000, 0, 70]);
+    fixture.report(2, &[], 0);
+    assert_eq!(get_costs(&fixture), [1000, 1000, 0, 0]);
+    report_demand(&mut fixture);
+    fixture.now_ms += 4001;
+    fixture.report(1, &[(1, 1000)], 100);
+    assert_eq!(get_costs(&fixture), [1000, 0, 0, 0]);
+}
+
+#[test]
+fn a_plan_may_spread_upcoming_seats_from_protocol_5() {
+    let useless = Some(PlanRejection::Useless);
+    let decide = |protocol_version, hot_cost, routes: &[BucketMove]| {
+        let network = Network::new(Genesis { protocol_version, ..build_genesis(4, 4) }).unwrap();
+        let mut fixture = Fixture { state: ControlState::new(&network), network, now_ms: 1_000_000 };
+        fixture.report(2, &[(2, hot_cost)], 100);
+        for (bucket, delay_ms) in [(1, 100_000), (5, 100_000), (9, 200_000)] {
+            let opens_at_ms = fixture.now_ms + delay_ms;
+            let sale = UpcomingSale { bucket: BucketId(bucket), opens_at_ms, seat_count: 1000 };
+            fixture.state.apply_upcoming_sale(sale, fixture.now_ms);
+        }
+        let plan = fixture.sign("planner", PlanAction::Move(routes.to_vec()));
+        fixture.decide(&plan)
+    };
+    assert_eq!(decide(ProtocolVersion::V4, 0, &[route(1, 1, 2)]), useless);
+    assert_eq!(decide(ProtocolVersion::V5, 0, &[route(1, 1, 2)]), None);
+    assert_eq!(decide(ProtocolVersion::V5, 5000, &[route(1, 1, 2)]), useless);
+    assert_eq!(decide(ProtocolVersion::V5, 0, &[route(1, 1, 2), route(5, 1, 2)]), useless);
+    assert_eq!(decide(ProtocolVersion::V5, 0, &[route(1, 1, 2), route(9, 1, 3)]), useless);
 }

@@ -9,6 +9,7 @@ mod block;
 mod block_builder;
 mod cancellations;
 mod channels;
+mod demand_reports;
 mod executor;
 mod expiry_ticks;
 pub mod genesis;

@@ -83,6 +83,7 @@ impl PrefetchPlan {
                 | Item::Attestation(_)
                 | Item::Witness(_)
                 | Item::Tick
+                | Item::Demand(_)
                 | Item::SupportedVersion(_) => {}
             }
         }
@@ -104,6 +105,7 @@ impl PrefetchPlan {
                 | Item::Plan(_)
                 | Item::Attestation(_)
                 | Item::Tick
+                | Item::Demand(_)
                 | Item::SupportedVersion(_) => continue,
             };
             state.list_record_reads(account.bucket(), key, &mut plan.record_keys);

@@ -82,6 +82,7 @@ fn count_other_rows(answer: &Answer) -> usize {
         | Answer::Ticket(_)
         | Answer::Tickets(_)
         | Answer::Event(_)
+        | Answer::Demand(_)
         | Answer::NextEvent(_)
         | Answer::UnsoldSeats(_)
         | Answer::PayoutBatch { .. }
@@ -218,6 +219,10 @@ impl VersionHistory {
                 self.read_segment_value(state, version, peer, first_sequence, segment_count)?
             }
             Query::Ownership => Answer::Ownership(Ownership::clone(&version.ownership)),
+            Query::Demand { sale_time_ms } => match &version.control {
+                Some(control) => Answer::Demand(control.build_demand_view(ledger_time_ms, sale_time_ms)),
+                None => Answer::Refused(Refusal::WrongShard { owner: CONTROL_SHARD }),
+            },
             Query::Control => match &version.control {
                 Some(control) => Answer::Control(Box::new(control.build_view(ledger_time_ms))),
                 None => Answer::Refused(Refusal::WrongShard { owner: CONTROL_SHARD }),

@@ -78,14 +78,6 @@ impl BucketCosts {
         loads
     }
 
-    /// Returns whether three quarters of `buckets` report half as much again as their average.
-    pub fn have_most_risen(&self, view: &ControlView, buckets: &[BucketId]) -> bool {
-        let has_risen = |bucket: &&BucketId| {
-            f64::from(view.loads[bucket.index()].cost_per_s) > 1.5 * self.get_cost(**bucket)
-        };
-        4 * buckets.iter().filter(has_risen).count() > 3 * buckets.len()
-    }
-
     /// Returns whether the newest report divides the load among `buckets` differently from the averages, by Pearson's
     /// chi-squared statistic. A sale does. A shard that catches up after a stall, or a rise of all traffic, does not.
     pub fn has_distribution_changed(

@@ -1,10 +1,13 @@
 //! Proposes bucket moves from load reports. The planner is untrusted: the control state checks every plan.
 
 mod aborts;
+mod backlog;
+mod base_levels;
 mod bucket_costs;
 mod buckets;
 mod config;
 mod planner;
+mod sales;
 mod selection;
 mod service;
 mod settled_costs;

@@ -4,13 +4,18 @@
 
 use std::collections::BTreeSet;
 
-use mojave_control::{check_plan, project_shard_loads};
-use mojave_types::{ControlView, Network, PlanAction, ShardId, ValidatorId};
+use mojave_control::{check_sale_plan, project_shard_loads, retain_comparable_shards};
+use mojave_types::{
+    BucketId, BucketMove, CONTROL_SHARD, ControlView, DemandView, Network, PlanAction, ShardId, ValidatorId,
+};
 
 use crate::aborts::AbortDetector;
+use crate::backlog::Backlog;
+use crate::base_levels::equalize_levels;
 use crate::bucket_costs::{BucketCosts, compute_noise};
 use crate::buckets::{list_movable_buckets, project_owners};
 use crate::config::PlannerConfig;
+use crate::sales::SaleSpread;
 use crate::selection::Selection;
 use crate::settled_costs::SettledCosts;
 use crate::stalls::StallDetector;
@@ -18,10 +23,16 @@ use crate::submission::build_plan;
 use crate::trend::{LoadSample, LoadTrend, Urgency};
 use crate::view_timer::ViewTimer;
 
-/// A shard that reports again after an outage is ignored at least this long, while it works off its backlog.
-const RECOVERY_MS: u64 = 5000;
-/// The backlog grows with the outage, so it is ignored for as long as that lasted, up to this.
-const MAX_RECOVERY_MS: u64 = 120_000;
+/// The control shard may have been down if the views had nothing new for this many report intervals.
+const MIN_OUTAGE_INTERVALS: u64 = 4;
+/// At this load, about 16 requests/s, a shard does not go without a report by chance.
+const MIN_BUSY_COST_PER_S: u64 = 50;
+/// The network is overloaded while refused requests are this share of its load.
+const MIN_REFUSED_PERCENT: u64 = 1;
+/// The source of a move works off its queues for this many report intervals after an overload.
+const DRAIN_INTERVALS: u64 = 4;
+/// The ledger rejects a plan for a sale that is due only by the planner's clock, so such plans are paced.
+const SALE_PLAN_INTERVAL_MS: u64 = 2000;
 /// The destination of a stuck or aborted move is ignored this long.
 const STUCK_DESTINATION_MS: u64 = 60_000;
 
@@ -34,7 +45,10 @@ struct ShardHistory {
     changed_at_ms: u64,
     trend: LoadTrend,
     ignored_until_ms: u64,
-    down_since_ms: Option<u64>,
+    /// From the time in which it reported no load.
+    outage: Backlog,
+    /// Until then, its remaining buckets get the capacity that its moves have freed, and look hotter than they are.
+    draining_until_ms: u64,
     /// The destinations of this shard's aborted moves. They expire together, so that retries reach every other shard.
     failed_destinations: BTreeSet<ShardId>,
     failures_expire_at_ms: u64,
@@ -46,6 +60,14 @@ impl ShardHistory {
     }
 }
 
+/// Ledger time stands still on an idle network. Returns the view that a plan would meet after `idle_ms`.
+fn advance_idle_view(view: &ControlView, idle_ms: u64) -> ControlView {
+    let (mut view, time_ms) = (view.clone(), view.ledger_time_ms.saturating_add(idle_ms));
+    view.loads.iter_mut().for_each(|load| load.cost_per_s = 0);
+    view.cooling_down.retain(|(_, until_ms)| time_ms < *until_ms);
+    view
+}
+
 /// Everything that it remembers can be rebuilt from a few views, so it needs no storage.
 pub struct Planner {
     config: PlannerConfig,
@@ -55,6 +77,14 @@ pub struct Planner {
     stalls: StallDetector,
     aborts: AbortDetector,
     shards: Vec<ShardHistory>,
+    /// When a view last had something new.
+    changed_at_ms: Option<u64>,
+    /// From a time without new views, in which the control shard was down or idle.
+    control_outage: Backlog,
+    overload: Backlog,
+    /// Whether the last plan for load reached the limit of concurrent moves.
+    was_plan_truncated: bool,
+    next_sale_plan_ms: u64,
 }
 
 impl Planner {
@@ -67,6 +97,11 @@ impl Planner {
             stalls: StallDetector::default(),
             aborts: AbortDetector::default(),
             shards: Vec::new(),
+            changed_at_ms: None,
+            control_outage: Backlog::default(),
+            overload: Backlog::default(),
+            was_plan_truncated: false,
+            next_sale_plan_ms: 0,
         }
     }
 
@@ -76,6 +111,7 @@ impl Planner {
         &mut self,
         network: &Network,
         view: &ControlView,
+        demand: &DemandView,
         now_ms: u64,
         round_trip_ms: u64,
     ) -> Option<PlanAction> {
@@ -92,15 +128,26 @@ impl Planner {
             source.failures_expire_at_ms =
                 (now_ms + STUCK_DESTINATION_MS).saturating_add(network.genesis.parameters.move_cooldown_ms);
         }
+        let elapsed_ms = self.timer.observe_view(view, now_ms);
+        let idle_view =
+            self.measure_view_gap(network, now_ms).filter(|_| elapsed_ms.is_none()).map(|idle_ms| {
+                self.smoothed_costs = BucketCosts::default();
+                advance_idle_view(view, idle_ms)
+            });
+        let view = idle_view.as_ref().unwrap_or(view);
         let action = match self.stalls.find_stalled_move(&self.config, view, now_ms, round_trip_ms) {
             Some(stalled) => {
                 self.ignore_destination(stalled.route.destination, now_ms);
                 PlanAction::Abort(stalled.id)
             }
-            None => self.plan_moves(network, view, now_ms)?,
+            None => {
+                let routes = elapsed_ms
+                    .and_then(|elapsed_ms| self.plan_moves(network, view, demand, elapsed_ms, now_ms));
+                PlanAction::Move(routes.or_else(|| self.plan_sales(network, view, demand, now_ms))?)
+            }
         };
         let plan = build_plan(view, action);
-        check_plan(network, view, &plan, false).is_ok().then_some(plan.action)
+        check_sale_plan(network, view, &plan, &demand.upcoming_seat_counts).is_ok().then_some(plan.action)
     }
 
     /// Leaves `shard`, the destination of a proposed move, out of the next plans.
@@ -116,48 +163,129 @@ impl Planner {
     /// Returns the shards that may give or take load. A shard without load is either idle or down. It counts
     /// as down while most others have load, since accounts are spread over all shards.
     fn list_available_shards(&mut self, network: &Network, view: &ControlView, now_ms: u64) -> Vec<ShardId> {
-        let mut has_load = vec![false; network.shard_count()];
+        let mut loads = vec![0; network.shard_count()];
         for (owner, load) in view.ownership.owners.iter().zip(&view.loads) {
-            has_load[owner.index()] |= load.cost_per_s > 0;
+            loads[owner.index()] += u64::from(load.cost_per_s);
         }
-        let is_network_busy = 2 * has_load.iter().filter(|has_load| **has_load).count() > has_load.len();
+        let is_network_busy =
+            2 * loads.iter().filter(|load| **load >= MIN_BUSY_COST_PER_S).count() > loads.len();
         let is_available = |shard: &ShardId| {
             let history = &mut self.shards[shard.index()];
-            let is_down = is_network_busy && !has_load[shard.index()];
+            let is_down = is_network_busy && loads[shard.index()] == 0;
             if is_down && history.has_reported {
-                let outage_ms = now_ms - *history.down_since_ms.get_or_insert(now_ms);
-                let recovery_ms = outage_ms.clamp(RECOVERY_MS, MAX_RECOVERY_MS);
-                history.ignored_until_ms = history.ignored_until_ms.max(now_ms + recovery_ms);
-            } else {
-                history.down_since_ms = None;
+                history.outage.record_cause(now_ms, now_ms);
             }
-            history.has_reported = is_network_busy && (history.has_reported || has_load[shard.index()]);
-            !is_down && history.ignored_until_ms <= now_ms
+            history.has_reported = is_network_busy && (history.has_reported || !is_down);
+            !is_down && !history.outage.is_present(now_ms) && history.ignored_until_ms <= now_ms
         };
         network.shards().filter(is_available).collect()
     }
 
-    /// A view with the previous ledger time and loads yields no moves.
-    fn plan_moves(&mut self, network: &Network, view: &ControlView, now_ms: u64) -> Option<PlanAction> {
-        let elapsed_ms = self.timer.observe_view(view, now_ms)?;
+    /// Returns the time since a view had something new, if that is long.
+    fn measure_view_gap(&self, network: &Network, now_ms: u64) -> Option<u64> {
+        let min_gap_ms =
+            network.genesis.parameters.load_report_interval_ms.saturating_mul(MIN_OUTAGE_INTERVALS);
+        Some(now_ms - self.changed_at_ms?).filter(|gap_ms| *gap_ms >= min_gap_ms)
+    }
+
+    /// Returns those of `available` whose executed load may differ from their demand. `view` must have something new.
+    fn list_backlogged_shards(
+        &mut self,
+        network: &Network,
+        view: &ControlView,
+        demand: &DemandView,
+        available: &[ShardId],
+        now_ms: u64,
+    ) -> Vec<ShardId> {
+        if let Some(gap_ms) = self.measure_view_gap(network, now_ms) {
+            self.control_outage.record_cause(now_ms - gap_ms, now_ms);
+        }
+        self.changed_at_ms = Some(now_ms);
+        let total_load: u64 = view.loads.iter().map(|load| u64::from(load.cost_per_s)).sum();
+        if demand.refused_cost_per_s > total_load * MIN_REFUSED_PERCENT / 100 {
+            self.overload.record_cause(now_ms, now_ms);
+        }
+        let is_overloaded = self.overload.is_present(now_ms);
+        let drain_ms = network.genesis.parameters.load_report_interval_ms.saturating_mul(DRAIN_INTERVALS);
+        for status in view.moves.iter().filter(|_| is_overloaded) {
+            let source = &mut self.shards[status.route.source.index()];
+            source.draining_until_ms = now_ms.saturating_add(drain_ms);
+        }
+        let has_backlog = |shard: &ShardId| {
+            is_overloaded || (*shard == CONTROL_SHARD && self.control_outage.is_present(now_ms))
+        };
+        available.iter().copied().filter(has_backlog).collect()
+    }
+
+    /// Present load comes first, so this waits until nothing moves.
+    fn plan_sales(
+        &mut self,
+        network: &Network,
+        view: &ControlView,
+        demand: &DemandView,
+        now_ms: u64,
+    ) -> Option<Vec<BucketMove>> {
+        if demand.upcoming_seat_counts.is_empty() || !view.moves.is_empty() || now_ms < self.next_sale_plan_ms
+        {
+            return None;
+        }
+        self.next_sale_plan_ms = now_ms + SALE_PLAN_INTERVAL_MS;
+        let available = &self.list_available_shards(network, view, now_ms);
+        let loads = self.smoothed_costs.sum_by_owner(&view.ownership.owners, network.shard_count());
+        let mean_load = loads.iter().sum::<f64>() / available.len().max(1) as f64;
+        let spread = SaleSpread {
+            parameters: &network.genesis.parameters,
+            view,
+            seat_counts: &demand.upcoming_seat_counts,
+            smoothed_costs: &self.smoothed_costs,
+            min_excess_cost: (mean_load * (self.config.trigger_ratio - 1.0))
+                .max(self.config.min_hot_cost_per_s as f64),
+            max_load: self.compute_hot_load(network, mean_load),
+        };
+        let relieve_shard = |shard: &ShardId| {
+            spread.relieve_shard(*shard, &self.shards[shard.index()].list_destinations(available))
+        };
+        available.iter().map(relieve_shard).find(|routes| !routes.is_empty())
+    }
+
+    fn compute_hot_load(&self, network: &Network, mean_load: f64) -> f64 {
+        (mean_load * self.config.trigger_ratio)
+            .max(mean_load + compute_noise(&network.genesis.parameters, mean_load))
+            .max(self.config.min_hot_cost_per_s as f64)
+    }
+
+    /// `view` must have something new, and `elapsed_ms` is its weight.
+    fn plan_moves(
+        &mut self,
+        network: &Network,
+        view: &ControlView,
+        demand: &DemandView,
+        elapsed_ms: u64,
+        now_ms: u64,
+    ) -> Option<Vec<BucketMove>> {
+        let (parameters, reported_loads) =
+            (&network.genesis.parameters, project_shard_loads(network, view, &[]));
+        let mut available = self.list_available_shards(network, view, now_ms);
+        let backlogged = self.list_backlogged_shards(network, view, demand, &available, now_ms);
+        let view = &mut view.clone();
+        equalize_levels(parameters, view, demand, &available, backlogged);
         let earlier_costs = self.smoothed_costs.clone();
         self.smoothed_costs.add_view(view, elapsed_ms);
         self.settled_costs.follow_averages(&self.smoothed_costs, self.timer.time_ms);
-        let mut available = self.list_available_shards(network, view, now_ms);
         let mut loads = project_shard_loads(network, view, &[]);
         let smoothed_loads = self.smoothed_costs.sum_by_owner(&project_owners(view), loads.len());
-        let compute_mean = |get_load: &dyn Fn(usize) -> f64| {
-            let total: f64 = available.iter().map(|shard| get_load(shard.index())).sum();
-            (total / available.len().max(1) as f64).max(1.0)
+        let compute_mean = |shards: &[ShardId], get_load: &dyn Fn(usize) -> f64| {
+            let total: f64 = shards.iter().map(|shard| get_load(shard.index())).sum();
+            (total / shards.len().max(1) as f64).max(1.0)
         };
-        let mean_load = compute_mean(&|index| loads[index] as f64);
-        let smoothed_mean_load = compute_mean(&|index| smoothed_loads[index]);
-        let parameters = &network.genesis.parameters;
-        let (report_interval_ms, noise) =
-            (parameters.load_report_interval_ms.max(1), compute_noise(parameters, mean_load));
-        let hot_load = (mean_load * self.config.trigger_ratio)
-            .max(mean_load + noise)
-            .max(self.config.min_hot_cost_per_s as f64);
+        let (mut comparable, overall_mean_load) =
+            (available.clone(), compute_mean(&available, &|index| smoothed_loads[index]));
+        let costs = (0..).map(|index| self.smoothed_costs.get_cost(BucketId(index)));
+        retain_comparable_shards(&mut comparable, view, costs, overall_mean_load);
+        let mean_load = compute_mean(&comparable, &|index| loads[index] as f64);
+        let smoothed_mean_load = compute_mean(&comparable, &|index| smoothed_loads[index]);
+        let report_interval_ms = parameters.load_report_interval_ms.max(1);
+        let hot_load = self.compute_hot_load(network, mean_load);
 
         let mut hot_shards = Vec::new();
         for (shard, history) in network.shards().zip(&mut self.shards) {
@@ -165,14 +293,17 @@ impl Planner {
                 history.trend = LoadTrend::default();
                 continue;
             }
-            if std::mem::replace(&mut history.load, loads[shard.index()]) == history.load {
+            if std::mem::replace(&mut history.load, reported_loads[shard.index()]) == history.load {
                 continue;
             }
             // A report ends with a commit, so it covers more than its nominal interval.
             let previous_ms = std::mem::replace(&mut history.changed_at_ms, self.timer.time_ms);
             let interval_ms = (self.timer.time_ms - previous_ms).min(report_interval_ms.saturating_mul(2));
-            let buckets =
-                if history.load as f64 > hot_load { list_movable_buckets(view, shard) } else { Vec::new() };
+            let buckets = if loads[shard.index()] as f64 > hot_load {
+                list_movable_buckets(view, shard)
+            } else {
+                Vec::new()
+            };
             let is_concentrated = earlier_costs.has_distribution_changed(parameters, view, &buckets);
             if is_concentrated {
                 self.smoothed_costs.follow_step(parameters, view, &buckets);
@@ -183,7 +314,6 @@ impl Planner {
                 hot_ratio: hot_load / mean_load,
                 mean_load,
                 is_concentrated,
-                is_general: earlier_costs.have_most_risen(view, &buckets),
             };
             hot_shards.extend(history.trend.add_report(sample, interval_ms).map(|urgency| (shard, urgency)));
         }
@@ -195,6 +325,9 @@ impl Planner {
         let cold_shards: Vec<_> = available.iter().copied().filter(is_cold).collect();
         self.settled_costs.correct_loads(view, &self.smoothed_costs, &cold_shards, &mut loads);
 
+        hot_shards.retain(|(shard, _)| {
+            self.was_plan_truncated || self.shards[shard.index()].draining_until_ms <= now_ms
+        });
         let mut selection = Selection::new(network, view, loads, &self.smoothed_costs);
         for (shard, _) in hot_shards.iter().filter(|(_, urgency)| *urgency == Urgency::Immediate) {
             let destinations = self.shards[shard.index()].list_destinations(&available);
@@ -206,6 +339,8 @@ impl Planner {
                 selection.relieve_gradually(shard, mean_load, &destinations);
             }
         }
-        (!selection.is_empty()).then(|| PlanAction::Move(selection.into_routes()))
+        let routes = Some(selection.into_routes()).filter(|routes| !routes.is_empty())?;
+        self.was_plan_truncated = view.moves.len() + routes.len() >= parameters.max_concurrent_moves as usize;
+        Some(routes)
     }
 }

@@ -3,7 +3,7 @@
 use mojave_types::{BUCKET_COUNT, BucketId, BucketMove, ControlView, Network, Parameters, ShardId};
 
 use crate::bucket_costs::BucketCosts;
-use crate::buckets::{list_movable_buckets, project_owners};
+use crate::buckets::{is_within_limits, list_movable_buckets, project_owners};
 
 /// Copying this much costs as much as the fixed work of a move: its snapshot, attestations, handoff and rerouting.
 const REFERENCE_SIZE_BYTES: f64 = (32 << 20) as f64;
@@ -27,7 +27,6 @@ pub struct Selection<'a> {
     smoothed_costs: &'a BucketCosts,
     /// Each shard's load after `routes` and the moves in progress.
     loads: Vec<u64>,
-    moving_bytes: u64,
     routes: Vec<BucketMove>,
 }
 
@@ -38,16 +37,7 @@ impl<'a> Selection<'a> {
         loads: Vec<u64>,
         smoothed_costs: &'a BucketCosts,
     ) -> Self {
-        let sizes = view.moves.iter().map(|status| view.loads[status.route.bucket.index()].size_bytes);
-        let moving_bytes = sizes.fold(0, u64::saturating_add);
-        Self {
-            parameters: &network.genesis.parameters,
-            view,
-            smoothed_costs,
-            loads,
-            moving_bytes,
-            routes: Vec::new(),
-        }
+        Self { parameters: &network.genesis.parameters, view, smoothed_costs, loads, routes: Vec::new() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -124,23 +114,18 @@ impl<'a> Selection<'a> {
     }
 
     fn try_move(&mut self, bucket: BucketId, source: ShardId, destinations: &[ShardId]) {
-        let load = self.view.loads[bucket.index()];
-        let cost = u64::from(load.cost_per_s);
+        let cost = u64::from(self.view.loads[bucket.index()].cost_per_s);
         let Some(&destination) = destinations.iter().min_by_key(|shard| self.loads[shard.index()]) else {
             return;
         };
-        // The higher of the two loads must fall by half the bucket's cost. A bucket that would only take the
-        // peak with it fails this test and stays, and its neighbors move instead.
+        // The higher of the two loads must fall by half the bucket's cost, of which one report may miss most. A bucket
+        // that would only take the peak with it fails this test and stays, and its neighbors move instead.
+        let min_relief = cost.max(self.smoothed_costs.get_cost(bucket) as u64) / 2;
         let is_helpful =
-            cost > 0 && self.loads[destination.index()] + cost + cost / 2 < self.loads[source.index()];
-        let move_count = self.view.moves.len() + self.routes.len() + 1;
-        let moving_bytes = self.moving_bytes.saturating_add(load.size_bytes);
-        let is_within_limits = move_count <= self.parameters.max_concurrent_moves as usize
-            && (move_count == 1 || moving_bytes <= self.parameters.max_moving_bytes);
-        if is_helpful && is_within_limits {
+            cost > 0 && self.loads[destination.index()] + cost + min_relief < self.loads[source.index()];
+        if is_helpful && is_within_limits(self.parameters, self.view, &self.routes, bucket) {
             self.loads[source.index()] -= cost;
             self.loads[destination.index()] += cost;
-            self.moving_bytes = moving_bytes;
             self.routes.push(BucketMove { bucket, source, destination });
         }
     }

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use mojave_client::{Client, ClientError, Pending};
 use mojave_crypto::SecretKey;
 use mojave_monitor::ServiceStatus;
-use mojave_types::{ControlView, PlanAction, ValidatorId, ValidatorStatus};
+use mojave_types::{Answer, ControlView, DemandView, PlanAction, Query, ValidatorId, ValidatorStatus};
 
 use crate::config::PlannerConfig;
 use crate::planner::Planner;
@@ -51,6 +51,14 @@ impl ProgressPoller {
     }
 }
 
+/// A release without `ProtocolConfig::reports_demand` cannot decode the query for the demand.
+fn read_views(client: &Client, reports_demand: bool) -> Result<(ControlView, DemandView), ClientError> {
+    let select = |answer| if let Answer::Demand(demand) = answer { Some(demand) } else { None };
+    let sale_time_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+    let demand = reports_demand.then(|| client.read_with(Query::Demand { sale_time_ms }, select));
+    Ok((client.get_control_view().wait()?, demand.map(Pending::wait).transpose()?.unwrap_or_default()))
+}
+
 /// Reads the control state and submits plans until `should_stop` is set. It outlasts outages of the network.
 pub fn run_planner(
     client: &Client,
@@ -62,14 +70,16 @@ pub fn run_planner(
     let read_task = status.add_task("read_control_state", VIEW_TIMEOUT);
     let (mut planner, mut submitter) = (Planner::new(config), PlanSubmitter::new(client, secret_key));
     let (started_at, mut timer, mut unchanged_count) = (Instant::now(), ViewTimer::default(), 0_u32);
-    let mut progress = ProgressPoller::default();
+    let (mut progress, mut reports_demand) = (ProgressPoller::default(), false);
     while !should_stop.load(Ordering::Relaxed) {
         unchanged_count = unchanged_count.saturating_add(1);
         let read_started_at = Instant::now();
-        let result = client.get_control_view().wait();
+        let result = read_views(client, reports_demand);
         read_task.record_result(result.is_ok());
         match result {
-            Ok(view) => {
+            Ok((view, demand)) => {
+                let protocol = view.system_config.protocol_version.find_config();
+                reports_demand = protocol.is_some_and(|protocol| protocol.reports_demand);
                 status.set_gauge(
                     "paused",
                     "1 while the operator has paused the planner.",
@@ -84,7 +94,9 @@ pub fn run_planner(
                 // A read takes two round trips.
                 let round_trip_ms = read_started_at.elapsed().as_millis() as u64 / 2;
                 progress.poll_validators(client, &view, now_ms, &mut planner);
-                if let Some(action) = planner.propose_action(client.network(), &view, now_ms, round_trip_ms) {
+                if let Some(action) =
+                    planner.propose_action(client.network(), &view, &demand, now_ms, round_trip_ms)
+                {
                     submit_action(&mut submitter, &view, action, status);
                 }
             }

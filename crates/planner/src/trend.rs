@@ -13,10 +13,10 @@ const MIN_EXCESS_MS: f64 = 1500.0;
 const MIN_GRADUAL_MS: f64 = 2000.0;
 /// A burst that ends within two reports is over before any move could finish.
 const MIN_REPORT_COUNT: u32 = 3;
-/// A step on some of a shard's buckets needs no further report once it has caused this much work above the mean, which
+/// A step on some of a shard's buckets needs only two reports once it has caused this much work above the mean, which
 /// is that of about 2,700 requests. Waiting longer would cost more than moving buckets for a mere burst.
 const DECISIVE_EXCESS_COST: f64 = 8000.0;
-/// The first report may cover only a part of a step, so the reports of this period complete its plan.
+/// A step may go on rising, so the reports of this period complete its plan.
 const FOLLOW_UP_MS: f64 = 2000.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,8 +39,6 @@ pub struct LoadSample {
     pub mean_load: f64,
     /// Whether the load has shifted among the shard's buckets.
     pub is_concentrated: bool,
-    /// Whether the load has risen on most of them, and so perhaps on other shards that have not reported it yet.
-    pub is_general: bool,
 }
 
 /// An uninterrupted period of high load.
@@ -95,7 +93,7 @@ impl LoadTrend {
         let is_decisive = |step: Period| {
             step.is_confirmed()
                 || (step.is_concentrated
-                    && (step.report_count > 1 || !sample.is_general)
+                    && step.report_count > 1
                     && step.excess_ms / 1000.0 * sample.mean_load >= DECISIVE_EXCESS_COST)
         };
         self.follow_up_ms = if self.step.is_some_and(is_decisive) {

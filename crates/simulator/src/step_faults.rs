@@ -43,6 +43,7 @@ fn find_step(message: ChannelMessage) -> Option<Counter> {
         | ChannelMessage::FirstReceipt { .. }
         | ChannelMessage::Load(_)
         | ChannelMessage::UpcomingSale(_)
+        | ChannelMessage::Demand(_)
         | ChannelMessage::SupportedVersions(_)
         | ChannelMessage::EventCancelled(_)
         | ChannelMessage::Outcome { .. }

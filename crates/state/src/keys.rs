@@ -273,6 +273,14 @@ impl RowKey {
         Self::for_first_expiring_backlog().get_successor()
     }
 
+    pub fn for_demand_reports() -> Self {
+        Self::for_ledger_leads().get_successor()
+    }
+
+    pub fn for_shard_demands() -> Self {
+        Self::for_demand_reports().get_successor()
+    }
+
     pub fn for_lead_certificate() -> Self {
         Self::for_shard_timer().get_successor()
     }

@@ -3,7 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::volume::RecordWitness;
-use crate::{AccountId, Attestation, Bundle, ProtocolVersion, RequestKey, SignedPlan, SignedRequest};
+use crate::{
+    AccountId, Attestation, Bundle, DemandReport, ProtocolVersion, RequestKey, SignedPlan, SignedRequest,
+};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Item {
@@ -22,6 +24,8 @@ pub enum Item {
     SupportedVersion(ProtocolVersion),
     /// Makes a sealed record, or its absence, known to the later items of the same commit.
     Witness(Box<RecordWitness>),
+    /// The refusals and reads that the author of the vertex has counted.
+    Demand(Box<DemandReport>),
 }
 
 impl Item {
@@ -30,6 +34,7 @@ impl Item {
     pub fn get_min_version(&self) -> ProtocolVersion {
         match self {
             Self::Witness(_) | Self::Attestation(Attestation::Sealed { .. }) => ProtocolVersion::V2,
+            Self::Demand(_) => ProtocolVersion::V5,
             Self::Request(signed) => signed.request.operation.get_min_version(),
             Self::Prove { .. }
             | Self::Bundle(_)

@@ -7,9 +7,9 @@ use mojave_crypto::{Digest, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, BlockHeader, BucketId, Buyer, Certificate, ControlView, EventId, FlagPair, Height,
-    Ownership, PayoutBatch, PayoutBatchId, PayoutPage, Refusal, RequestKey, Reserves, Sale, SeatRange,
-    SeatStatus, ShardId, Status, TicketId, TicketTerms, Value,
+    AccountId, Amount, BlockHeader, BucketId, Buyer, Certificate, ControlView, DemandView, EventId, FlagPair,
+    Height, Ownership, PayoutBatch, PayoutBatchId, PayoutPage, Refusal, RequestKey, Reserves, Sale,
+    SeatRange, SeatStatus, ShardId, Status, TicketId, TicketTerms, Value,
 };
 
 /// The most rows in one page. A larger `limit` is lowered to it.
@@ -80,6 +80,10 @@ pub enum Query {
     },
     /// The issuer's event with the lowest number from this one on. Send it only where [`Self::SegmentValue`] may be sent.
     NextEvent(EventId),
+    /// Only the control shard answers it, with the sales that open soon after `sale_time_ms`. Send it only from protocol 5.
+    Demand {
+        sale_time_ms: u64,
+    },
 }
 
 impl Query {
@@ -105,6 +109,7 @@ impl Query {
             | Self::SegmentValue { .. }
             | Self::NextEvent(_)
             | Self::Ownership
+            | Self::Demand { .. }
             | Self::Control => LARGE_QUERY_WEIGHT,
         }
     }
@@ -126,7 +131,11 @@ impl Query {
             | Self::SeatMap { event, .. } => Some(event.issuer.bucket()),
             &Self::INHERITED_TIMES | &Self::SEGMENT_COUNTS => None,
             Self::Accounts { bucket, .. } => Some(*bucket),
-            Self::Header | Self::Ownership | Self::Control | Self::SegmentValue { .. } => None,
+            Self::Header
+            | Self::Ownership
+            | Self::Control
+            | Self::Demand { .. }
+            | Self::SegmentValue { .. } => None,
         }
     }
 }
@@ -260,6 +269,7 @@ pub enum Answer {
         message_count: u32,
     },
     NextEvent(Option<EventSummary>),
+    Demand(DemandView),
 }
 
 /// The progress of a shard's two channels with one peer.

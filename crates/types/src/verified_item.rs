@@ -45,6 +45,7 @@ pub fn accept_unsigned(item: Item) -> Option<VerifiedItem> {
         Item::Prove { .. }
         | Item::Attestation(_)
         | Item::Tick
+        | Item::Demand(_)
         | Item::SupportedVersion(_)
         | Item::Witness(_) => Some(attach_digest(item)),
     }
@@ -114,7 +115,11 @@ impl<'a> ItemVerifier<'a> {
                 bundle.verify_contents(self.shard).is_ok()
                     && bundle.certificate.prepare_verification(network, signatures).is_ok()
             }
-            Item::Prove { .. } | Item::Attestation(_) | Item::Tick | Item::SupportedVersion(_) => true,
+            Item::Prove { .. }
+            | Item::Attestation(_)
+            | Item::Tick
+            | Item::Demand(_)
+            | Item::SupportedVersion(_) => true,
             Item::Witness(witness) => witness.proof.is_single_page(),
         }
     }

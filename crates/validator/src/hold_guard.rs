@@ -73,6 +73,7 @@ impl TimeDependencies {
                 other,
                 ChannelMessage::Load(_)
                     | ChannelMessage::UpcomingSale(_)
+                    | ChannelMessage::Demand(_)
                     | ChannelMessage::SupportedVersions(_)
                     | ChannelMessage::Outcome { .. }
             ),

@@ -11,6 +11,7 @@ mod clients;
 mod commit_time;
 mod config;
 mod confirmations;
+mod demand_meter;
 mod disk_reads;
 mod disk_space;
 mod effect;

@@ -171,10 +171,13 @@ impl PayloadSource for Payload<'_> {
             proof_weight += MIN_ITEM_WEIGHT + witness_bytes.unwrap_or(0);
             has_capacity
         };
+        let demand =
+            self.mempool.demand.take_report(self.now).filter(|_| self.executor.get_protocol().reports_demand);
         let mut items = self
             .mempool
             .protocol_queue
             .take_items(|| self.relay.take_due_bundles(self.executor, self.now), admit_proof);
+        items.extend(demand.and_then(|report| accept_unsigned(Item::Demand(Box::new(report)))));
         if self.allows_requests {
             self.mempool.admission.verify_remainder(self.outbox, self.now);
         }

@@ -62,6 +62,7 @@ pub fn answer_query(bucket: &mut Bucket, query: &Query, account_time_ms: u64) ->
         | Query::Header
         | Query::Ownership
         | Query::Control
+        | Query::Demand { .. }
         | Query::SegmentValue { .. } => return None,
     })
 }

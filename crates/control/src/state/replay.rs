@@ -39,6 +39,7 @@ impl ControlState {
         let Self { loads, reported_at_ms, move_ended_at_ms, system, .. } = Self::new(network);
         (self.loads, self.reported_at_ms, self.move_ended_at_ms) = (loads, reported_at_ms, move_ended_at_ms);
         self.system.supported_versions = system.supported_versions;
+        self.demands = crate::ShardDemands::default();
         self.ownership.epoch = epoch;
         // Every shard starts with the accepted changes, so they need no further epoch.
         self.system.take_change(0);

@@ -5,8 +5,8 @@ use mojave_control::{LoadReport, UpcomingSale};
 use mojave_state::{BucketSummary, SealBounds};
 use mojave_types::volume::SealedRange;
 use mojave_types::{
-    AccountId, BucketId, BucketMove, Epoch, EventId, ManifestId, MoveId, ProtocolVersion, Receipt,
-    ReceiptBody, Record, RequestKey, SystemConfig, ValidatorSet, Value, decode, encode_into,
+    AccountId, BucketId, BucketMove, DemandReport, Epoch, EventId, ManifestId, MoveId, ProtocolVersion,
+    Receipt, ReceiptBody, Record, RequestKey, SystemConfig, ValidatorSet, Value, decode, encode_into,
 };
 
 const LENGTH_BYTES: usize = size_of::<u32>();
@@ -137,6 +137,8 @@ pub enum Message {
         /// The `destination_time_ms` of the probe that it answers.
         probed_time_ms: Option<u64>,
     },
+    /// To the control shard, right after `Load`, if validators have reported any.
+    Demand(DemandReport),
 }
 
 impl Message {

@@ -191,6 +191,9 @@ impl Executor {
             Message::UpcomingSale(sale) => {
                 self.update_control(|control, time_ms| control.apply_upcoming_sale(sale, time_ms));
             }
+            Message::Demand(report) => {
+                self.update_control(|control, _| control.apply_demand_report(sender, report))
+            }
             Message::Load(report) => {
                 self.update_control(|control, time_ms| control.apply_load_report(sender, report, time_ms));
             }

@@ -23,6 +23,7 @@ use crate::block::{BlockInput, ExecutedBlock, Execution, ExecutionError, Refused
 use crate::block_builder::BlockBuilder;
 use crate::cancellations::CancellationQueue;
 use crate::channels::{Channels, Message};
+use crate::demand_reports::DemandReports;
 use crate::expiry_ticks::ExpiryTicks;
 use crate::hops::{HopExecutor, RecordKeeper, ShardLedger};
 use crate::load::LoadMeter;
@@ -67,6 +68,7 @@ pub struct Executor {
     /// The indexes of the undelivered receipts that were in transit at the last restore, or `0..0`.
     restored_receipts: Range<u64>,
     load: LoadMeter,
+    demand_reports: DemandReports,
     version_reports: VersionReports,
     cancellations: CancellationQueue,
     timer: ShardTimer,
@@ -96,6 +98,7 @@ impl Executor {
             Arc::make_mut(control).observe_standstill(0, timer.get_clock_time_ms());
             Arc::make_mut(control).system = system;
             Arc::make_mut(control).sales = Arc::new(load_optional_row(&*store, RowKey::for_sale_forecast()));
+            Arc::make_mut(control).demands = load_optional_row(&*store, RowKey::for_shard_demands());
         }
         let max_backlog_bytes = network.genesis.parameters.max_channel_backlog_bytes;
         let mut channels = Channels::new(shard, ownership.epoch, max_backlog_bytes, channels);
@@ -111,6 +114,7 @@ impl Executor {
             protocol: ProtocolVersion::LATEST.get_config(),
             supported_version: ProtocolVersion::LATEST,
             error: None,
+            demand_reports: load_optional_row(&*store, RowKey::for_demand_reports()),
             version_reports: system.version_reports,
             cancellations: system.cancellations,
             proven_records: BTreeSet::new(),
@@ -294,6 +298,7 @@ impl Executor {
                 }
             }
             Item::Tick => {}
+            Item::Demand(report) => self.demand_reports.apply_report(author, report, self.get_timer_ms()),
             Item::SupportedVersion(version) => self.version_reports.apply_report(author, *version),
         }
         Ok(())
@@ -383,6 +388,9 @@ impl Executor {
                     > parameters.max_channel_backlog_bytes / 2)
         {
             self.channels.send_message(&mut self.state, CONTROL_SHARD, Message::Load(report));
+            if let Some(demand) = self.demand_reports.combine_reports(&self.network, self.get_timer_ms()) {
+                self.channels.send_message(&mut self.state, CONTROL_SHARD, Message::Demand(demand));
+            }
         }
         self.version_reports.forward_reports(&mut self.state, &mut self.channels, self.shard);
     }

@@ -8,7 +8,10 @@ const LEAD_MS: u64 = 3_600_000;
 
 /// Returns two shards, of which `shard` has had clocks that were `LEAD_MS` fast.
 fn create_network_after_correction(shard: u16) -> TestNetwork {
-    let mut test = TestNetwork::new(2);
+    correct_fast_clocks(TestNetwork::new(2), shard)
+}
+
+fn correct_fast_clocks(mut test: TestNetwork, shard: u16) -> TestNetwork {
     test.now_ms += LEAD_MS;
     test.commit(shard, vec![Item::Tick]);
     test.now_ms -= LEAD_MS;
@@ -71,7 +74,8 @@ fn move_ages_while_the_control_shards_ledger_time_stands_still() {
 
 #[test]
 fn sale_of_another_shard_is_forecast_while_the_control_shards_ledger_time_is_ahead() {
-    let mut test = create_network_after_correction(0);
+    let genesis = Genesis { protocol_version: ProtocolVersion::V4, ..build_test_genesis(2, 24) };
+    let mut test = correct_fast_clocks(TestNetwork::from_genesis(genesis), 0);
     let issuer = test.get_wallet(3);
     let opens_at_ms = test.now_ms + 200_000;
     let range = SeatRange { first_seat: 0, seat_count: 6000, terms: DERIVED_TICKET_TERMS, opens_at_ms };
@@ -98,5 +102,7 @@ fn announced_sale_is_forecast_after_a_restore() {
         advance_control_shard(&mut test, 10_000);
         send_requests(&mut test);
     }
-    assert!(test.get_control_view().loads[issuer.bucket().index()].cost_per_s > 0);
+    let expected =
+        DemandView { upcoming_seat_counts: vec![(issuer.bucket(), 6000)], ..DemandView::default() };
+    assert_eq!(test.read(Query::Demand { sale_time_ms: test.now_ms }), Answer::Demand(expected));
 }

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod model;
+mod overload;
 mod queues;
 mod sales;
 mod stalls;

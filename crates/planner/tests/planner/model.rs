@@ -4,7 +4,8 @@ use mojave_control::{ControlEffect, ControlState, LoadReport, UpcomingSale};
 use mojave_planner::{Planner, PlannerConfig, build_plan};
 use mojave_types::testing::{build_genesis, derive_key};
 use mojave_types::{
-    BUCKET_COUNT, BucketId, BucketLoad, BucketMove, ControlView, MovePhase, Network, ShardEvent, ShardId,
+    BUCKET_COUNT, BucketId, BucketLoad, BucketMove, ControlView, DemandReport, MovePhase, Network,
+    ShardEvent, ShardId,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -20,6 +21,8 @@ pub struct Model {
     /// The expected cost per second of each bucket.
     pub costs: Vec<f64>,
     pub sizes: Vec<u64>,
+    /// What each shard reports besides its executed `costs`.
+    pub demands: Vec<DemandReport>,
     /// The time from a plan to its switch.
     pub move_ms: u64,
     /// A shard that neither reports nor completes moves.
@@ -51,6 +54,7 @@ impl Model {
             queues: None,
             costs: vec![total_cost / BUCKET_COUNT as f64; BUCKET_COUNT],
             sizes: vec![500_000; BUCKET_COUNT],
+            demands: vec![DemandReport::default(); shard_count.into()],
             move_ms: 1500,
             down_shard: None,
             stuck_shard: None,
@@ -103,6 +107,27 @@ impl Model {
             .zip(owners)
             .filter(|(_, owner)| *owner == shard)
             .for_each(|(cost, _)| *cost *= factor);
+    }
+
+    /// Lets `duration_ms` pass without a view, as an outage of the control shard does.
+    pub fn skip_time(&mut self, duration_ms: u64) {
+        self.now_ms += duration_ms;
+    }
+
+    /// Lets every shard refuse requests to `buckets`, with `total_cost` in all.
+    pub fn set_refusals(&mut self, buckets: &[BucketId], total_cost: usize) {
+        let cost = (total_cost / self.demands.len() / buckets.len().max(1)) as u32;
+        for demand in &mut self.demands {
+            demand.refused_costs = buckets.iter().map(|bucket| (*bucket, cost)).collect();
+        }
+    }
+
+    /// Runs with the cost of each shard multiplied by its entry in `factors`.
+    pub fn run_scaled(&mut self, factors: &[f64], duration_ms: u64) {
+        let costs = self.costs.clone();
+        (0..).zip(factors).for_each(|(shard, factor)| self.scale_shard_cost(ShardId(shard), *factor));
+        self.run(duration_ms);
+        self.costs = costs;
     }
 
     /// Runs until the next plan, and returns the time that this took.
@@ -173,7 +198,10 @@ impl Model {
                     .iter_mut()
                     .for_each(|status| status.started_at_ms = time_ms - (self.now_ms - status.started_at_ms));
             }
-            if let Some(action) = self.planner.propose_action(&self.network, &planner_view, self.now_ms, 50) {
+            let demand = self.state.build_demand_view(self.now_ms, self.now_ms);
+            if let Some(action) =
+                self.planner.propose_action(&self.network, &planner_view, &demand, self.now_ms, 50)
+            {
                 let signed = build_plan(&view, action).sign(&self.network, &derive_key("planner"));
                 self.state.apply_plan(&self.network, &signed, self.now_ms, &mut effects);
             }
@@ -211,6 +239,7 @@ impl Model {
             });
             let report = LoadReport { buckets: buckets.collect() };
             self.state.apply_load_report(shard, report, self.now_ms);
+            self.state.apply_demand_report(shard, self.demands[shard.index()].clone());
         }
     }
 }

@@ -49,7 +49,13 @@ impl Fixture {
             }
             Some((
                 elapsed_s,
-                self.planner.propose_action(&self.network, &self.view, self.now_ms, self.round_trip_ms)?,
+                self.planner.propose_action(
+                    &self.network,
+                    &self.view,
+                    &Default::default(),
+                    self.now_ms,
+                    self.round_trip_ms,
+                )?,
             ))
         };
         (0..10_000).find_map(poll_planner).unwrap()

@@ -6,7 +6,7 @@ use crate::model::Model;
 use crate::queues::Queues;
 
 #[test]
-fn step_to_forty_percent_is_planned_on_its_first_full_report() {
+fn step_to_forty_percent_is_planned_on_its_second_report() {
     // The costs of `workloads/rebalance-step.toml`, and of the on-sale.
     for (shard_count, wallet_cost, promoter_cost) in [(8, 140_000.0, 29_000.0), (16, 218_000.0, 36_000.0)] {
         for phase_ms in [0, 250] {
@@ -19,7 +19,7 @@ fn step_to_forty_percent_is_planned_on_its_first_full_report() {
             println!(
                 "{shard_count} shards: planned after {detection_ms} ms, {move_count} moves, peak {ratio:.2}"
             );
-            assert!(detection_ms <= 500 && ratio < 1.12);
+            assert!((750..=1000).contains(&detection_ms) && ratio < 1.12);
             model.run(40_000);
             assert_eq!(model.started.len(), move_count);
         }
@@ -31,7 +31,7 @@ fn plan_from_a_report_that_covers_half_of_a_step_is_completed() {
     let mut model = Model::with_zipf_wallets(16, 218_000.0);
     model.run(10_000);
     model.add_promoter_cost(128, 20_000.0);
-    assert!(model.measure_detection_ms() <= 500);
+    assert!(model.measure_detection_ms() <= 1000);
     model.add_promoter_cost(128, 20_000.0);
     model.run(2500);
     assert!(model.compute_peak_ratio() < 1.12, "peak ratio {}", model.compute_peak_ratio());
@@ -123,4 +123,28 @@ fn few_hot_buckets_reach_the_only_shard_that_is_not_ahead() {
     let buckets = model.list_promoter_buckets(2);
     let moved_count = buckets.iter().filter(|bucket| ownership.get_owner(**bucket) == ShardId(0)).count();
     assert_eq!(moved_count, 1, "abort_count is {}", model.abort_count);
+}
+
+#[test]
+fn one_report_causes_no_plan_however_high_it_is() {
+    let mut model = Model::with_zipf_wallets(4, 200_000.0);
+    model.run(10_000);
+    model.add_promoter_cost(128, 400_000.0);
+    model.run(500);
+    model.add_promoter_cost(128, -400_000.0);
+    model.run(20_000);
+    assert_eq!(model.plan_count, 0);
+}
+
+#[test]
+fn catch_up_of_the_control_shard_causes_no_plan_and_hides_no_sale() {
+    for factor in [1.5, 3.0, 15.0] {
+        let mut model = Model::with_zipf_wallets(4, 40_000.0);
+        model.run(8000);
+        model.skip_time(30_000);
+        model.run_scaled(&[factor, 1.2, 1.2, 1.2], 10_000);
+        assert_eq!(model.plan_count, 0, "factor {factor}");
+        (0..32).for_each(|index| model.costs[4 * index] += 1000.0);
+        assert!(model.measure_detection_ms() <= 1000);
+    }
 }

@@ -136,9 +136,11 @@ impl ClientService {
                 context.outbox.reply(client, ServerMessage::Malformed)
             }
             ClientMessage::Read { id, height, queries } => {
+                context.mempool.demand.record_reads(&queries);
                 self.queries.push(client, ClientQuery::Read { id, height, queries }, now);
             }
             ClientMessage::ReadFrom { id, min_height, height_count, queries } => {
+                context.mempool.demand.record_reads(&queries);
                 let query = ClientQuery::ReadFrom {
                     id,
                     height: min_height.max(context.chain.get_height()),

@@ -4,9 +4,9 @@ use mojave_types::{ClientId, OverloadCause, Refusal, RequestKey, SignedRequest};
 
 use super::watches::Watch;
 use super::{ClientContext, ClientService};
+use crate::demand_meter::RequestCosts;
 use crate::hold_guard::{can_meet_holds_in, can_order_request};
 use crate::mempool::{Seller, Slot};
-use crate::outbox::Outbox;
 
 impl ClientService {
     pub(super) fn submit_request(
@@ -16,6 +16,7 @@ impl ClientService {
         context: &mut ClientContext<'_>,
     ) {
         let (key, operation) = (request.request.key, &request.request.operation);
+        let costs = RequestCosts::from(&request.request);
         let sends_reply = operation.is_round_trip();
         let seller =
             operation.get_counterparty().filter(|_| sends_reply || operation.is_seat_hold_or_release());
@@ -34,7 +35,7 @@ impl ClientService {
             if refusal == Refusal::Malformed {
                 context.refresh_ledger_time();
             }
-            self.refuse_request(client, key, refusal, context.outbox);
+            self.refuse_request(client, key, costs, refusal, context);
         }
     }
 
@@ -42,7 +43,7 @@ impl ClientService {
     pub(super) fn admit_throttled_requests(&mut self, context: &mut ClientContext<'_>) {
         while let Some((client, request, slot)) = context.mempool.admission.throttle.pop_request(context.now)
         {
-            let key = request.request.key;
+            let (key, costs) = (request.request.key, RequestCosts::from(&request.request));
             // Its bucket may have moved meanwhile, for example.
             match self
                 .check_request(client, &request, context)
@@ -50,22 +51,31 @@ impl ClientService {
             {
                 // Verification has had its part of this turn.
                 Ok(()) => context.outbox.schedule_poll(Some(context.now)),
-                Err(refusal) => self.refuse_request(client, key, refusal, context.outbox),
+                Err(refusal) => self.refuse_request(client, key, costs, refusal, context),
             }
         }
         for (client, request) in context.mempool.admission.throttle.take_dropped() {
             self.refuse_request(
                 client,
                 request.request.key,
+                RequestCosts::from(&request.request),
                 OverloadCause::PendingRequests.into(),
-                context.outbox,
+                context,
             );
         }
     }
 
-    fn refuse_request(&mut self, client: ClientId, key: RequestKey, refusal: Refusal, outbox: &mut Outbox) {
+    fn refuse_request(
+        &mut self,
+        client: ClientId,
+        key: RequestKey,
+        costs: RequestCosts,
+        refusal: Refusal,
+        context: &mut ClientContext<'_>,
+    ) {
+        context.mempool.demand.record_refusal(costs, refusal);
         self.overloaded_refusal_count += u64::from(matches!(refusal, Refusal::Overloaded { .. }));
-        outbox.refuse(client, key, key.account, refusal);
+        context.outbox.refuse(client, key, key.account, refusal);
     }
 
     fn check_request(

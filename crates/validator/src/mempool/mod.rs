@@ -19,6 +19,7 @@ use self::protocol_queue::ProtocolQueue;
 pub(crate) use self::throttle::{Seller, Slot};
 use crate::commit_time::CommitTime;
 use crate::config::Config;
+use crate::demand_meter::DemandMeter;
 use crate::outbox::Outbox;
 
 const MIN_HOLD_TICK_BACKOFF: Micros = 50_000;
@@ -28,6 +29,7 @@ pub(crate) struct Mempool {
     config: Arc<Config>,
     pub admission: Admission,
     pub protocol_queue: ProtocolQueue,
+    pub demand: DemandMeter,
     /// The executed height, and when it was reached.
     height: (Height, Micros),
     /// How long after that the shard's own work needs another block. Ledger time may be ahead of every clock, so this
@@ -46,6 +48,7 @@ pub(crate) struct Mempool {
 impl Mempool {
     pub fn new(config: Arc<Config>, rng: ChaCha20Rng) -> Self {
         Self {
+            demand: DemandMeter::new(&config.network),
             admission: Admission::new(config.clone(), rng),
             config,
             unreported_version: None,

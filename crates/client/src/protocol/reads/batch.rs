@@ -147,6 +147,7 @@ impl Batch {
             (Query::SeatMap { .. }, _) => matches!(answer, Answer::SeatMap(_)),
             (Query::Reserves(_), _) => matches!(answer, Answer::Reserves(_)),
             (Query::SegmentValue { .. }, _) => matches!(answer, Answer::SegmentValue { .. }),
+            (Query::Demand { .. }, _) => matches!(answer, Answer::Demand(_)),
             (Query::NextEvent(_), _) => matches!(answer, Answer::NextEvent(_)),
             (Query::Ownership, _) => matches!(answer, Answer::Ownership(_)),
             (Query::Control, _) => matches!(answer, Answer::Control(_)),

@@ -1,0 +1,58 @@
+//! Combines the demand that the validators of this shard report, so that f of them can neither invent nor hide any.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_types::{BUCKET_COUNT, BucketId, DemandReport, Network, ValidatorIndex};
+
+/// A validator reports once per interval, at a phase of its own.
+const LIFETIME_INTERVALS: u64 = 2;
+
+/// The newest report of each validator, with the shard's timer at its execution.
+#[derive(Clone, Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct DemandReports(BTreeMap<ValidatorIndex, (u64, DemandReport)>);
+
+/// Returns the sum of `reports` for each bucket, in which no term exceeds the highest after `max_faulty` others.
+fn sum_clamped_costs<'a>(
+    reports: impl Iterator<Item = &'a Vec<(BucketId, u32)>>,
+    max_faulty: usize,
+) -> Vec<(BucketId, u32)> {
+    let reports: Vec<_> = reports.filter(|report| !report.is_empty()).collect();
+    if reports.len() <= max_faulty {
+        return Vec::new();
+    }
+    let mut costs = vec![0; BUCKET_COUNT * reports.len()];
+    for (index, report) in reports.iter().enumerate() {
+        for (bucket, cost) in report.iter().filter(|(bucket, _)| bucket.index() < BUCKET_COUNT) {
+            costs[bucket.index() * reports.len() + index] = *cost;
+        }
+    }
+    let sum_costs = |costs: &mut [u32]| {
+        let max_cost = *costs.select_nth_unstable_by(max_faulty, |left, right| right.cmp(left)).1;
+        costs.iter().map(|cost| max_cost.min(*cost)).fold(0, u32::saturating_add)
+    };
+    let sums = costs.chunks_mut(reports.len()).map(sum_costs);
+    (0..).map(BucketId).zip(sums).filter(|(_, cost)| *cost > 0).collect()
+}
+
+impl DemandReports {
+    pub fn apply_report(&mut self, author: ValidatorIndex, report: &DemandReport, timer_ms: u64) {
+        let [refused_costs, read_costs] = [&report.refused_costs, &report.read_costs]
+            .map(|costs| costs[..costs.len().min(BUCKET_COUNT)].to_vec());
+        self.0.insert(author, (timer_ms, DemandReport { refused_costs, read_costs }));
+    }
+
+    /// Drops the outdated reports, and returns the committee's demand unless there is none.
+    pub fn combine_reports(&mut self, network: &Network, timer_ms: u64) -> Option<DemandReport> {
+        let lifetime_ms =
+            network.genesis.parameters.load_report_interval_ms.saturating_mul(LIFETIME_INTERVALS);
+        self.0.retain(|_, (executed_at_ms, _)| timer_ms <= executed_at_ms.saturating_add(lifetime_ms));
+        let (reports, max_faulty) =
+            (self.0.values().map(|(_, report)| report), network.committee_size.max_faulty());
+        let report = DemandReport {
+            refused_costs: sum_clamped_costs(reports.clone().map(|report| &report.refused_costs), max_faulty),
+            read_costs: sum_clamped_costs(reports.map(|report| &report.read_costs), max_faulty),
+        };
+        (!report.is_empty()).then_some(report)
+    }
+}
