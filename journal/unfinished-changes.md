@@ -10,8 +10,6 @@ Apply one with `git cherry-pick RANGE`, and regenerate the unreleased fixtures. 
 | Certified checkpoints, state sync from them, and an invariant that a signer's disk reproduces its blocks | `09180b6a..10afeff7` | Two simulator tests fail, and one seed's violation is not explained. The invariant also found a tentative block that was signed before a late batch was durable. |
 | A restore planner that runs the ordinary executor | `b98c54f1..1ee9d063` | It needs the certified checkpoints, and only simulator tests call it. |
 | Flow control by measured rates in the validator and the client | `5f01ea96..7600195a` | Five simulator tests failed, and one hot account's goodput [fell](flow-control.md) from 40,282/s to 29,893/s. |
-| An archiver that stays ready beside a segment in Glacier | `1ddbf049` | It has no test, and has not passed the full suite. |
-| A planner that sees refused requests and reads | `43b4bece..e7ffcef2` | On a busy machine, one overloaded seller still caused 27 and 37 moves of other buckets, and the moves after a step took up to 31 and 51 s. |
 
 ## A drill on the production archive
 

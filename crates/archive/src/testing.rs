@@ -46,6 +46,10 @@ pub struct Faults {
     pub upload_bytes_per_s: Option<u64>,
     pub refuses_writes: bool,
     pub refuses_listings: bool,
+    /// Writes without a checksum get status 400, as in a bucket with Object Lock.
+    pub requires_checksums: bool,
+    /// Objects whose names contain this text are listed but cannot be read, as in Glacier.
+    pub offline_name_part: Option<String>,
     /// This many further requests for parts of snapshots get status 503.
     pub failing_part_request_count: u64,
 }
@@ -215,6 +219,10 @@ async fn handle_request(
         return StatusCode::SERVICE_UNAVAILABLE.into_response();
     }
     if is_write {
+        if faults.requires_checksums && !headers.keys().any(|key| key.as_str().starts_with("x-amz-checksum-"))
+        {
+            return StatusCode::BAD_REQUEST.into_response();
+        }
         drop(state);
         return write_object(&shared, name, body);
     }
@@ -222,6 +230,9 @@ async fn handle_request(
         return list_objects(&state, &parameters);
     }
     let Some(bytes) = state.objects.get(&name).cloned() else { return StatusCode::NOT_FOUND.into_response() };
+    if faults.offline_name_part.is_some_and(|part| name.contains(&part)) {
+        return (StatusCode::FORBIDDEN, "<Error><Code>InvalidObjectState</Code></Error>").into_response();
+    }
     state.counts.read_bytes += bytes.len() as u64;
     (HEADERS, bytes).into_response()
 }

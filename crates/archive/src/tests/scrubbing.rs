@@ -44,6 +44,22 @@ fn lost_segment_is_reported_until_it_is_stored_again() {
 }
 
 #[test]
+fn offline_segment_is_neither_an_error_nor_a_loss() {
+    let ((fixture, store), status) = (Fixture::start_store(), ServiceStatus::default());
+    fixture.archive.create_marker().unwrap();
+    let blocks = fixture.build_blocks(1..5);
+    let offline_id = fixture.store_blocks(1, &blocks[..2]);
+    fixture.store_blocks(3, &blocks[2..]);
+    store.lock().faults.offline_name_part = Some(SegmentName::from(offline_id).get_path(SHARD));
+    let archive = store.open_archive(fixture.network.clone()).unwrap();
+    let error = archive.read_verified_blocks(SHARD, Height(1)).unwrap_err();
+    assert!(format!("{error:#}").contains("offline storage class"), "{error:#}");
+    let mut scrubber = Scrubber::new(Arc::new(archive), SHARD, status.clone());
+    (0..4).for_each(|_| scrubber.run_round(Height(5)).unwrap());
+    assert_eq!(["missing_height", "losses_total"].map(|name| read_metric(&status, name)), [0, 0]);
+}
+
+#[test]
 fn newest_snapshot_is_reported_with_the_age_of_the_next_block() {
     let (fixture, status) = (Fixture::new(), ServiceStatus::default());
     let read_gauges = || {

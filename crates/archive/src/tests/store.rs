@@ -66,6 +66,14 @@ fn probe_names_the_operation_that_fails() {
 }
 
 #[test]
+fn bucket_with_object_lock_accepts_segments() {
+    let (fixture, store) = Fixture::start_store();
+    store.lock().faults.requires_checksums = true;
+    fixture.store_blocks(1, &fixture.build_blocks(1..3));
+    assert_eq!(fixture.count_blocks(1), Some(2));
+}
+
+#[test]
 fn renewed_keys_in_the_credentials_file_need_no_restart() {
     let (fixture, store) = Fixture::start_store();
     let path = fixture.directory.path().join("credentials");
