@@ -29,6 +29,9 @@ pub struct Records {
     pub blocks: BlockLog,
     /// The newest result of each request.
     pub results: BTreeMap<RequestKey, Result<Outcome, ClientError>>,
+    /// When each request was first reported as saved, and when it last ended.
+    pub saved_times: BTreeMap<RequestKey, Micros>,
+    pub end_times: BTreeMap<RequestKey, Micros>,
     pub summary: RunSummary,
 }
 
@@ -181,7 +184,8 @@ impl ClientHost {
         let history = &mut records.history;
         match event {
             ClientEvent::Saved { call, outcome } | ClientEvent::Allocated { call, outcome } => {
-                if let Some(Call::Submit(tag, _)) = self.calls.get(&call) {
+                if let Some(Call::Submit(tag, signed)) = self.calls.get(&call) {
+                    records.saved_times.entry(signed.request.key).or_insert(now);
                     history.record_outcome(
                         now,
                         *tag,
@@ -196,6 +200,7 @@ impl ClientHost {
                     return Err("a call finished twice".to_owned());
                 };
                 records.results.insert(signed.request.key, result.clone());
+                records.end_times.insert(signed.request.key, now);
                 match result {
                     Ok(outcome) => {
                         history.record_outcome(

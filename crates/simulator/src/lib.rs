@@ -48,7 +48,7 @@ pub use links::Direction;
 #[cfg(feature = "planted-bugs")]
 pub use planted_bugs::{PlantedBug, simulate_with_bug};
 pub use scenario::{Disturbance, Focus, Role, Scenario, Timers};
-pub use setup::{INITIAL_BALANCE, get_account_id, get_key_name};
+pub use setup::{INITIAL_BALANCE, get_account_id, get_key_name, get_wallet_id};
 pub use summary::{Counter, RunSummary};
 pub use world::World;
 

@@ -32,6 +32,10 @@ pub struct Node {
     pub usage: Usage,
     /// The node crashes after this many further flush or bulk jobs, before it learns their result.
     pub crash_after_job_count: Option<u32>,
+    /// If set, all threads share one core that is this many times slower than the usual one.
+    pub cpu_slowdown: Option<u64>,
+    /// Added to each sync of the log.
+    pub sync_delay: Micros,
     pub config: Config,
     coalition: Coalition,
     behavior: Option<Behavior>,
@@ -76,6 +80,8 @@ impl Node {
             incarnation: 0,
             usage: Usage::default(),
             crash_after_job_count: None,
+            cpu_slowdown: None,
+            sync_delay: 0,
             config,
             clock_offset,
             clock_lag: 0,
@@ -209,6 +215,10 @@ impl Node {
         if !thread.run_job(&mut self.usage, agenda.now) {
             return false;
         }
+        if let Some(slowdown) = self.cpu_slowdown {
+            let duration = slowdown * (thread.busy_until - agenda.now);
+            process.busy_until = process.busy_until.max(agenda.now) + duration;
+        }
         self.wake(agenda);
         if queue != JobQueue::Compute {
             if self.crash_after_job_count.take_if(|count| *count == 0).is_some() {
@@ -235,13 +245,14 @@ impl Node {
         let _span = tracing::info_span!("node", id = %self.config.id, ms = agenda.get_elapsed_ms()).entered();
         let (mut effects, deadline) =
             forbid_blocking_reads(|| process.run_turn(&mut self.usage, agenda.now, local_time));
+        process.busy_until = agenda.now + self.cpu_slowdown.unwrap_or(1) * (process.busy_until - agenda.now);
         let (node, incarnation) = (self.index, self.incarnation);
         if let Some(time) = deadline {
             self.poll_timer.request(time.max(agenda.now + TURN_DURATION), Event::PollNode(node), agenda);
         }
         if self.disk.has_pending_sync() && !std::mem::replace(&mut process.is_sync_scheduled, true) {
             agenda.schedule_after(
-                Self::draw_disk_delay(&mut self.rng),
+                Self::draw_disk_delay(&mut self.rng) + self.sync_delay,
                 Event::CompleteSync { node, incarnation },
             );
         }

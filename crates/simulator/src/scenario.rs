@@ -108,6 +108,8 @@ pub struct Scenario {
     /// A coalition draws new tactics after this many rounds.
     pub phase_round_count: u64,
     pub parameters: Parameters,
+    /// Empty accounts in genesis for a directed test. See `get_wallet_id`.
+    pub wallet_count: usize,
     /// Overrides settings of all validators, for a directed test.
     pub adjust_tuning: fn(&mut mojave_validator::Tuning),
 }
@@ -138,6 +140,7 @@ impl Scenario {
             coalition_delay: 0,
             phase_round_count: 32,
             parameters: Parameters::default(),
+            wallet_count: 0,
             adjust_tuning: |_| {},
         }
     }

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use mojave_client::{ClientError, Outcome, ReadResult};
+use mojave_client::{ClientCounters, ClientError, Outcome, ReadResult};
 use mojave_consensus::create_coin_base;
 use mojave_crypto::coin::CoinShare;
 use mojave_types::{
@@ -92,6 +92,21 @@ impl World {
             bytes_per_second;
     }
 
+    /// Runs all threads of `node` on one core that is `slowdown` times slower than the usual one.
+    pub fn slow_down_cpu(&mut self, node: NodeIndex, slowdown: u64) {
+        self.cluster.nodes[node].cpu_slowdown = Some(slowdown);
+    }
+
+    /// Adds `delay` to each later sync of the log of `node`.
+    pub fn set_sync_delay(&mut self, node: NodeIndex, delay: Micros) {
+        self.cluster.nodes[node].sync_delay = delay;
+    }
+
+    /// Returns the counters of the client that submits.
+    pub fn get_client_counters(&self) -> ClientCounters {
+        self.cluster.clients[0].core.get_counters()
+    }
+
     /// Sets the typical one-way delay between clients and validators. `None` is that between validators.
     pub fn set_client_delay(&mut self, delay: Option<Micros>) {
         self.cluster.links.client_delay = delay;
@@ -111,6 +126,12 @@ impl World {
     /// Returns how the newest submission under `key` has ended.
     pub fn get_result(&self, key: RequestKey) -> Option<&Result<Outcome, ClientError>> {
         self.cluster.records.results.get(&key)
+    }
+
+    /// Returns when the request `key` was reported as saved, or else ended, and when it ended.
+    pub fn get_result_times(&self, key: RequestKey) -> Option<(Micros, Micros)> {
+        let ended_at = *self.cluster.records.end_times.get(&key)?;
+        Some((self.cluster.records.saved_times.get(&key).copied().unwrap_or(ended_at), ended_at))
     }
 
     pub fn submit_plan(&mut self, plan: SignedPlan) {

@@ -25,6 +25,11 @@ pub fn get_account_id(index: usize) -> AccountId {
     AccountId([index as u8 + 2; 16]).with_bucket(BucketId(index as u16 % USED_BUCKET_COUNT))
 }
 
+/// Returns the wallet with `index`, which is in bucket `index` modulo 4. All wallets have the key named "wallet".
+pub fn get_wallet_id(index: usize) -> AccountId {
+    AccountId((u128::MAX / 3 - ((index as u128) << 48)).to_be_bytes()).with_bucket(BucketId(index as u16 % 4))
+}
+
 /// Returns the name of an account's key: generation 0 is its genesis key.
 pub fn get_key_name(account_index: usize, generation: usize) -> String {
     format!("account {account_index} key {generation}")
@@ -57,6 +62,9 @@ impl Scenario {
             recovery_key: Some(derive_key(&get_recovery_key_name(index)).public_key()),
             balance: INITIAL_BALANCE,
         }));
+        let key = derive_key("wallet").public_key();
+        let wallets = (0..self.wallet_count).map(get_wallet_id);
+        genesis.accounts.extend(wallets.map(|id| GenesisAccount { id, key, recovery_key: None, balance: 0 }));
         (Arc::new(Network::new(genesis).expect("the simulated genesis is valid")), coin_secrets)
     }
 
