@@ -5,6 +5,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::wildcard_enum_match_arm)]
 
+mod availability;
 mod events;
 mod managed_sale;
 mod operations;

@@ -3,6 +3,7 @@
 #![deny(clippy::disallowed_methods)]
 
 pub mod archive;
+mod availability;
 mod block;
 mod channel;
 pub mod checkpoint;
@@ -42,6 +43,7 @@ mod version;
 pub mod volume;
 mod wire;
 
+pub use availability::*;
 pub use block::*;
 pub use channel::*;
 pub use control::*;

@@ -7,7 +7,7 @@ use mojave_crypto::{Digest, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, BlockHeader, BucketId, Buyer, Certificate, ControlView, DemandView, EventId, FlagPair,
+    AccountId, Amount, Availability, BlockHeader, BucketId, Buyer, Certificate, ControlView, DemandView, EventId, FlagPair,
     Height, Ownership, PayoutBatch, PayoutBatchId, PayoutPage, Refusal, RequestKey, Reserves, Sale,
     SeatRange, SeatStatus, ShardId, Status, TicketId, TicketTerms, Value,
 };
@@ -84,6 +84,11 @@ pub enum Query {
     Demand {
         sale_time_ms: u64,
     },
+    /// The states of up to [`crate::AVAILABILITY_PAGE_SEATS`] seats. Send it only from [`crate::MIN_AVAILABILITY_PROTOCOL`].
+    Availability {
+        event: EventId,
+        page: u32,
+    },
 }
 
 impl Query {
@@ -111,6 +116,7 @@ impl Query {
             | Self::Ownership
             | Self::Demand { .. }
             | Self::Control => LARGE_QUERY_WEIGHT,
+            Self::Availability { .. } => crate::MAX_READ_WEIGHT,
         }
     }
 
@@ -127,6 +133,7 @@ impl Query {
             | Self::UnsoldSeats { event, .. }
             | Self::Sale(event)
             | Self::NextEvent(event)
+            | Self::Availability { event, .. }
             | Self::Buyer { event, .. }
             | Self::SeatMap { event, .. } => Some(event.issuer.bucket()),
             &Self::INHERITED_TIMES | &Self::SEGMENT_COUNTS => None,
@@ -270,6 +277,7 @@ pub enum Answer {
     },
     NextEvent(Option<EventSummary>),
     Demand(DemandView),
+    Availability(Option<Availability>),
 }
 
 /// The progress of a shard's two channels with one peer.

@@ -2,7 +2,7 @@
 
 use std::ops::Bound;
 
-use mojave_types::{Account, AccountId, Answer, EventId, EventSummary, MAX_PAGE_SIZE, Query, Sale, TicketId};
+use mojave_types::{AVAILABILITY_PAGE_SEATS, Availability, Event, RangeAvailability, SeatRange, SeatStatus, Account, AccountId, Answer, EventId, EventSummary, MAX_PAGE_SIZE, Query, Sale, TicketId};
 
 use super::Bucket;
 
@@ -57,6 +57,12 @@ pub fn answer_query(bucket: &mut Bucket, query: &Query, account_time_ms: u64) ->
             let statuses = sale.iter().flat_map(|(event, _)| event.list_statuses(first_seat));
             Answer::SeatMap(statuses.take(get_page_size(limit)).collect())
         }
+        Query::Availability { event, page } => {
+            let sale = bucket.find_sale(event, account_time_ms).ok();
+            Answer::Availability(
+                sale.map(|(event, _)| build_availability(&event.build_view(), event.list_statuses(0), page)),
+            )
+        }
         Query::Reserves(account) => Answer::Reserves(bucket.describe_reserves(account, account_time_ms)),
         Query::Record { .. }
         | Query::Header
@@ -65,6 +71,22 @@ pub fn answer_query(bucket: &mut Bucket, query: &Query, account_time_ms: u64) ->
         | Query::Demand { .. }
         | Query::SegmentValue { .. } => return None,
     })
+}
+
+/// `statuses` has every issued seat, in ascending order.
+fn build_availability(event: &Event, statuses: impl Iterator<Item = SeatStatus>, page: u32) -> Availability {
+    let statuses: Vec<_> = statuses.collect();
+    let mut pages = statuses.chunks(AVAILABILITY_PAGE_SEATS as usize);
+    let page_count = pages.len() as u32;
+    let seats = pages.nth(page as usize).unwrap_or_default();
+    let describe_range = |range: &SeatRange| {
+        let rest = &seats[seats.partition_point(|status| status.seat < range.first_seat)..];
+        let seats = &rest[..rest.partition_point(|status| status.seat - range.first_seat < range.seat_count)];
+        let part = SeatRange { first_seat: seats.first()?.seat, seat_count: seats.len() as u32, ..*range };
+        Some(RangeAvailability::from_states(part, seats.iter().map(|status| status.state)))
+    };
+    let ranges = event.ranges.iter().filter_map(describe_range).collect();
+    Availability { is_cancelled: event.is_cancelled, page_count, ranges }
 }
 
 fn list_accounts(

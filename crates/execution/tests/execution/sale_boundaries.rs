@@ -117,6 +117,7 @@ fn extreme_arguments_pass_the_history_check() {
             }
             let (event, first_seat) = (EventId { issuer, number: 0 }, draw(&SEATS, rng));
             test.read(Query::SeatMap { event, first_seat, limit: u16::MAX });
+            test.read(Query::Availability { event, page: 0 });
             if round == 270 {
                 test.run(issuer, Operation::CancelEvent { event_number: 0 });
             }

@@ -396,3 +396,40 @@ fn second_recall_of_a_seat_is_refused_until_the_first_has_returned() {
         sale.test.verify_history();
     }
 }
+
+fn read_availability(sale: &mut TestSale, event: EventId, page: u32) -> Option<Availability> {
+    let answer = sale.test.read(Query::Availability { event, page });
+    let Answer::Availability(availability) = answer else { panic!("expected availability, got {answer:?}") };
+    availability
+}
+
+#[test]
+fn availability_has_two_bits_per_seat_and_counts_per_range() {
+    let mut sale = TestSale::with_holds();
+    let ([first, second], event) = (sale.test.get_wallets(), sale.event);
+    assert_eq!(sale.update_seats(61..67, Some(1), None, None), Settled);
+    assert_eq!(sale.update_seats(66..67, None, None, Some(true)), Settled);
+    assert_eq!(sale.buy(first, SeatChoice::Named(vec![62, 64])), Ok(vec![62, 64]));
+    assert_eq!(sale.hold(second, SeatChoice::Named(vec![63])), Ok(vec![63]));
+    let range = read_availability(&mut sale, event, 0).unwrap().ranges.remove(1);
+    assert_eq!((range.range.first_seat, range.counts), (61, [2, 1, 2, 1]));
+    assert_eq!(range.states, [0b10_01_10_00, 0b11_00]);
+    assert_eq!(read_availability(&mut sale, EventId { number: 9, ..event }, 0), None);
+    sale.test.verify_history();
+}
+
+#[test]
+fn pages_of_availability_cover_a_large_event() {
+    let mut sale = TestSale::with_holds();
+    let event = EventId { number: 1, ..sale.event };
+    let terms = TicketTerms { face_price: 1, royalty_bps: 0, resale_cap: 1 };
+    for index in 0..6 {
+        let range = SeatRange { first_seat: 7 + index * 100_003, seat_count: 100_000, terms, opens_at_ms: 0 };
+        assert_eq!(sale.run_as_issuer(Operation::IssueTickets { event_number: 1, range }), Settled);
+    }
+    let pages = [0, 1, u32::MAX].map(|page| read_availability(&mut sale, event, page).unwrap());
+    assert_eq!(pages.each_ref().map(|page| page.page_count), [2; 3]);
+    assert_eq!(pages.each_ref().map(|page| page.sum_counts()[0]), [524_288, 75_712, 0]);
+    assert_eq!(pages[1].ranges[0].range.first_seat, 7 + 15 + 524_288);
+    sale.test.verify_history();
+}

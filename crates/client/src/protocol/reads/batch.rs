@@ -145,6 +145,7 @@ impl Batch {
             (Query::Sale(_), _) => matches!(answer, Answer::Sale(_)),
             (Query::Buyer { .. }, _) => matches!(answer, Answer::Buyer(_)),
             (Query::SeatMap { .. }, _) => matches!(answer, Answer::SeatMap(_)),
+            (Query::Availability { .. }, _) => matches!(answer, Answer::Availability(_)),
             (Query::Reserves(_), _) => matches!(answer, Answer::Reserves(_)),
             (Query::SegmentValue { .. }, _) => matches!(answer, Answer::SegmentValue { .. }),
             (Query::Demand { .. }, _) => matches!(answer, Answer::Demand(_)),
