@@ -5,15 +5,15 @@ use std::sync::Arc;
 
 use mojave_control::ControlState;
 use mojave_ledger::{
-    EventRow, TicketRow, list_unsold_seats, load_buyer, load_reserves, read_event, read_event_summary,
-    read_sale, read_seat_map,
+    EventRow, TicketRow, list_unsold_seats, load_buyer, load_reserves, read_availability, read_event,
+    read_event_summary, read_sale, read_seat_map,
 };
 use mojave_state::keys::RowKey;
 use mojave_state::{FrozenRecord, State};
 use mojave_types::{
-    Account, AccountId, Answer, BUCKET_COUNT, BlockHeader, BucketId, CONTROL_SHARD, Certificate, EventId,
-    Height, MAX_PAGE_SIZE, MAX_SEGMENTS_PER_QUERY, Ownership, Parameters, ProtocolConfig, Query, Refusal,
-    SegmentCounts, ShardId, Ticket, TicketId,
+    Account, AccountId, Answer, Availability, BUCKET_COUNT, BlockHeader, BucketId, CONTROL_SHARD,
+    Certificate, EventId, Height, MAX_PAGE_SIZE, MAX_SEGMENTS_PER_QUERY, Ownership, Parameters,
+    ProtocolConfig, Query, Refusal, SegmentCounts, ShardId, Ticket, TicketId,
 };
 
 use crate::channels::sum_segment_values;
@@ -72,6 +72,10 @@ fn count_other_rows(answer: &Answer) -> usize {
         // An account has a balance row too.
         Answer::Accounts { accounts, .. } => 1 + 2 * accounts.len(),
         Answer::SeatMap(seats) => 1 + seats.len() / SEATS_PER_ROW,
+        Answer::Availability(availability) => {
+            let seat_count: u64 = availability.iter().flat_map(Availability::sum_counts).sum();
+            1 + seat_count as usize / (4 * SEATS_PER_ROW)
+        }
         Answer::SegmentCounts(counts) => counts.len(),
         Answer::SegmentValue { message_count, .. } => 1 + *message_count as usize,
         Answer::Ownership(_) | Answer::Control(_) | Answer::InheritedTimes { .. } => {
@@ -125,8 +129,10 @@ impl VersionHistory {
     ) -> Option<Answer> {
         let previous_count = state.rows.get_read_count();
         let mut answer = self.build_answer(state, parameters, height, query, times.min_time_ms);
-        if matches!(answer, Some(Answer::Buyer(_) | Answer::SeatMap(_) | Answer::Reserves(_)))
-            && let Some(end_ms) = self.find_idle_end_ms(state, height, times)
+        if matches!(
+            answer,
+            Some(Answer::Buyer(_) | Answer::SeatMap(_) | Answer::Availability(_) | Answer::Reserves(_))
+        ) && let Some(end_ms) = self.find_idle_end_ms(state, height, times)
         {
             let later = self.build_answer(state, parameters, height, query, end_ms.max(times.min_time_ms));
             answer = answer.filter(|answer| Some(answer) == later.as_ref());
@@ -267,6 +273,10 @@ impl VersionHistory {
             Query::SeatMap { event, first_seat, limit } => {
                 let time_ms = get_time_ms(reader, event.issuer);
                 Answer::SeatMap(read_seat_map(reader, event, first_seat, get_page_size(limit), time_ms))
+            }
+            Query::Availability { event, page } => {
+                let time_ms = get_time_ms(reader, event.issuer);
+                Answer::Availability(read_availability(reader, event, page, time_ms))
             }
             Query::Reserves(account) => {
                 let time_ms = get_time_ms(reader, account);

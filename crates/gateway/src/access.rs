@@ -108,6 +108,18 @@ impl AccessPolicy {
         Ok(token)
     }
 
+    /// Fails if `token`, a result of `check_token`, was revoked since.
+    pub fn recheck_token(&self, token: Option<Digest>) -> Result<(), ApiError> {
+        match (&self.authentication, token) {
+            (Authentication::Tokens(tokens) | Authentication::OptionalTokens(tokens), Some(token))
+                if !tokens.contains(&token) =>
+            {
+                Err(ApiError::new(Code::Unauthorized, "the gateway no longer accepts this token"))
+            }
+            _ => Ok(()),
+        }
+    }
+
     /// A browser sends `Sec-Fetch-Site` only over TLS or to loopback. Without CORS, a foreign page can neither add a
     /// header nor change `User-Agent`.
     fn may_be_from_foreign_page(&self, headers: &HeaderMap) -> bool {

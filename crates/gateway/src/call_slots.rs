@@ -25,6 +25,7 @@ impl CallKind {
         match uri.query() {
             _ if method == Method::POST => Self::Write,
             Some(query) if query.contains("wait_ms=") => Self::LongPoll,
+            _ if uri.path().ends_with("/stream") => Self::LongPoll,
             _ => Self::Read,
         }
     }

@@ -24,7 +24,7 @@ use crate::dashboard::is_dashboard_file;
 use crate::error::{ApiError, Code};
 use crate::readiness::is_probe_path;
 use crate::routes::MAX_BATCH_SIZE;
-use crate::subject::Subject;
+use crate::subject::{HasSubject, Subject};
 
 /// Fits a full batch of the largest requests in hexadecimal, each with 16 bytes of JSON syntax and whitespace.
 const MAX_BODY_BYTES: usize =
@@ -37,6 +37,8 @@ const MAX_UNCOUNTED_BYTES: usize = 128 << 20;
 
 /// The type of a response whose every frame is one JSON object. The guard makes each a line.
 pub const STREAM_TYPE: &str = "application/x-ndjson";
+/// The same, but the guard makes each a server-sent event.
+pub const EVENT_STREAM_TYPE: &str = "text/event-stream";
 
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
     connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
@@ -55,6 +57,8 @@ pub struct Guard {
 struct CallPermit {
     slot: CallSlot,
     admitted_bytes: Option<CallSlot>,
+    /// A read can last for minutes, in which its token may be revoked.
+    read_token: Option<Digest>,
     _call: ActiveCall,
 }
 
@@ -167,11 +171,10 @@ impl Guard {
         let admitted_bytes = (size * slots.capacity > MAX_UNCOUNTED_BYTES)
             .then(|| self.admitted_bytes.acquire_slot(kind, caller_id, size));
         drop(lease);
-        // A read can wait for minutes, in which its token may be revoked.
-        let read_head = (head.method != Method::POST).then(|| (head.uri.clone(), head.headers.clone()));
         let mut permit = CallPermit {
             slot: slots.acquire_slot(kind, caller_id, 1),
             admitted_bytes,
+            read_token: token.filter(|_| head.method != Method::POST),
             _call: caller.start_call(),
         };
         let response = tokio::select! {
@@ -184,21 +187,30 @@ impl Guard {
                 return Err(ApiError::new(Code::Overloaded, message));
             }
         };
-        read_head.map_or(Ok(None), |(uri, headers)| self.check_access(&uri, &headers))?;
+        self.access.recheck_token(permit.read_token)?;
         Ok((response, permit))
     }
 }
 
 /// Reads `body` at its own pace, so that a caller that reads slowly holds only buffers, which can be evicted.
-fn forward_lines(mut body: Body, subject: Subject, caller: Arc<Caller>, mut permit: CallPermit) -> Body {
+fn forward_objects(
+    mut body: Body,
+    [prefix, suffix]: [&'static [u8]; 2],
+    subject: Subject,
+    guard: Arc<Guard>,
+    caller: Arc<Caller>,
+    mut permit: CallPermit,
+) -> Body {
+    let read_token = permit.read_token;
     let (sender, mut receiver) = mpsc::unbounded_channel();
     tokio::spawn(async move {
         let forward = async {
-            while let Some(Ok(frame)) = body.frame().await {
-                let mut line =
+            while let Some(Ok(frame)) = body.frame().await
+                && guard.access.recheck_token(read_token).is_ok()
+            {
+                let object =
                     frame.data_ref().and_then(|data| subject.add_to_object(data)).unwrap_or_default();
-                line.push(b'\n');
-                drop(sender.send(Ok(caller.lease_response(line.into()))));
+                drop(sender.send(Ok(caller.lease_response([prefix, &object, suffix].concat().into()))));
             }
         };
         tokio::select! {
@@ -236,14 +248,19 @@ pub async fn guard_call(
         (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
     ] {
-        head.headers.insert(name, HeaderValue::from_static(value));
+        head.headers.entry(name).or_insert(HeaderValue::from_static(value));
     }
-    let is_stream = head.headers.get(header::CONTENT_TYPE).is_some_and(|value| value == STREAM_TYPE);
-    let (subject, _permit) = match (subject, permit) {
-        (Some(subject), Some(permit)) if is_stream => {
-            return Response::from_parts(head, forward_lines(body, subject, caller, permit));
+    let delimiters: Option<[&[u8]; 2]> = match head.headers.get(header::CONTENT_TYPE) {
+        Some(value) if value == STREAM_TYPE => Some([b"", b"\n"]),
+        Some(value) if value == EVENT_STREAM_TYPE => Some([b"data: ", b"\n\n"]),
+        _ => None,
+    };
+    let (subject, _permit) = match (delimiters, subject, permit) {
+        (Some(delimiters), Some(subject), Some(permit)) => {
+            let body = forward_objects(body, delimiters, subject, guard, caller, permit);
+            return Response::from_parts(head, body);
         }
-        other => other,
+        (_, subject, permit) => (subject.filter(|_| head.extensions.get::<HasSubject>().is_none()), permit),
     };
     let mut bytes: Bytes = body.collect().await.unwrap_or_default().to_bytes();
     if let Some(object) = subject.and_then(|subject| subject.add_to_object(&bytes)) {

@@ -2,6 +2,7 @@
 
 mod access;
 mod admission;
+mod availability;
 mod call_slots;
 mod caller;
 mod connections;

@@ -15,10 +15,11 @@ use tokio::sync::Semaphore;
 
 use crate::access::CallerId;
 use crate::admission::Admission;
+use crate::availability::AvailabilityCache;
 use crate::error::{ApiError, Code};
 use crate::long_polls::LongPolls;
 use crate::overview::{Freshness, Monitor};
-use crate::page_reads::LightPageReads;
+use crate::page_reads::{LightPageReads, LightReadSlot};
 use crate::signatures::SharedVerifier;
 
 /// Requests that need no slot in a window have clients of their own, since a client's backlog and a validator's limits
@@ -42,6 +43,7 @@ pub struct Services {
     pub client: Client,
     pub monitor: Arc<Monitor>,
     pub admission: Arc<Admission>,
+    pub availability: AvailabilityCache,
     pub verifier: Arc<SharedVerifier>,
     /// The counters of `/metrics`.
     pub status: ServiceStatus,
@@ -69,6 +71,7 @@ impl Services {
             client: clients[0].clone(),
             monitor,
             admission: Arc::new(Admission::new(max_connections)),
+            availability: AvailabilityCache::default(),
             verifier: SharedVerifier::new(clients[0].network().clone()),
             status: ServiceStatus::default(),
             clients,
@@ -93,16 +96,21 @@ impl Services {
         [light, busy].map(|clients| clients[turn % clients.len()].clone())
     }
 
-    /// Reads a `query` that may scan many rows: on the last light client, or on a busy one if `caller` has many in progress.
+    /// Returns the last light client, or a busy one if `caller` has many reads of pages in progress.
+    pub fn select_page_client(&self, caller: CallerId) -> (&Client, Option<LightReadSlot<'_>>) {
+        let slot = self.light_page_reads.try_acquire_slot(caller);
+        (&self.clients[if slot.is_some() { LIGHT_CLIENT_COUNT - 1 } else { LIGHT_CLIENT_COUNT }], slot)
+    }
+
+    /// Reads a `query` that may scan many rows.
     pub async fn read_page<T: Send + 'static>(
         &self,
         caller: CallerId,
         query: Query,
         select: fn(Answer) -> Option<T>,
     ) -> Result<T, ApiError> {
-        let slot = self.light_page_reads.try_acquire_slot(caller);
-        let client_index = if slot.is_some() { LIGHT_CLIENT_COUNT - 1 } else { LIGHT_CLIENT_COUNT };
-        self.read_bucket(query.get_bucket(), || self.clients[client_index].read_with(query, select)).await
+        let (client, _slot) = self.select_page_client(caller);
+        self.read_bucket(query.get_bucket(), || client.read_with(query, select)).await
     }
 
     pub async fn read_row<T: Send + 'static>(

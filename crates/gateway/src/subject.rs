@@ -16,7 +16,20 @@ pub struct Subject {
     target: String,
 }
 
+/// The extension of a response whose handler has added the subject.
+#[derive(Clone)]
+pub struct HasSubject;
+
 impl Subject {
+    /// Returns an opening brace, the member `subject` and a comma, with capacity for `rest_size` further bytes.
+    pub fn start_object(&self, rest_size: usize) -> Vec<u8> {
+        let mut json = Vec::with_capacity(256 + self.target.len() + rest_size);
+        json.extend_from_slice(b"{\"subject\":");
+        serde_json::to_writer(&mut json, self).expect("the subject has only strings");
+        json.push(b',');
+        json
+    }
+
     pub fn for_api_call(network_id: mojave_crypto::Digest, uri: &Uri) -> Option<Self> {
         let target = uri.path_and_query().filter(|target| target.path().starts_with("/v1/"))?;
         Some(Self { network_id: Digest(network_id), target: target.to_string() })
@@ -25,7 +38,9 @@ impl Subject {
     /// Returns `json` with the member `subject`, if it is an object with members.
     pub fn add_to_object(&self, json: &[u8]) -> Option<Vec<u8>> {
         let members = json.strip_prefix(b"{").filter(|members| members.starts_with(b"\""))?;
-        Some([b"{\"subject\":", &serde_json::to_vec(self).ok()?[..], b",", members].concat())
+        let mut object = self.start_object(members.len());
+        object.extend_from_slice(members);
+        Some(object)
     }
 
     pub fn add_to_response_schemas(operation: &mut Operation) {

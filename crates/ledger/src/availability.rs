@@ -12,7 +12,9 @@ const BLOCKS_PER_PAGE: u32 = SEATS_PER_PAGE / SEATS_PER_BLOCK as u32;
 /// Moves bit i of `mask` to bit 2i.
 fn spread_bits(mask: u64) -> u128 {
     let shifts = [32, 16, 8, 4, 2, 1];
-    shifts.into_iter().fold(mask.into(), |bits, shift| (bits | bits << shift) & (u128::MAX / ((1 << shift) + 1)))
+    shifts
+        .into_iter()
+        .fold(mask.into(), |bits, shift| (bits | bits << shift) & (u128::MAX / ((1 << shift) + 1)))
 }
 
 /// `time_ms` is `None` if the event has no holds or withdrawals.
@@ -32,11 +34,14 @@ fn read_range(
         if block_index % BLOCKS_PER_PAGE == 0 {
             sold_page = None;
         }
-        let page = sold_page.get_or_insert_with(|| state.load_seat_page(event, block_index / BLOCKS_PER_PAGE));
+        let page =
+            sold_page.get_or_insert_with(|| state.load_seat_page(event, block_index / BLOCKS_PER_PAGE));
         let sold = page.get_word(block_index % BLOCKS_PER_PAGE) & issued;
         let held = block.compute_held_mask() & issued & !sold;
         let withdrawn = block.withdrawn_mask & issued & !(sold | held);
-        for (count, mask) in counts.iter_mut().zip([issued & !(held | sold | withdrawn), held, sold, withdrawn]) {
+        for (count, mask) in
+            counts.iter_mut().zip([issued & !(held | sold | withdrawn), held, sold, withdrawn])
+        {
             *count += mask.count_ones();
         }
         spread_bits(held | withdrawn) | spread_bits(sold | withdrawn) << 1
@@ -44,8 +49,10 @@ fn read_range(
     let words: Vec<u128> = list_block_indexes(&seats).map(read_word).chain([0]).collect();
     // The range may start inside a block.
     let shift = 2 * (seats.start % SEATS_PER_BLOCK) as u32;
-    let aligned_words = words.windows(2).map(|pair| pair[0] >> shift | pair[1].unbounded_shl(u128::BITS - shift));
-    let states = aligned_words.flat_map(u128::to_le_bytes).take(range.seat_count.div_ceil(4) as usize).collect();
+    let aligned_words =
+        words.windows(2).map(|pair| pair[0] >> shift | pair[1].unbounded_shl(u128::BITS - shift));
+    let states =
+        aligned_words.flat_map(u128::to_le_bytes).take(range.seat_count.div_ceil(4) as usize).collect();
     RangeAvailability { range, counts, states }
 }
 

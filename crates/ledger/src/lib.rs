@@ -26,6 +26,7 @@ mod state;
 mod step;
 mod tickets;
 
+pub use availability::read_availability;
 pub use managed_sale::load_buyer;
 pub use operations::{RequestEffects, apply_request};
 pub use payouts::get_returnable_slot;

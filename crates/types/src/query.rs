@@ -7,9 +7,9 @@ use mojave_crypto::{Digest, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, Availability, BlockHeader, BucketId, Buyer, Certificate, ControlView, DemandView, EventId, FlagPair,
-    Height, Ownership, PayoutBatch, PayoutBatchId, PayoutPage, Refusal, RequestKey, Reserves, Sale,
-    SeatRange, SeatStatus, ShardId, Status, TicketId, TicketTerms, Value,
+    AccountId, Amount, Availability, BlockHeader, BucketId, Buyer, Certificate, ControlView, DemandView,
+    EventId, FlagPair, Height, Ownership, PayoutBatch, PayoutBatchId, PayoutPage, Refusal, RequestKey,
+    Reserves, Sale, SeatRange, SeatStatus, ShardId, Status, TicketId, TicketTerms, Value,
 };
 
 /// The most rows in one page. A larger `limit` is lowered to it.

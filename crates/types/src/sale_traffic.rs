@@ -93,7 +93,10 @@ impl SaleScene<'_> {
         match rng.random_range(0..4) {
             0 => Query::Sale(event),
             1 => Query::Buyer { event, account },
-            2 => Query::SeatMap { event, first_seat: rng.random_range(0..self.end_seat) / 4, limit: 100 },
+            2 => match rng.random_range(0..self.end_seat) {
+                seat if seat % 2 == 0 => Query::SeatMap { event, first_seat: seat / 4, limit: 100 },
+                seat => Query::Availability { event, page: (seat % 16 == 15).into() },
+            },
             _ => Query::Reserves(if rng.random() { account } else { event.issuer }),
         }
     }

@@ -2,7 +2,10 @@
 
 use std::ops::Bound;
 
-use mojave_types::{AVAILABILITY_PAGE_SEATS, Availability, Event, RangeAvailability, SeatRange, SeatStatus, Account, AccountId, Answer, EventId, EventSummary, MAX_PAGE_SIZE, Query, Sale, TicketId};
+use mojave_types::{
+    AVAILABILITY_PAGE_SEATS, Account, AccountId, Answer, Availability, Event, EventId, EventSummary,
+    MAX_PAGE_SIZE, Query, RangeAvailability, Sale, SeatRange, SeatStatus, TicketId,
+};
 
 use super::Bucket;
 

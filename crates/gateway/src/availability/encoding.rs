@@ -44,7 +44,8 @@ impl EncodedObject {
     /// Returns the result of `build_json` as gzip, if that is worth it. `prefix` becomes a stored block, which ends on a
     /// byte boundary, so the shared blocks can follow it unchanged.
     pub fn build_gzip(&self, prefix: &[u8]) -> Option<Vec<u8>> {
-        let length = u16::try_from(prefix.len()).ok().filter(|_| self.members.len() >= MIN_COMPRESSED_BYTES)?;
+        let length =
+            u16::try_from(prefix.len()).ok().filter(|_| self.members.len() >= MIN_COMPRESSED_BYTES)?;
         let (blocks, members_checksum) = self.compressed.get_or_init(|| {
             let (mut encoder, mut checksum) =
                 (DeflateEncoder::new(Vec::new(), Compression::default()), crc32fast::Hasher::new());

@@ -157,7 +157,8 @@ impl Feed {
         let mut reads = FuturesUnordered::new();
         let (mut next_read_at, mut is_requested) = (Instant::now(), false);
         loop {
-            let is_due = (is_requested || self.state.receiver_count() > 0) && reads.len() < MAX_READS_IN_PROGRESS;
+            let is_due =
+                (is_requested || self.state.receiver_count() > 0) && reads.len() < MAX_READS_IN_PROGRESS;
             let idle_timeout = Duration::from_millis(MAX_AGE_MS);
             tokio::select! {
                 () = self.demand.notified(), if !is_requested => is_requested = true,

@@ -125,16 +125,15 @@ fn describe_layout(availability: &types::Availability) -> (bool, u32, Vec<SeatRa
 }
 
 fn build_representation(availability: &types::Availability, view: View) -> Representation {
-    let convert_range = |types::RangeAvailability { range, counts, states }: &types::RangeAvailability| {
-        RangeAvailability {
+    let convert_range =
+        |types::RangeAvailability { range, counts, states }: &types::RangeAvailability| RangeAvailability {
             first_seat: range.first_seat,
             seat_count: range.seat_count,
             terms: range.terms.into(),
             opens_at_ms: range.opens_at_ms,
             counts: counts.map(u64::from).into(),
             states: matches!(view, View::Map).then(|| base64::prelude::BASE64_STANDARD.encode(states)),
-        }
-    };
+        };
     let object = EncodedObject::new(&AvailabilityPage {
         is_cancelled: availability.is_cancelled,
         page_count: availability.page_count,

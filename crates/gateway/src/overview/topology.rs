@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use mojave_types::{AccountId, BucketId, CONTROL_SHARD, ControlView, MovePhase, Ownership, Request, ShardId};
+use mojave_types::{
+    AccountId, BucketId, CONTROL_SHARD, ControlView, MovePhase, Ownership, ProtocolVersion, Request, ShardId,
+};
 
 use super::sample::Sample;
 use crate::admission::{Route, RouteEnd};
@@ -18,6 +20,8 @@ const BASE_DRIFT_FACTOR: f64 = 1.02;
 /// It may be outdated, which affects only timeouts, refusals and the order in which requests are sent.
 #[derive(Clone, Default)]
 pub struct Topology {
+    /// It is `None` until the control shard has answered.
+    pub protocol_version: Option<ProtocolVersion>,
     ownership: Option<Arc<Ownership>>,
     /// The source of each move that has switched, and whose bucket is not known to be active.
     handoff_sources: Arc<BTreeMap<BucketId, ShardId>>,
@@ -34,6 +38,7 @@ impl Topology {
 
     fn record_control_view(&mut self, control: &ControlView) {
         self.record_ownership(&control.ownership);
+        self.protocol_version = Some(control.system_config.protocol_version);
         let switched = control.moves.iter().filter(|status| status.phase == MovePhase::Switched);
         self.handoff_sources =
             Arc::new(switched.map(|status| (status.route.bucket, status.route.source)).collect());

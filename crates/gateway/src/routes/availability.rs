@@ -87,7 +87,11 @@ impl AvailabilityQuery {
         event: EventId,
     ) -> Result<(Arc<Feed>, Refresh), ApiError> {
         let (now, max_age) = (Instant::now(), Duration::from_millis(self.get_max_age_ms()?));
-        let feed = AvailabilityCache::request_feed(services, caller, PageId { event: event.into(), page: self.page });
+        let feed = AvailabilityCache::request_feed(
+            services,
+            caller,
+            PageId { event: event.into(), page: self.page },
+        );
         let refresh = feed.wait_for_refresh(now.checked_sub(max_age).unwrap_or(now)).await;
         Ok((feed, refresh))
     }
@@ -107,7 +111,9 @@ fn write_position(json: &mut Vec<u8>, snapshot: &Snapshot, age_ms: u64) {
 fn matches_tag(headers: &HeaderMap, tag: &HeaderValue) -> bool {
     let tag = tag.to_str().unwrap_or_default().trim_start_matches("W/");
     let lists = headers.get_all(header::IF_NONE_MATCH).into_iter().filter_map(|value| value.to_str().ok());
-    lists.flat_map(|list| list.split(',')).any(|item| [tag, "*"].contains(&item.trim().trim_start_matches("W/")))
+    lists
+        .flat_map(|list| list.split(','))
+        .any(|item| [tag, "*"].contains(&item.trim().trim_start_matches("W/")))
 }
 
 async fn serve_view(
@@ -139,7 +145,8 @@ async fn serve_view(
         let subject = Subject::for_api_call(services.client.network().id, &request.uri);
         let mut prefix = subject.map_or_else(|| b"{".to_vec(), |subject| subject.start_object(0));
         write_position(&mut prefix, &snapshot, age_ms);
-        let gzip = accepts_gzip(&request.headers).then(|| representation.object.build_gzip(&prefix)).flatten();
+        let gzip =
+            accepts_gzip(&request.headers).then(|| representation.object.build_gzip(&prefix)).flatten();
         headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
         headers.extend(gzip.is_some().then(|| (header::CONTENT_ENCODING, HeaderValue::from_static("gzip"))));
         response = Response::new(gzip.unwrap_or_else(|| representation.object.build_json(&prefix)).into());
@@ -152,8 +159,13 @@ async fn serve_view(
 /// Read the states of an event's seats
 ///
 /// Bounded-stale: all callers share a few reads per second. It supports `If-None-Match` and gzip.
-#[utoipa::path(get, path = "/v1/events/{issuer}/{number}/availability", tag = "sales",
-    params(EventId, AvailabilityQuery), responses(AvailabilityResponses, ErrorResponses))]
+#[utoipa::path(
+    get,
+    path = "/v1/events/{issuer}/{number}/availability",
+    tag = "sales",
+    params(EventId, AvailabilityQuery),
+    responses(AvailabilityResponses, ErrorResponses)
+)]
 pub async fn get_availability(
     services: State,
     Extension(caller): Extension<CallerId>,
@@ -167,8 +179,13 @@ pub async fn get_availability(
 /// Count an event's seats by range and state
 ///
 /// It is the availability without each seat's state.
-#[utoipa::path(get, path = "/v1/events/{issuer}/{number}/availability/counts", tag = "sales",
-    params(EventId, AvailabilityQuery), responses(AvailabilityResponses, ErrorResponses))]
+#[utoipa::path(
+    get,
+    path = "/v1/events/{issuer}/{number}/availability/counts",
+    tag = "sales",
+    params(EventId, AvailabilityQuery),
+    responses(AvailabilityResponses, ErrorResponses)
+)]
 pub async fn get_availability_counts(
     services: State,
     Extension(caller): Extension<CallerId>,
@@ -191,11 +208,14 @@ impl EventStream {
     async fn build_next_event(mut self) -> (Vec<u8>, Option<Self>) {
         loop {
             if self.last_event.is_some() {
-                self.refresh = self.feed.wait_for_refresh(self.refresh.started_at + Duration::from_nanos(1)).await;
+                self.refresh =
+                    self.feed.wait_for_refresh(self.refresh.started_at + Duration::from_nanos(1)).await;
             }
             let snapshot = match &self.refresh.result {
                 Ok(snapshot) => snapshot,
-                Err(error) => return (serde_json::json!({"type": "error", "error": error}).to_string().into(), None),
+                Err(error) => {
+                    return (serde_json::json!({"type": "error", "error": error}).to_string().into(), None);
+                }
             };
             let (kind, object) = match self.last_event {
                 Some((version, sent_at)) if version == snapshot.get_version() => {

@@ -1,6 +1,7 @@
 //! The routes and their OpenAPI document, which is derived from the handlers.
 
 mod accounts;
+mod availability;
 mod books;
 mod history;
 mod holdings;
@@ -24,6 +25,7 @@ use utoipa_axum::routes;
 pub use self::parameters::MAX_TIMEOUT_MS;
 use self::parameters::complete_route;
 pub use self::requests::MAX_BATCH_SIZE;
+pub use self::tickets::TicketTerms;
 use crate::dashboard::add_dashboard_routes;
 use crate::error::{ApiError, Code, ErrorBody};
 use crate::guard::{Guard, guard_call};
@@ -53,6 +55,9 @@ pub fn build_router(services: Arc<Services>, monitor_routes: Router, guard: Guar
         routes!(sales::get_buyer),
         routes!(sales::list_seats),
         routes!(sales::get_reserves),
+        routes!(availability::get_availability),
+        routes!(availability::get_availability_counts),
+        routes!(availability::stream_availability),
         routes!(history::get_statement),
         routes!(books::get_past_balance),
         routes!(history::get_ticket_history),

@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod access;
+mod availability;
 mod fixture;
 mod http;
 mod index_lag;

@@ -28,6 +28,7 @@ pub struct ShardState {
     /// Replaces the delay of all reads of one shard.
     pub slow_shard: Option<(ShardId, Duration)>,
     pub event: Option<mojave_types::Event>,
+    pub availability: Option<Availability>,
     /// It answers with another header.
     pub liar: Option<ValidatorIndex>,
     /// If set, each submission is answered as `saved`. Otherwise it is refused for its signature.
@@ -101,6 +102,7 @@ impl ShardState {
             Query::INHERITED_TIMES => self.inherited_times.clone(),
             Query::Tickets { .. } => Answer::Tickets(Vec::new()),
             Query::Event(_) => Answer::Event(self.event.clone()),
+            Query::Availability { .. } => Answer::Availability(self.availability.clone()),
             _ => Answer::Account(self.account),
         };
         Some(match message {
@@ -162,6 +164,7 @@ pub fn start_committees(shard_count: u16, shards: &[ShardId]) -> (Arc<Network>, 
         status,
         inherited_times: Answer::InheritedTimes { times_ms: Vec::new(), certificate: None },
         event: None,
+        availability: None,
         account: None,
         account_delay: Duration::ZERO,
         read_delay: Duration::ZERO,
