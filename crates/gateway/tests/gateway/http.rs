@@ -232,6 +232,17 @@ fn every_integer_parameter_has_the_bounds_of_its_schema() {
             }
         }
     }
-    let expected = ["limit", "number", "seat", "since_ms", "time_ms", "timeout_ms", "until_ms", "wait_ms"];
+    let expected = [
+        "limit",
+        "max_age_ms",
+        "number",
+        "page",
+        "seat",
+        "since_ms",
+        "time_ms",
+        "timeout_ms",
+        "until_ms",
+        "wait_ms",
+    ];
     assert_eq!(names, expected.into());
 }
