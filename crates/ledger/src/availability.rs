@@ -31,7 +31,7 @@ fn read_range(
         let block =
             time_ms.map(|time_ms| SeatBlock::load(state, event, block_index, time_ms)).unwrap_or_default();
         let issued = build_mask(block_index, &seats);
-        if block_index % BLOCKS_PER_PAGE == 0 {
+        if block_index.is_multiple_of(BLOCKS_PER_PAGE) {
             sold_page = None;
         }
         let page =
