@@ -23,6 +23,9 @@ pub struct ClientConfig {
     /// Whether a second validator watches the last hop of each request. It keeps lost replies and silent validators out
     /// of the tail latency, for one more watch and proof per request. See `journal/client-retries.md`.
     pub sends_backup_watches: bool,
+    /// Whether each connection reports the wall clock, which confirms a validator's after a long stop. Turn it off in an
+    /// unattended service on the hosts of validators, which would confirm their wrong clocks too.
+    pub reports_clock: bool,
     /// Clones of one configuration share this cache.
     pub certificates: CertificateCache,
     /// A real network requires one. There, `None` stands for the file that `MOJAVE_CREDENTIAL` names.
@@ -39,6 +42,7 @@ impl Default for ClientConfig {
             initial_retry_timeout: 1_000_000,
             min_retry_timeout: 50_000,
             sends_backup_watches: true,
+            reports_clock: true,
             certificates: CertificateCache::default(),
             credential: None,
         }

@@ -7,8 +7,11 @@ use std::time::Duration;
 
 use mojave_network::{
     Clock, ConnectionError, Endpoint, EndpointConfig, Event, Identity, Limits, LinkEmulation, Peer, Waker,
+    read_wall_clock,
 };
-use mojave_types::{CredentialError, Lane, Micros, Network, ShardId, ValidatorId};
+use mojave_types::{
+    CLOCK_WIRE_VERSION, ClientMessage, CredentialError, Lane, Micros, Network, ShardId, ValidatorId, encode,
+};
 
 use crate::credential_file::load_environment_credential;
 use crate::{ClientConfig, ClientCore};
@@ -17,6 +20,7 @@ pub struct Driver {
     pub core: ClientCore,
     endpoint: Endpoint,
     clock: Clock,
+    reports_clock: bool,
     /// The validator whose connection closed last.
     last_disconnected: Option<ValidatorId>,
     /// The shards in which a validator has refused the credential since `take_credential_refusal`.
@@ -42,6 +46,7 @@ impl Driver {
             None if !network.genesis.is_test_network => load_environment_credential()?,
             credential => credential,
         };
+        let reports_clock = config.reports_clock;
         let core = ClientCore::new(network.clone(), config, rand::random());
         let identity = Identity::Client(credential);
         let endpoint =
@@ -50,6 +55,7 @@ impl Driver {
             core,
             endpoint,
             clock: Clock::new(),
+            reports_clock,
             last_disconnected: None,
             refused_shards: BTreeSet::new(),
         })
@@ -109,8 +115,8 @@ impl Driver {
         self.send_frames();
         let deadline = if self.core.has_events() { Some(0) } else { self.core.next_deadline() };
         let timer_wait = deadline.map(|deadline| Duration::from_micros(deadline.saturating_sub(self.now())));
-        let Self { core, endpoint, clock, last_disconnected, refused_shards } = self;
-        let mut turn_time = None;
+        let Self { core, endpoint, clock, reports_clock, last_disconnected, refused_shards } = self;
+        let (mut turn_time, mut connected_peers) = (None, Vec::new());
         endpoint.poll(Some(timer_wait.map_or(max_wait, |wait| wait.min(max_wait))), &mut |event| {
             let now = *turn_time.get_or_insert_with(|| clock.now());
             match event {
@@ -121,6 +127,9 @@ impl Driver {
                     *last_disconnected = Some(validator);
                     core.handle_disconnect(validator, now);
                 }
+                Event::Connected(validator) if *reports_clock => {
+                    connected_peers.push(Peer::Validator(validator))
+                }
                 Event::Refused(validator) => {
                     *last_disconnected = Some(validator);
                     refused_shards.insert(validator.shard);
@@ -128,6 +137,12 @@ impl Driver {
                 _ => {}
             }
         })?;
+        for peer in connected_peers {
+            if endpoint.get_wire_version(peer, Lane::Data) >= Some(CLOCK_WIRE_VERSION) {
+                let report = ClientMessage::ReportClock { time_ms: read_wall_clock() / 1000 };
+                endpoint.send(peer, Lane::Data, &encode(&report));
+            }
+        }
         core.poll(clock.now());
         self.send_frames();
         Ok(())

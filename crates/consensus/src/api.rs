@@ -37,8 +37,8 @@ pub struct Timing {
     pub max_retry_timeout: Micros,
     /// After this much idle time, an empty round refreshes ledger time before payload is proposed.
     pub max_timestamp_age: Micros,
-    /// Timestamps follow a wall clock that jumps further ahead only once another clock confirms it, or once no client
-    /// has contradicted it for `clock_confirmation_timeout`.
+    /// A wall clock that steps further ahead, or starts further past the last heartbeat, counts only once another clock
+    /// confirms it, or once none has contradicted it for `clock_confirmation_timeout`.
     pub max_clock_jump: Micros,
     pub clock_confirmation_timeout: Micros,
 }
@@ -82,19 +82,6 @@ pub trait PayloadSource {
     fn take_batches(&mut self, max_count: usize, max_weight: usize) -> Vec<Batch>;
     /// Reports that an own batch will not be proposed again. Clients and relayers send its contents again.
     fn discard_batch(&mut self, _digest: &Digest) {}
-    /// Returns the times that the items of a peer's `batch` depend on. It is called only while rounds are outdated.
-    fn list_item_times(&mut self, _batch: &Batch) -> Vec<ItemTime> {
-        Vec::new()
-    }
-}
-
-/// A time in milliseconds that execution compares with the time of the item's block.
-#[derive(Clone, Copy, Debug)]
-pub enum ItemTime {
-    Creation(u64),
-    Expiry(u64),
-    /// The item depends on an expiry that only the state knows.
-    Current,
 }
 
 /// One closed block with payload. After 1,024 rounds without payload there is one without batches.

@@ -1,185 +1,218 @@
 //! The timestamps of own vertices, guarded against a wall clock that jumps ahead.
 //!
-//! Ledger time never decreases, so one block with a time far in the future would stop the ledger until then. A
-//! validator cannot tell such a clock from a long stop. It therefore holds back a large jump until a client, a peer
-//! or another shard has shown the same time.
+//! Ledger time never decreases, so one block with a time far in the future would end every hold. A validator cannot tell
+//! such a clock from a long stop. It therefore follows a large jump only once another clock has confirmed it. Until then a
+//! running validator continues on its monotonic clock, and one that has just started knows no time, and signs nothing.
 
-use std::ops::Range;
-
-use mojave_types::Micros;
+use mojave_types::{CommitteeSize, Micros, RetryTimer, ValidatorIndex, ValidatorSet};
 
 use crate::api::Timing;
-use crate::vertex::Vertex;
+use crate::context::{Context, IMMEDIATELY};
+use crate::message::Message;
 
 const MICROS_PER_MS: u64 = 1000;
+/// A stop appears longer than it was by at most `max_clock_jump` divided by this.
+const HEARTBEATS_PER_MAX_JUMP: u64 = 10;
+
+/// Whether a validator knows the time.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ClockState {
+    #[default]
+    Known,
+    /// The wall clock was far past the last heartbeat at the start. The validator neither proposes nor votes.
+    Unconfirmed,
+    /// Like `Unconfirmed`, and a client's clock is far behind the wall clock.
+    Contradicted,
+}
 
 pub(crate) struct Clock {
     max_jump: Micros,
     confirmation_timeout: Micros,
+    state: ClockState,
     /// The wall clock minus `now`.
     offset_us: i64,
-    /// The highest lead over `now` of the timestamps before a step, or of the durable time at the start.
-    max_timestamp_offset_us: i64,
-    /// The wall clock minus the timestamps, until `hold_end`. It is 0 or above `max_jump`.
-    jump: Micros,
-    hold_end: Micros,
+    /// The highest time that is known to have passed, minus `now`.
+    known_offset_us: i64,
+    /// When a jump is accepted without a confirmation.
+    accept_at: Micros,
+    /// The newest time in the log.
+    heartbeat_time_ms: u64,
+    /// The newest request id time that has contradicted the wall clock.
+    id_time_ms: u64,
+    contradicting_peers: ValidatorSet,
+    query_timer: RetryTimer,
     has_warned: bool,
-    /// The time of the committee's last block before the start.
-    stop_time_ms: u64,
-    /// Whether the wall clock was far past the log's time at the start, and has not been stepped since.
-    has_long_stop: bool,
-    /// The newest time with which a client has contradicted the wall clock.
-    client_time_ms: u64,
 }
 
 impl Clock {
     pub fn new(timing: &Timing) -> Self {
-        let (max_jump, confirmation_timeout) = (timing.max_clock_jump, timing.clock_confirmation_timeout);
         Self {
-            max_jump,
-            confirmation_timeout,
+            max_jump: timing.max_clock_jump,
+            confirmation_timeout: timing.clock_confirmation_timeout,
+            state: ClockState::Unconfirmed,
             offset_us: 0,
-            max_timestamp_offset_us: i64::MIN,
-            jump: 0,
-            hold_end: 0,
+            known_offset_us: i64::MIN,
+            accept_at: 0,
+            heartbeat_time_ms: 0,
+            id_time_ms: 0,
+            contradicting_peers: ValidatorSet::default(),
+            query_timer: RetryTimer::fire_at(0),
             has_warned: false,
-            stop_time_ms: 0,
-            has_long_stop: false,
-            client_time_ms: 0,
         }
     }
 
-    fn get_wall_time(&self, now: Micros) -> Micros {
-        now.saturating_add_signed(self.offset_us)
+    pub fn get_state(&self) -> ClockState {
+        self.state
     }
 
-    pub fn get_wall_time_ms(&self, now: Micros) -> u64 {
-        self.get_wall_time(now) / MICROS_PER_MS
+    pub fn is_known(&self) -> bool {
+        self.state == ClockState::Known
     }
 
-    pub fn get_unconfirmed_jump(&self, now: Micros) -> Micros {
-        if now < self.hold_end { self.jump } else { 0 }
+    /// Returns the lead of the wall clock over the known time if that exceeds `max_jump`, and otherwise 0.
+    pub fn get_unconfirmed_jump(&self) -> Micros {
+        let lead = Micros::try_from(self.offset_us.saturating_sub(self.known_offset_us));
+        lead.ok().filter(|lead| *lead > self.max_jump).unwrap_or(0)
     }
 
-    pub fn get_timestamp_ms(&self, now: Micros) -> u64 {
-        self.get_wall_time(now).saturating_sub(self.get_unconfirmed_jump(now)) / MICROS_PER_MS
+    /// Returns the timestamp for an own vertex. Without a known time, it is the wall clock, which may be right.
+    pub fn get_time_ms(&self, now: Micros) -> u64 {
+        self.get_time(now) / MICROS_PER_MS
     }
 
-    /// Compares the wall clock with the newest time that was durable at the start.
+    /// Returns how long `get_time_ms` needs to reach `time_ms`, unless the wall clock is stepped or confirmed.
+    pub fn compute_delay(&self, time_ms: u64, now: Micros) -> Micros {
+        time_ms.saturating_mul(MICROS_PER_MS).saturating_sub(self.get_time(now))
+    }
+
+    fn get_time(&self, now: Micros) -> Micros {
+        let jump = if self.is_known() { self.get_unconfirmed_jump() } else { 0 };
+        now.saturating_add_signed(self.offset_us).saturating_sub(jump)
+    }
+
+    /// Takes a time that was durable at the start.
     pub fn observe_start(&mut self, durable_time_ms: u64, now: Micros) {
-        self.record_reached_time(durable_time_ms, now);
-        self.set_jump(self.compute_lead(durable_time_ms, now));
-        self.stop_time_ms = durable_time_ms;
-        self.attribute_jump_to_stop();
-        self.restart_timeout(now);
+        self.observe_logged_time(durable_time_ms);
+        self.id_time_ms = self.heartbeat_time_ms;
+        self.accept_at = now.saturating_add(self.confirmation_timeout);
+        self.raise_known_offset(compute_offset(durable_time_ms, now));
     }
 
-    /// Takes the current jump, if there is one, for the length of the stop before the start.
-    pub fn attribute_jump_to_stop(&mut self) {
-        self.has_long_stop = self.jump > 0;
+    pub fn observe_logged_time(&mut self, time_ms: u64) {
+        self.heartbeat_time_ms = self.heartbeat_time_ms.max(time_ms);
     }
 
-    fn record_reached_time(&mut self, time_ms: u64, now: Micros) {
-        let offset_us = time_ms.saturating_mul(MICROS_PER_MS).wrapping_sub(now) as i64;
-        self.max_timestamp_offset_us = self.max_timestamp_offset_us.max(offset_us);
-    }
-
-    pub fn set_offset(&mut self, offset_us: i64, now: Micros) {
-        self.record_reached_time(self.get_timestamp_ms(now), now);
-        let step_us = offset_us.saturating_sub(std::mem::replace(&mut self.offset_us, offset_us));
-        // The correction of a slow clock only returns to the earlier timestamps.
-        let reached_time_ms = now.saturating_add_signed(self.max_timestamp_offset_us) / MICROS_PER_MS;
-        let jump = self.get_unconfirmed_jump(now).saturating_add_signed(step_us);
-        self.set_jump(jump.min(self.compute_lead(reached_time_ms, now)));
-        if step_us.unsigned_abs() > self.max_jump {
-            (self.has_long_stop, self.client_time_ms) = (false, 0);
-            self.restart_timeout(now);
-            self.warn_once();
+    /// With `is_starting`, the step replaces the reading at the start, as on a host that sets its clock after it boots.
+    pub fn set_offset(&mut self, offset_us: i64, is_starting: bool, now: Micros) {
+        if std::mem::replace(&mut self.offset_us, offset_us).abs_diff(offset_us) > self.max_jump {
+            self.accept_at = now.saturating_add(self.confirmation_timeout);
+            (self.contradicting_peers, self.has_warned) = Default::default();
+            if is_starting || !self.is_known() {
+                self.state = ClockState::Unconfirmed;
+            }
         }
+        self.follow_wall_clock();
     }
 
-    /// Lets the timestamps advance to `time_ms`, the reading of another clock, as far as the wall clock agrees.
-    pub fn observe_time(&mut self, time_ms: u64, now: Micros) {
-        self.set_jump(self.get_unconfirmed_jump(now).min(self.compute_lead(time_ms, now)));
-    }
-
-    /// Like `observe_time`. A client that agrees with the held timestamps also contradicts the wall clock,
-    /// unless it only resends old ids.
-    pub fn observe_client_time(&mut self, time_ms: u64, now: Micros) {
-        self.observe_time(time_ms, now);
-        if self.jump > 0
-            && time_ms > self.client_time_ms
-            && self.compute_lead(time_ms, now) - self.jump <= self.max_jump
-        {
-            self.client_time_ms = time_ms;
-            self.restart_timeout(now);
-            self.warn_once();
-        }
-    }
-
-    /// A vertex with payload stands for its author's clients, unless its vote is postponed.
-    pub fn observe_vote(&mut self, vertex: &Vertex, now: Micros) {
-        if !vertex.batches.is_empty() {
-            self.observe_client_time(vertex.timestamp_ms, now)
-        }
+    /// Takes a time that has passed, but may be old. It confirms the wall clock if it is close to that, or later.
+    pub fn observe_past_time(&mut self, time_ms: u64, now: Micros) {
+        self.raise_known_offset(compute_offset(time_ms, now).min(self.offset_us));
     }
 
     pub fn observe_expiry_time(&mut self, time_ms: u64, now: Micros) {
-        if self.get_wall_time(now).abs_diff(time_ms.saturating_mul(MICROS_PER_MS)) <= self.max_jump {
-            self.set_jump(0);
+        if compute_offset(time_ms, now).abs_diff(self.offset_us) <= self.max_jump {
+            self.raise_known_offset(self.offset_us);
         }
     }
 
-    pub fn get_unconfirmed_times(&self, now: Micros) -> Range<u64> {
-        self.get_timestamp_ms(now)..self.get_wall_time_ms(now)
-    }
-
-    /// Takes the time of the state that the validator starts on. After a restore, the log has none.
-    pub fn observe_snapshot(&mut self, time_ms: u64, now: Micros) {
-        if self.has_long_stop && self.stop_time_ms < time_ms {
-            self.observe_start(time_ms, now);
+    /// An id may be old too. But ids that advance with the known time are evidence against the wall clock.
+    pub fn observe_id_time(&mut self, time_ms: u64, now: Micros) {
+        self.observe_past_time(time_ms, now);
+        if self.get_unconfirmed_jump() > 0
+            && time_ms > self.id_time_ms
+            && compute_offset(time_ms, now).abs_diff(self.known_offset_us) <= self.max_jump
+        {
+            self.id_time_ms = time_ms;
+            self.contradict_until(now.saturating_add(self.confirmation_timeout));
         }
     }
 
-    /// Takes the time of a block that the committee has decided while this validator was stopped.
-    pub fn observe_missed_block(&mut self, time_ms: u64) {
-        self.stop_time_ms = self.stop_time_ms.max(time_ms);
+    /// Takes the current time of a client. It reports once per connection, so its contradiction does not time out.
+    pub fn observe_client_clock(&mut self, time_ms: u64, now: Micros) {
+        self.observe_past_time(time_ms, now);
+        self.contradict_until(Micros::MAX);
     }
 
-    /// Returns the time of a long stop, while the wall clock after it is not confirmed.
-    pub fn find_stop_time_ms(&self, now: Micros) -> Option<u64> {
-        (self.has_long_stop && self.get_unconfirmed_jump(now) > 0).then_some(self.stop_time_ms)
-    }
-
-    /// Returns how long the timestamps need to reach `time_ms`, unless the wall clock is stepped or confirmed.
-    pub fn compute_delay(&self, time_ms: u64, now: Micros) -> Micros {
-        let time = time_ms.saturating_mul(MICROS_PER_MS);
-        let wall_delay = time.saturating_sub(self.get_wall_time(now));
-        let held_time = self.get_wall_time(now).saturating_sub(self.get_unconfirmed_jump(now));
-        time.saturating_sub(held_time).min(wall_delay.max(self.hold_end.saturating_sub(now)))
-    }
-
-    fn compute_lead(&self, time_ms: u64, now: Micros) -> Micros {
-        self.get_wall_time(now).saturating_sub(time_ms.saturating_mul(MICROS_PER_MS))
-    }
-
-    fn set_jump(&mut self, jump: Micros) {
-        self.jump = if jump > self.max_jump { jump } else { 0 };
-        self.has_warned &= self.jump > 0;
-    }
-
-    fn restart_timeout(&mut self, now: Micros) {
-        self.hold_end = now.saturating_add(self.confirmation_timeout);
-    }
-
-    fn warn_once(&mut self) {
-        if self.jump > 0 && !std::mem::replace(&mut self.has_warned, true) {
-            tracing::warn!(
-                jump_ms = self.jump / MICROS_PER_MS,
-                "the wall clock is far ahead of ledger time, and is ignored until a request confirms it; check the clock"
-            );
+    /// Takes the current timestamp of `peer`. One of f+1 is right, so the known time is then good enough to sign with.
+    /// Fewer only postpone the timeout, or a faulty peer could make the whole committee report that it is not ready.
+    pub fn observe_peer_clock(
+        &mut self,
+        peer: ValidatorIndex,
+        time_ms: u64,
+        size: CommitteeSize,
+        now: Micros,
+    ) {
+        self.observe_past_time(time_ms, now);
+        self.accept_at = self.accept_at.max(now.saturating_add(self.confirmation_timeout));
+        if !self.is_known()
+            && self.contradicting_peers.insert(peer)
+            && self.contradicting_peers.len() >= size.weak_quorum()
+        {
+            self.state = ClockState::Known;
         }
     }
+
+    /// Accepts a jump whose timeout has passed. Returns the time for a heartbeat, if one is due.
+    pub fn poll_heartbeat(&mut self, now: Micros) -> Option<u64> {
+        if self.accept_at <= now {
+            self.raise_known_offset(self.offset_us);
+        }
+        let (time_ms, interval_ms) =
+            (self.get_time_ms(now), self.max_jump / HEARTBEATS_PER_MAX_JUMP / MICROS_PER_MS);
+        let is_due = time_ms.saturating_sub(self.heartbeat_time_ms) > interval_ms;
+        (is_due && self.get_unconfirmed_jump() == 0).then(|| {
+            self.heartbeat_time_ms = time_ms;
+            time_ms
+        })
+    }
+
+    /// Asks the peers for their clocks while the time is unknown, since idle ones send nothing.
+    pub fn poll_query(&mut self, context: &mut Context) {
+        if !self.is_known() && context.poll_retry(&mut self.query_timer) {
+            context.send_to_all(context.peers, Message::ClockQuery, IMMEDIATELY);
+        }
+    }
+
+    fn raise_known_offset(&mut self, offset_us: i64) {
+        self.known_offset_us = self.known_offset_us.max(offset_us);
+        self.follow_wall_clock();
+    }
+
+    fn follow_wall_clock(&mut self) {
+        if self.get_unconfirmed_jump() == 0 {
+            (self.state, self.known_offset_us) =
+                (ClockState::Known, self.known_offset_us.max(self.offset_us));
+        }
+    }
+
+    fn contradict_until(&mut self, end: Micros) {
+        let jump_ms = self.get_unconfirmed_jump() / MICROS_PER_MS;
+        if jump_ms == 0 {
+            return;
+        }
+        self.accept_at = self.accept_at.max(end);
+        if !self.is_known() {
+            self.state = ClockState::Contradicted;
+        }
+        if !std::mem::replace(&mut self.has_warned, true) {
+            tracing::warn!(jump_ms, "the wall clock is far ahead of a client's, and is ignored; correct it");
+        }
+    }
+}
+
+/// Returns `time_ms` minus `now`, in microseconds.
+fn compute_offset(time_ms: u64, now: Micros) -> i64 {
+    i64::try_from(time_ms.saturating_mul(MICROS_PER_MS)).unwrap_or(i64::MAX).saturating_sub_unsigned(now)
 }
 
 #[cfg(test)]
@@ -193,13 +226,13 @@ mod tests {
     fn return_of_a_slow_clock_needs_no_confirmation() {
         let mut clock = Clock::new(&Timing::default());
         clock.observe_start(START / MICROS_PER_MS, START);
-        clock.set_offset(-12 * MINUTE as i64, START);
+        clock.set_offset(-12 * MINUTE as i64, false, START);
         let now = START + 30 * MINUTE;
-        clock.set_offset(0, now);
-        assert_eq!(clock.get_unconfirmed_jump(now), 0);
+        clock.set_offset(0, false, now);
+        assert_eq!(clock.get_unconfirmed_jump(), 0);
         for offset_minutes in [20, 0, 20] {
-            clock.set_offset((offset_minutes * MINUTE) as i64, now);
-            assert_eq!(clock.get_unconfirmed_jump(now), offset_minutes * MINUTE);
+            clock.set_offset((offset_minutes * MINUTE) as i64, false, now);
+            assert_eq!(clock.get_unconfirmed_jump(), offset_minutes * MINUTE);
         }
     }
 
@@ -208,15 +241,15 @@ mod tests {
         let mut clock = Clock::new(&Timing::default());
         clock.observe_start(START / MICROS_PER_MS, START);
         let now = START + 2 * Timing::default().clock_confirmation_timeout;
-        clock.set_offset(20 * MINUTE as i64, now);
-        assert_eq!(clock.get_unconfirmed_jump(now), 20 * MINUTE);
+        clock.set_offset(20 * MINUTE as i64, false, now);
+        assert_eq!(clock.get_unconfirmed_jump(), 20 * MINUTE);
     }
 
     #[test]
     fn clock_that_was_slow_at_the_start_returns_to_ledger_time_without_confirmation() {
         let (mut clock, now) = (Clock::new(&Timing::default()), START - 12 * MINUTE);
         clock.observe_start(START / MICROS_PER_MS, now);
-        clock.set_offset(13 * MINUTE as i64, now);
-        assert_eq!(clock.get_unconfirmed_jump(now), 0);
+        clock.set_offset(13 * MINUTE as i64, false, now);
+        assert_eq!(clock.get_unconfirmed_jump(), 0);
     }
 }

@@ -116,9 +116,9 @@ impl Fence {
         self.query.is_some()
     }
 
-    /// Returns whether the committee may have reached `round` before this validator started.
+    /// Returns whether a peer may have signed in `round` before this validator started.
     pub fn is_before_start(&self, round: Round) -> bool {
-        self.has_open_query() || round <= self.start_round
+        self.has_open_query() || round <= self.start_round + FENCE_ROUNDS
     }
 
     /// Repeats the open query to the peers that have not replied.

@@ -40,8 +40,9 @@ mod verifier;
 mod vertex;
 mod voter;
 
-pub use api::{Commit, Config, ItemTime, Output, PayloadSource, Status, Timing};
+pub use api::{Commit, Config, Output, PayloadSource, Status, Timing};
 pub use batch::{Batch, MAX_BATCH_BYTES};
+pub use clock::ClockState;
 pub use coins::create_coin_base;
 pub use committer::shuffle_authors;
 pub use engine::Consensus;

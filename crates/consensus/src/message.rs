@@ -72,6 +72,12 @@ pub enum Message {
         id: VertexId,
         held_digests: Vec<Digest>,
     },
+    /// Asks for `Clock`. From wire version 4.
+    ClockQuery,
+    /// The timestamp that the sender would sign now. From wire version 4.
+    Clock {
+        time_ms: u64,
+    },
 }
 
 /// Signed statements that anyone may forward. 2f+1 votes or f+1 strong links prove a vertex certified.
@@ -121,6 +127,8 @@ impl Message {
             | Self::FetchVertexBatches { .. }
             | Self::Progress { .. }
             | Self::FenceQuery { .. }
+            | Self::ClockQuery
+            | Self::Clock { .. }
             | Self::Ping { .. }
             | Self::Pong { .. }
             | Self::FenceReply { .. } => Lane::Control,
@@ -132,6 +140,8 @@ impl Message {
         match self {
             Self::Batch(_)
             | Self::FetchedBatch { .. }
+            | Self::ClockQuery
+            | Self::Clock { .. }
             | Self::Ping { .. }
             | Self::Pong { .. }
             | Self::FenceQuery { .. } => true,

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use mojave_crypto::Digest;
 use mojave_types::storage::{Log, LogPosition};
-use mojave_types::{CommitteeSize, Micros, PreparedCertificate, Round, ValidatorIndex};
+use mojave_types::{CommitteeSize, Micros, PreparedCertificate, Round, ValidatorIndex, decode, encode};
 
 use crate::batch::Batch;
 use crate::batch_store::BatchStore;
@@ -77,6 +77,12 @@ impl Store {
         log.request_sync();
     }
 
+    /// Records that `time_ms` has passed. It is the suffix of a `Record::Signing`, which older releases ignore.
+    pub fn log_heartbeat(&self, time_ms: u64, log: &mut dyn Log) {
+        log.append(&[&encode(&(Record::Signing(self.fence.state), time_ms))]);
+        log.request_sync();
+    }
+
     /// Logs a verified `ballot` that the DAG does not store, if a recovering peer may need it.
     pub fn log_highest_ballot(&mut self, ballot: &Arc<Votes>, log: &mut dyn Log) {
         if self.fence.is_highest(ballot) {
@@ -92,13 +98,14 @@ impl Store {
         self.dag.floor() < self.fence.state.min_round
     }
 
-    /// Rebuilds the indexes and the signing state, but not the DAG. Returns the position of the first record.
+    /// Rebuilds the indexes and the signing state, but not the DAG. Returns the position of the first record, and the
+    /// time of the last heartbeat or 0.
     pub fn scan_log(
         &mut self,
         log: &dyn Log,
         mut visit_decision: impl FnMut(Decision, LogPosition),
-    ) -> LogPosition {
-        let (mut start, mut newest_round) = (None, Round(0));
+    ) -> (LogPosition, u64) {
+        let (mut start, mut newest_round, mut heartbeat_time_ms) = (None, Round(0), 0);
         log.replay(&mut |position, bytes| {
             start.get_or_insert(position);
             let record = Record::decode(bytes);
@@ -122,7 +129,12 @@ impl Store {
                 }
                 Record::Certified(_) => return,
                 Record::Prepared(certificate) => return self.replayed_certificate = Some(certificate),
-                Record::Signing(state) => return self.fence.state = state,
+                Record::Signing(state) => {
+                    if let Ok((_, time_ms)) = decode::<(Record, u64)>(bytes) {
+                        heartbeat_time_ms = time_ms;
+                    }
+                    return self.fence.state = state;
+                }
                 Record::Decision(decision) => {
                     newest_round = newest_round.max(decision.position.round);
                     self.log_index.set_floor(decision.position.floor);
@@ -138,6 +150,6 @@ impl Store {
                 }
             }
         });
-        start.unwrap_or(log.get_end())
+        (start.unwrap_or(log.get_end()), heartbeat_time_ms)
     }
 }

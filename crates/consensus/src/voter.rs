@@ -4,18 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mojave_types::storage::Log;
-use mojave_types::{Micros, Round, ValidatorIndex, ValidatorSet};
+use mojave_types::{Micros, Round, ValidatorSet};
 
-use crate::api::PayloadSource;
 use crate::batch_intake::BatchIntake;
 use crate::coins::Coins;
 use crate::context::Context;
 use crate::dag::Dag;
 use crate::message::Message;
-use crate::proposer::{Freshness, TimeRequirements};
+use crate::proposer::Freshness;
 use crate::record::Record;
 use crate::store::Store;
-use crate::vertex::{MAX_BATCHES_PER_VERTEX, MAX_VOTES_PER_BALLOT, Node, Signer, Vertex, VertexId, Votes};
+use crate::vertex::{MAX_VOTES_PER_BALLOT, Node, Signer, VertexId, Votes};
 
 /// A certified vertex this close to the newest round still gets a vote, for peers that have lost another one.
 const REDUNDANT_VOTE_ROUNDS: u64 = 1;
@@ -27,69 +26,22 @@ struct Candidate {
     node: Arc<Node>,
     arrival: Micros,
     is_share_verified: bool,
-    /// The round time that the items needed at the last check.
-    required_time_ms: u64,
-    /// When the vote was first postponed for that time.
+    /// When the vote was first postponed for a stale round time.
     outdated_since: Option<Micros>,
 }
 
-/// Compares the items of a candidate with the time that its block can be expected to reach.
+/// Compares the clock with the time that the block of a candidate can be expected to reach.
 pub(crate) struct TimeCheck<'a> {
-    pub requirements: TimeRequirements,
+    /// `None` while the time is unknown, and nothing gets a vote.
+    pub time_ms: Option<u64>,
     pub freshness: &'a Freshness,
     pub undecided_round: Round,
-    pub source: &'a mut dyn PayloadSource,
-}
-
-/// The batches of each author that the time check has decoded in one turn. An author can have a candidate in every
-/// round of the window, each with full batches.
-#[derive(Default)]
-struct DecodingBudget {
-    turn_time: Micros,
-    batch_counts: BTreeMap<ValidatorIndex, usize>,
-}
-
-impl DecodingBudget {
-    /// Charges the batches of `vertex`. If they exceed this turn's budget, it schedules another turn and returns false.
-    fn try_charge(&mut self, vertex: &Vertex, context: &mut Context) -> bool {
-        if std::mem::replace(&mut self.turn_time, context.now) != context.now {
-            self.batch_counts.clear();
-        }
-        let batch_count = self.batch_counts.entry(vertex.id.author).or_default();
-        if *batch_count + vertex.batches.len() > MAX_BATCHES_PER_VERTEX {
-            context.schedule_poll(Some(context.now + 1));
-            return false;
-        }
-        *batch_count += vertex.batches.len();
-        true
-    }
 }
 
 impl TimeCheck<'_> {
-    /// Returns `None` if the batches of `candidate` must be decoded in a later turn.
-    fn is_outdated(
-        &mut self,
-        candidate: &mut Candidate,
-        store: &Store,
-        budget: &mut DecodingBudget,
-        context: &mut Context,
-    ) -> Option<bool> {
-        let vertex = candidate.node.vertex();
-        let round_time_ms = self.freshness.get_round_time_ms(vertex.id.round.max(self.undecided_round));
-        if self.requirements.is_current(round_time_ms) {
-            return Some(false);
-        }
-        if round_time_ms >= candidate.required_time_ms {
-            if !vertex.batches.iter().all(|digest| store.batches.poll_cached(digest)) {
-                return Some(true);
-            }
-            budget.try_charge(vertex, context).then_some(())?;
-            let batches = vertex.batches.iter().filter_map(|digest| store.batches.get_cached_batch(digest));
-            let times = batches.flat_map(|batch| self.source.list_item_times(batch));
-            candidate.required_time_ms =
-                times.map(|time| self.requirements.compute_required_time_ms(time)).max().unwrap_or(0);
-        }
-        Some(round_time_ms < candidate.required_time_ms)
+    fn is_outdated(&self, round: Round, context: &Context) -> bool {
+        let round_time_ms = self.freshness.get_round_time_ms(round.max(self.undecided_round));
+        self.time_ms > Some(round_time_ms.saturating_add(context.timeouts.get_stall_duration() / 1000))
     }
 }
 
@@ -108,28 +60,15 @@ pub(crate) struct Voter {
     pub is_execution_behind: bool,
     /// The newest round whose eligible authors have had 2f+1 own votes, and since when.
     voted_round: (Round, Micros),
-    decoding_budget: DecodingBudget,
 }
 
 impl Voter {
     pub fn new(signer: Signer) -> Self {
-        Self {
-            signer,
-            candidates: BTreeMap::new(),
-            is_execution_behind: false,
-            voted_round: (Round(0), 0),
-            decoding_budget: DecodingBudget::default(),
-        }
+        Self { signer, candidates: BTreeMap::new(), is_execution_behind: false, voted_round: (Round(0), 0) }
     }
 
     pub fn insert_candidate(&mut self, node: Arc<Node>, now: Micros) {
-        let candidate = Candidate {
-            node,
-            arrival: now,
-            is_share_verified: false,
-            required_time_ms: 0,
-            outdated_since: None,
-        };
+        let candidate = Candidate { node, arrival: now, is_share_verified: false, outdated_since: None };
         self.candidates.insert(candidate.node.id(), candidate);
     }
 
@@ -143,7 +82,7 @@ impl Voter {
 
     pub fn select_candidates(
         &mut self,
-        time_check: &mut TimeCheck<'_>,
+        time_check: &TimeCheck<'_>,
         eligible: ValidatorSet,
         (store, intake): (&Store, &BatchIntake),
         coins: &mut Coins,
@@ -151,10 +90,12 @@ impl Voter {
     ) -> Selection {
         self.prune_candidates(store, context);
         let mut selection = Selection::default();
-        if !self.candidates.values().any(|candidate| {
-            (!candidate.is_share_verified || is_votable(&candidate.node, store, intake))
-                && !self.can_await_next_ballot(candidate, eligible, &store.dag, context)
-        }) {
+        if time_check.time_ms.is_none()
+            || !self.candidates.values().any(|candidate| {
+                (!candidate.is_share_verified || is_votable(&candidate.node, store, intake))
+                    && !self.can_await_next_ballot(candidate, eligible, &store.dag, context)
+            })
+        {
             return selection;
         }
         self.verify_shares(&store.dag, coins, context);
@@ -169,12 +110,7 @@ impl Voter {
             {
                 continue;
             }
-            let is_outdated = match has_payload {
-                true => time_check.is_outdated(candidate, store, &mut self.decoding_budget, context),
-                false => Some(false),
-            };
-            let Some(is_outdated) = is_outdated else { continue };
-            if is_outdated {
+            if has_payload && time_check.is_outdated(round, context) {
                 selection.outdated_round = round;
                 let start = *candidate.outdated_since.get_or_insert(context.now);
                 // An honest vertex may just have been delayed, and then its round may depend on this vote.

@@ -7,7 +7,6 @@ use mojave_types::{BlockHeader, Height, ShardEvent, encode, hash_events};
 use crate::block::{EntryList, ExecutedBlock, RefusedItem};
 use crate::channels::Channels;
 use crate::expiry_ticks::ExpiryTicks;
-use crate::hold_ends::HoldEnds;
 
 pub struct BlockBuilder {
     /// The epoch, time, eligibility and totals are those of the open block, and the rest is of the previous one.
@@ -16,7 +15,6 @@ pub struct BlockBuilder {
     pub events: Vec<ShardEvent>,
     pub refusals: Vec<RefusedItem>,
     pub expiry_ticks: ExpiryTicks,
-    pub hold_ends: HoldEnds,
     /// The open block's header also covers this. Tentative signatures of different rounds then never add up.
     pub position_digest: Option<Digest>,
     /// The encoded size of the first `measured_event_count` events.
@@ -35,7 +33,6 @@ impl BlockBuilder {
             events: Vec::new(),
             refusals: Vec::new(),
             expiry_ticks,
-            hold_ends: HoldEnds::default(),
             position_digest: None,
             event_bytes: 0,
             measured_event_count: 0,
@@ -76,7 +73,6 @@ impl BlockBuilder {
         header.totals.held = state.buckets.get_held();
 
         self.expiry_ticks.remove_passed_times(header.ledger_time_ms);
-        self.hold_ends.remove_passed_times(header.ledger_time_ms);
         (self.event_bytes, self.measured_event_count) = (0, 0);
         self.finished_header = header.clone();
         ExecutedBlock {

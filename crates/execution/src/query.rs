@@ -23,15 +23,12 @@ use crate::routing::check_route;
 /// The most readable heights. It bounds their memory while ledger time stands still.
 const MAX_VERSION_COUNT: usize = 512;
 
-/// What a read of holds considers besides the time of its block.
-#[derive(Clone, Copy, Default)]
-pub struct HoldTimes {
-    /// Holds are read as of this time, if ledger time is earlier. Nothing may execute at an earlier time.
-    pub min_time_ms: u64,
-    /// A height is unreadable if it shows a hold that ended in a longer idle period after it.
-    pub max_idle_ms: Option<u64>,
-    /// The current time, if the shard is in such a period.
-    pub idle_time_ms: Option<u64>,
+/// The clock of a validator. It changes no answer, but makes a height unreadable whose answer shows an overdue hold.
+#[derive(Clone, Copy)]
+pub struct ReadClock {
+    pub time_ms: u64,
+    /// A hold is overdue if it has ended in a longer period without a block.
+    pub max_idle_ms: u64,
 }
 
 /// What a read needs at one height besides rows.
@@ -125,16 +122,16 @@ impl VersionHistory {
         parameters: &Parameters,
         height: Height,
         query: &Query,
-        times: HoldTimes,
+        clock: Option<ReadClock>,
     ) -> Option<Answer> {
         let previous_count = state.rows.get_read_count();
-        let mut answer = self.build_answer(state, parameters, height, query, times.min_time_ms);
+        let mut answer = self.build_answer(state, parameters, height, query, 0);
         if matches!(
             answer,
             Some(Answer::Buyer(_) | Answer::SeatMap(_) | Answer::Availability(_) | Answer::Reserves(_))
-        ) && let Some(end_ms) = self.find_idle_end_ms(state, height, times)
+        ) && let Some(end_ms) = clock.and_then(|clock| self.find_idle_end_ms(state, height, clock))
         {
-            let later = self.build_answer(state, parameters, height, query, end_ms.max(times.min_time_ms));
+            let later = self.build_answer(state, parameters, height, query, end_ms);
             answer = answer.filter(|answer| Some(answer) == later.as_ref());
         }
         self.read_row_count += state.rows.get_read_count().wrapping_sub(previous_count);
@@ -148,10 +145,10 @@ impl VersionHistory {
     }
 
     /// Returns the time that the idle period after `height` has reached, if there is one.
-    fn find_idle_end_ms(&self, state: &State, height: Height, times: HoldTimes) -> Option<u64> {
+    fn find_idle_end_ms(&self, state: &State, height: Height, clock: ReadClock) -> Option<u64> {
         let get_time_ms = |height| Some(self.find_version(state, height)?.header.ledger_time_ms);
-        let min_end_ms = get_time_ms(height)?.saturating_add(times.max_idle_ms?);
-        get_time_ms(height + 1).or(times.idle_time_ms).filter(|end_ms| *end_ms > min_end_ms)
+        let min_end_ms = get_time_ms(height)?.saturating_add(clock.max_idle_ms);
+        get_time_ms(height + 1).or(Some(clock.time_ms)).filter(|end_ms| *end_ms > min_end_ms)
     }
 
     /// Returns `None` if an acknowledgement after `version` has deleted one of the segments.

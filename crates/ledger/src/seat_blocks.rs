@@ -33,12 +33,8 @@ impl SeatBlock {
         self.holds.iter().fold(0, |held_mask, (mask, _)| held_mask | mask)
     }
 
-    pub fn list_hold_ends_ms(&self) -> impl Iterator<Item = u64> {
-        self.holds.iter().map(|(_, until_ms)| *until_ms)
-    }
-
     pub fn find_next_expiry_ms(&self) -> u64 {
-        self.list_hold_ends_ms().min().unwrap_or(u64::MAX)
+        self.holds.iter().map(|(_, until_ms)| *until_ms).min().unwrap_or(u64::MAX)
     }
 
     pub fn add_hold(&mut self, mask: u64, until_ms: u64) {

@@ -7,7 +7,7 @@ use mojave_consensus::Message;
 use mojave_crypto::Signature;
 use mojave_storage::memory::{MemoryArchive, MemoryDisk, MemoryLog};
 use mojave_types::storage::Log;
-use mojave_types::{ClientId, Item, Micros, decode};
+use mojave_types::{ClientId, ClientMessage, Item, Micros, decode};
 use mojave_validator::{Config, Effect, JobQueue, PeerMessage, Storage, Validator};
 
 use crate::agenda::Input;
@@ -15,6 +15,9 @@ use crate::cpu::{CpuMeter, JobThread, Usage};
 
 /// One turn reads no further frame from a connection after this many bytes, like the transport.
 const MAX_READ_BYTES: usize = 1 << 20;
+
+/// This client reports its clock on each new connection. The others do not, like those of wire version 3.
+const CLOCK_REPORTING_CLIENT: usize = 1;
 
 pub struct Process {
     pub validator: Validator,
@@ -31,6 +34,7 @@ pub struct Process {
     pub newest_signature: Option<(u64, Signature)>,
     pub reported_sync_count: u64,
     pub reported_refuted_count: u64,
+    has_clock_report: bool,
 }
 
 fn find_signature(effect: &Effect) -> Option<(u64, Signature)> {
@@ -99,6 +103,7 @@ impl Process {
             newest_signature: None,
             reported_sync_count: 0,
             reported_refuted_count: 0,
+            has_clock_report: false,
         }
     }
 
@@ -138,6 +143,16 @@ impl Process {
             }
         }
         for input in take_readable_inputs(&mut self.inputs) {
+            if matches!(input, Input::Client(CLOCK_REPORTING_CLIENT, _))
+                && !std::mem::replace(&mut self.has_clock_report, true)
+            {
+                let report = ClientMessage::ReportClock { time_ms: now / 1000 };
+                self.validator.handle_client_message(
+                    ClientId(CLOCK_REPORTING_CLIENT as u64),
+                    report,
+                    local_time,
+                );
+            }
             self.handle_input(input, &mut meter, usage, local_time);
         }
         self.adversary

@@ -128,7 +128,7 @@ pub enum OverloadCause {
     /// The validator sheds load, because its admitted requests are too many or too old.
     #[error("too many requests are pending")]
     PendingRequests,
-    #[error("the validator is recovering, catching up or out of disk space")]
+    #[error("the validator is recovering, catching up or out of disk space, or its clock is unconfirmed")]
     NotReady,
     #[error("the connection has too many watches, proofs or invalid signatures")]
     ConnectionLimit,

@@ -2,7 +2,7 @@
 
 use crate::{
     AccountId, MAX_ACCOUNTS_PER_ADMISSION, MAX_ROWS_PER_UPDATE, MAX_SEATS_PER_PURCHASE, Operation,
-    ProtocolVersion, Request, ScanToken, SeatChoice,
+    ProtocolVersion, ScanToken, SeatChoice,
 };
 
 const SEATS_ERROR: &str = "seats must be 1 to 8, distinct and in ascending order";
@@ -144,11 +144,6 @@ impl Operation {
         if let Self::ScanTicket { token, .. } = self { Some(token) } else { None }
     }
 
-    /// Returns whether it fails once a hold has ended, whose time the operation does not name.
-    pub fn uses_hold(&self) -> bool {
-        matches!(self, Self::CaptureFunds { .. } | Self::Purchase { seats: SeatChoice::Held(_), .. })
-    }
-
     /// Returns whether the variable-size fields are within their limits. Other requests are never ordered.
     #[inline]
     pub fn is_well_formed(&self) -> bool {
@@ -192,14 +187,6 @@ impl Operation {
             | Self::RecallTicket { .. }
             | Self::ReleaseEscrow { .. } => Ok(()),
         }
-    }
-}
-
-impl Request {
-    /// Returns the times that it names after which it fails.
-    pub fn list_expiries_ms(&self) -> impl Iterator<Item = u64> {
-        let token_expiry_ms = self.operation.get_scan_token().map(|token| token.permit.expires_at_ms);
-        self.expires_at_ms.into_iter().chain(token_expiry_ms)
     }
 }
 

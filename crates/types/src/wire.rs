@@ -60,7 +60,14 @@ pub enum ClientMessage {
     Archive(ArchiveRequest),
     /// Asks for [`ServerMessage::TentativeEntries`] until the connection closes.
     EnableTentativeEntries,
+    /// The client's wall clock, which confirms that of a validator after a long stop. From [`CLOCK_WIRE_VERSION`].
+    ReportClock {
+        time_ms: u64,
+    },
 }
+
+/// The first wire version in which clients and peers report their clocks.
+pub const CLOCK_WIRE_VERSION: u16 = 4;
 
 /// The largest sum of `Query::get_weight` in one `ClientMessage::Read`.
 pub const MAX_READ_WEIGHT: usize = 256;
@@ -144,7 +151,7 @@ pub struct ValidatorStatus {
     pub supported_protocol: ProtocolVersion,
     /// The protocol version under which it executes its next commit.
     pub active_protocol: ProtocolVersion,
-    /// False while it recovers, syncs, catches up, lacks disk space or is cut off from a quorum.
+    /// False while it recovers, syncs, catches up, lacks disk space, is cut off from a quorum or has a contradicted clock.
     pub is_ready: bool,
     pub round: Round,
     pub executed_height: Height,

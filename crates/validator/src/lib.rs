@@ -17,7 +17,6 @@ mod disk_space;
 mod effect;
 mod execution;
 mod gap_search;
-mod hold_guard;
 mod local_blocks;
 mod mempool;
 mod message;

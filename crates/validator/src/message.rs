@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, Domain, Signature};
-use mojave_types::{Bundle, Certificate, Height, Lane};
+use mojave_types::{Bundle, CLOCK_WIRE_VERSION, Certificate, Height, Lane};
 
 use crate::config::Config;
 
@@ -98,6 +98,12 @@ impl PeerMessage {
             Self::Bundle { .. } | Self::ChannelPull(_) | Self::BundleSignature(_) => !is_from_member,
             Self::Sync(_) | Self::Volume(_) => true,
         }
+    }
+
+    /// Returns the wire version that the recipient needs, unless every supported one decodes or ignores the message.
+    pub fn find_min_wire_version(&self) -> Option<u16> {
+        use mojave_consensus::Message::{Clock, ClockQuery};
+        matches!(self, Self::Consensus(ClockQuery | Clock { .. })).then_some(CLOCK_WIRE_VERSION)
     }
 
     pub fn lane(&self) -> Lane {

@@ -2,15 +2,14 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use mojave_consensus::{Batch, ItemTime, MAX_BATCH_BYTES, PayloadSource};
+use mojave_consensus::{Batch, MAX_BATCH_BYTES, PayloadSource};
 use mojave_crypto::Digest;
 use mojave_execution::Executor;
 use mojave_types::{BucketId, Item, Micros, RequestKey, VerifiedItem, accept_unsigned, encode_into};
 
-use crate::hold_guard::{UnconfirmedExpiries, can_order_item};
 use crate::mempool::Mempool;
 use crate::outbox::Outbox;
-use crate::prepared_batch::{MAX_ITEMS_PER_BATCH, MIN_ITEM_WEIGHT, compute_batch_weight, list_item_times};
+use crate::prepared_batch::{MAX_ITEMS_PER_BATCH, MIN_ITEM_WEIGHT, compute_batch_weight};
 use crate::relay::Relay;
 use crate::submission::Origin;
 use crate::verification::Verification;
@@ -93,11 +92,10 @@ pub(crate) struct Payload<'a> {
     pub mempool: &'a mut Mempool,
     pub relay: &'a mut Relay,
     pub verification: &'a mut Verification,
-    pub executor: &'a mut Executor,
+    pub executor: &'a Executor,
     pub outbox: &'a mut Outbox,
     /// False under back-pressure: the vertex then carries protocol items only.
     pub allows_requests: bool,
-    pub expiries: UnconfirmedExpiries,
     pub now: Micros,
 }
 
@@ -157,10 +155,6 @@ impl PayloadSource for Payload<'_> {
         }
     }
 
-    fn list_item_times(&mut self, batch: &Batch) -> Vec<ItemTime> {
-        list_item_times(batch, |item| !can_order_item(item, &self.expiries, self.executor))
-    }
-
     fn take_batches(&mut self, max_count: usize, max_weight: usize) -> Vec<Batch> {
         // Proofs take at most half of the budget, so that watches cannot displace payments.
         let (sealed, mut proof_weight) = (self.executor.borrow_sealed(), 0);
@@ -214,10 +208,9 @@ mod tests {
             mempool: &mut Mempool::new(config.clone(), create_rng()),
             relay: &mut Relay::new(config.clone(), create_rng()),
             verification: &mut Verification::new(config.clone(), create_rng()),
-            executor: &mut Executor::open(config.network.clone(), ShardId(0), store, CacheConfig::default()),
+            executor: &Executor::open(config.network.clone(), ShardId(0), store, CacheConfig::default()),
             outbox: &mut Outbox::new(&config),
             allows_requests: true,
-            expiries: UnconfirmedExpiries::default(),
             now: START,
         };
         let attestation = Attestation::Staged { id: MoveId(1) };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use mojave_consensus::{Batch, ItemTime, MAX_BATCH_BYTES};
+use mojave_consensus::{Batch, MAX_BATCH_BYTES};
 use mojave_crypto::Work;
 use mojave_types::{Item, ItemVerifier, ProtocolVersion, UnverifiedItems, VerifiedItems, decode};
 use rand_chacha::ChaCha20Rng;
@@ -60,26 +60,6 @@ fn decode_items(batch: &Batch) -> Option<Vec<Item>> {
         (count_items(batch) <= MAX_ITEMS_PER_BATCH).then(|| decode(batch.bytes()))?.ok()?;
     Work::DecodedItem.add_count(items.len());
     Some(items)
-}
-
-/// Returns the times that execution compares with the ledger time when it executes `batch`.
-pub(crate) fn list_item_times(batch: &Batch, needs_current_time: impl FnMut(&Item) -> bool) -> Vec<ItemTime> {
-    let items = decode_items(batch).unwrap_or_default();
-    let mut times = Vec::from_iter(items.iter().any(needs_current_time).then_some(ItemTime::Current));
-    for item in items {
-        match item {
-            Item::Request(signed) => {
-                times.push(ItemTime::Creation(signed.request.key.id.timestamp_ms()));
-                times.extend(signed.request.list_expiries_ms().map(ItemTime::Expiry));
-                times.extend(signed.request.operation.uses_hold().then_some(ItemTime::Current));
-            }
-            // An order that it carries must not find a sale closed that had opened before the order was sent.
-            Item::Bundle(bundle) => times.push(ItemTime::Creation(bundle.certificate.header.ledger_time_ms)),
-            Item::Plan(signed) => times.push(ItemTime::Expiry(signed.plan.expires_at_ms)),
-            _ => {}
-        }
-    }
-    times
 }
 
 impl PreparedBatch {

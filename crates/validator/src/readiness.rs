@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use mojave_consensus::Status;
+use mojave_consensus::{ClockState, Status};
 use mojave_sync::SyncService;
 use mojave_types::{Backoff, Height, Micros};
 
@@ -22,10 +22,20 @@ pub(crate) struct Readiness {
     pub is_ready: bool,
     /// Whether certified blocks trail committed ones by more than `MAX_CERTIFICATION_LAG`.
     pub is_behind: bool,
+    pub clock_state: ClockState,
+    /// Whether it has executed all that it could without a confirmed clock, and has not served since. The rounds that the
+    /// stop has interrupted wait for a client, and operators start those only once the validators report ready.
+    is_resuming: bool,
 }
 
 impl Readiness {
-    pub fn update(&mut self, status: &Status, pipeline: &Pipeline, sync: &SyncService) {
+    pub fn update(
+        &mut self,
+        status: &Status,
+        clock_state: ClockState,
+        pipeline: &Pipeline,
+        sync: &SyncService,
+    ) {
         let has_executed_all = status.has_replayed
             && status.pending_commit_count == 0
             && !pipeline.has_commit()
@@ -41,10 +51,20 @@ impl Readiness {
             && !is_rolling_back
             && !sync.is_execution_blocked()
             && !sync.lacks_attested_copy();
+        self.clock_state = clock_state;
+        self.is_resuming |= clock_state != ClockState::Known && status.pending_commit_count == 0;
+        self.is_resuming &=
+            status.is_ready && !sync.is_syncing() && !(self.can_report_height && self.admits_requests());
     }
 
     pub fn admits_requests(self) -> bool {
-        self.is_ready && !self.is_behind
+        self.is_ready && !self.is_behind && self.clock_state == ClockState::Known
+    }
+
+    /// Returns whether it serves, or will as soon as a client confirms its clock.
+    pub fn can_serve_clients(self) -> bool {
+        self.can_report_height && self.admits_requests()
+            || self.is_resuming && self.clock_state != ClockState::Contradicted
     }
 }
 

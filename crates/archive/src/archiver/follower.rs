@@ -51,7 +51,11 @@ type Upload<'scope> = (ScopedJoinHandle<'scope, Result<()>>, Height);
 
 impl BlockFollower {
     pub fn connect(context: Arc<ShardContext>, emulation: Option<LinkEmulation>, task: Task) -> Result<Self> {
-        let config = ClientConfig { credential: Some(context.credential.clone()), ..ClientConfig::default() };
+        let config = ClientConfig {
+            credential: Some(context.credential.clone()),
+            reports_clock: false,
+            ..ClientConfig::default()
+        };
         let driver = Driver::new(context.get_network().clone(), config, emulation)?;
         Ok(Self {
             context,

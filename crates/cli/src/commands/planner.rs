@@ -84,7 +84,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         exit_at_end_of_input();
     }
     let credential = Some(ClientCredential { secret_key: secret_key.clone(), signed: None });
-    let client_config = ClientConfig { credential, ..ClientConfig::default() };
+    let client_config = ClientConfig { credential, reports_clock: false, ..ClientConfig::default() };
     let client = Client::connect(network, client_config, arguments.emulate_link)?;
     let config =
         PlannerConfig { trigger_ratio, target_ratio, min_hot_cost_per_s, ..PlannerConfig::default() };

@@ -37,6 +37,11 @@ fn list_problems(committee: &CommitteeReports) -> Vec<String> {
     for (id, status) in &committee.0 {
         match status {
             None => problems.push(format!("validator {id} does not answer")),
+            Some(status) if status.unconfirmed_clock_jump_ms > 0 => problems.push(format!(
+                "validator {id} {} its clock is {} s ahead of every other clock that it has seen; correct it",
+                if status.is_ready { "ignores that" } else { "is not ready, because" },
+                status.unconfirmed_clock_jump_ms / 1000
+            )),
             Some(status) if !status.is_ready => problems.push(format!("validator {id} is not ready")),
             Some(status) if is_lagging(status, height) => {
                 problems.push(format!("validator {id} lags at height {}", status.certified_height.0));
@@ -99,7 +104,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let session = arguments.network.connect()?;
     let (client, network) = (&session.client, session.client.network());
     let size = network.committee_size;
-    let committees = CommitteeReports::fetch_all(client);
+    let mut committees = CommitteeReports::fetch_all(client);
+    // The first request of a connection precedes the report of this machine's clock.
+    if committees
+        .iter()
+        .flat_map(CommitteeReports::list_statuses)
+        .any(|status| status.unconfirmed_clock_jump_ms > 0)
+    {
+        committees = CommitteeReports::fetch_all(client);
+    }
     let inherited_reads: Vec<_> = (network.shards().zip(&committees))
         .map(|(shard, committee)| {
             committee.has_quorum().then(|| client.read_shard(shard, Query::INHERITED_TIMES))

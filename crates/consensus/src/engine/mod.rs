@@ -2,8 +2,8 @@
 
 mod receiving;
 mod recovery;
+mod time;
 
-use std::ops::Range;
 use std::sync::Arc;
 
 use mojave_types::storage::{Log, LogPosition};
@@ -23,7 +23,7 @@ use crate::fetcher::{Fetcher, LocalView};
 use crate::inbox::Inbox;
 use crate::message::Message;
 use crate::position::Position;
-use crate::proposer::{Proposer, TimeRequirements, VertexInput};
+use crate::proposer::{Proposer, VertexInput};
 use crate::server::{ReplySource, Server};
 use crate::store::Store;
 use crate::verifier::Verifier;
@@ -78,6 +78,7 @@ impl Consensus {
     /// Verifies, votes, decides, proposes and runs the timers. It is cheap when there is nothing to do.
     pub fn poll(&mut self, source: &mut dyn PayloadSource, log: &mut dyn Log, now: Micros) {
         self.context.now = now;
+        self.poll_heartbeat(log);
         if !self.context.timers.is_due(now) && (self.proposer.is_active() || !source.has_payload()) {
             return;
         }
@@ -86,13 +87,14 @@ impl Consensus {
             return;
         }
         self.store.fence.poll_query(&mut self.context);
+        self.clock.poll_query(&mut self.context);
         self.poll_inbox(log);
         self.certify_vertices(log);
-        while self.cast_ballot(source, log) {
+        while self.cast_ballot(log) {
             self.certify_vertices(log);
         }
         self.decide_blocks(log);
-        if self.poll_proposer(source, log) {
+        if self.clock.is_known() && self.poll_proposer(source, log) {
             // The own proposal may be the last missing link or coin share.
             self.decide_blocks(log);
             self.context.request_poll();
@@ -201,69 +203,6 @@ impl Consensus {
         }
     }
 
-    /// Sets the wall clock, from which timestamps come, to `now + offset_us`.
-    pub fn set_clock_offset(&mut self, offset_us: i64, now: Micros) {
-        self.clock.set_offset(offset_us, now);
-        // A host may correct its clock only after the start.
-        if self.store.fence.has_open_query() {
-            self.clock.attribute_jump_to_stop();
-        }
-    }
-
-    /// Reports the ledger time of the snapshot that the validator was opened on.
-    pub fn observe_snapshot_time(&mut self, time_ms: u64, now: Micros) {
-        self.clock.observe_snapshot(time_ms, now);
-    }
-
-    /// Reports the ledger time of a snapshot from state sync.
-    pub fn observe_synced_time(&mut self, time_ms: u64) {
-        self.clock.observe_missed_block(time_ms);
-    }
-
-    /// Reports the id time of a request, which may confirm or contradict a jump of the wall clock.
-    pub fn observe_client_time(&mut self, time_ms: u64, now: Micros) {
-        self.clock.observe_client_time(time_ms, now);
-    }
-
-    /// Reports the ledger time of another shard, which may confirm a jump of the wall clock.
-    pub fn observe_ledger_time(&mut self, time_ms: u64, now: Micros) {
-        self.clock.observe_time(time_ms, now);
-    }
-
-    /// Reports the expiry of a plan, which confirms a jump of the wall clock if it is close to that.
-    pub fn observe_expiry_time(&mut self, time_ms: u64, now: Micros) {
-        self.clock.observe_expiry_time(time_ms, now);
-    }
-
-    /// Returns the times in milliseconds that may have passed, although the timestamps have not reached them.
-    pub fn get_unconfirmed_times(&self, now: Micros) -> Range<u64> {
-        self.clock.get_unconfirmed_times(now)
-    }
-
-    /// Returns the times in milliseconds that have passed since a long stop, if the unconfirmed wall clock is right. It ends before
-    /// the time of any block that is not proposed yet.
-    pub fn find_downtime(&self, now: Micros) -> Option<Range<u64>> {
-        let margin_ms = self.get_stall_duration_ms();
-        Some(self.clock.find_stop_time_ms(now)?..self.clock.get_wall_time_ms(now).saturating_sub(margin_ms))
-    }
-
-    /// Returns the duration above which a round has stalled, which follows the round trip.
-    pub fn get_stall_duration_ms(&self) -> u64 {
-        self.context.timeouts.get_stall_duration() / 1000
-    }
-
-    /// Returns the part of the downtime that the next block's time may not reach, which is empty without a long stop.
-    pub fn get_remaining_downtime(&self, now: Micros) -> Range<u64> {
-        let margin_ms = self.get_stall_duration_ms();
-        let start_ms = self.clock.get_timestamp_ms(now).saturating_sub(margin_ms);
-        self.find_downtime(now).map_or(0..0, |downtime_ms| start_ms..downtime_ms.end)
-    }
-
-    /// Returns the value of `now` from which the timestamps of own vertices are at least `time_ms`.
-    pub fn find_timestamp_time(&self, time_ms: u64, now: Micros) -> Micros {
-        now.saturating_add(self.clock.compute_delay(time_ms, now))
-    }
-
     /// Returns the measured round trip within the committee, which follows delays of any length.
     pub fn get_round_trip(&self) -> Micros {
         self.context.timeouts.round_trip()
@@ -302,7 +241,7 @@ impl Consensus {
             is_ready: has_caught_up && !self.store.has_open_lost_votes(),
             protocol_version: self.decider.position().version(),
             unsupported_version: self.unsupported_version,
-            unconfirmed_clock_jump_ms: self.clock.get_unconfirmed_jump(self.context.now) / 1000,
+            unconfirmed_clock_jump_ms: self.clock.get_unconfirmed_jump() / 1000,
             has_replayed: commits.get_consumed_round() >= self.replayed_round
                 && !self.proposer.has_uncommitted_payload_before(self.replayed_proposal_round),
         }
@@ -367,21 +306,15 @@ impl Consensus {
     }
 
     /// Votes for the candidates that are ready. Returns whether there was one.
-    fn cast_ballot(&mut self, source: &mut dyn PayloadSource, log: &mut dyn Log) -> bool {
+    fn cast_ballot(&mut self, log: &mut dyn Log) -> bool {
         self.admit_batches(log);
-        let wall_time_ms = self.clock.get_wall_time_ms(self.context.now);
-        let mut time_check = TimeCheck {
-            requirements: TimeRequirements::new(
-                wall_time_ms,
-                self.clock.get_timestamp_ms(self.context.now),
-                &self.context.timeouts,
-            ),
+        let time_check = TimeCheck {
+            time_ms: self.clock.is_known().then(|| self.clock.get_time_ms(self.context.now)),
             freshness: &self.proposer.freshness,
             undecided_round: self.decider.position().round,
-            source,
         };
         let Selection { nodes, outdated_round } = self.voter.select_candidates(
-            &mut time_check,
+            &time_check,
             self.decider.eligible(),
             (&self.store, &self.intake),
             &mut self.coins,
@@ -395,7 +328,6 @@ impl Consensus {
         };
         for node in &nodes {
             self.proposer.observe_vote(node, self.context.now);
-            self.clock.observe_vote(node.vertex(), self.context.now);
         }
         self.insert_votes(&ballot, true);
         true
@@ -411,9 +343,7 @@ impl Consensus {
         self.complete_vertices();
         while let Some(block) = self.decider.decide_block(&mut self.store, &mut self.coins, log) {
             self.fetcher.batches.request_commit_scan();
-            if self.store.fence.is_before_start(block.last_leader.round) {
-                self.clock.observe_missed_block(block.timestamp_ms);
-            }
+            self.clock.observe_logged_time(block.timestamp_ms);
             self.proposer.backlog.apply_block(&block, self.context.own_index);
             self.apply_position();
             self.complete_vertices();
@@ -440,8 +370,7 @@ impl Consensus {
         let input = VertexInput {
             id,
             eligible: decider.eligible(),
-            timestamp_ms: self.clock.get_timestamp_ms(context.now),
-            is_clock_confirmed: self.clock.get_unconfirmed_jump(context.now) == 0,
+            timestamp_ms: self.clock.get_time_ms(context.now),
             protocol_version: self.signaled_version.max(decider.position().version()),
             coin_share: self.coins.create_share(id),
         };

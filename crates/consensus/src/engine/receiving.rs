@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use mojave_types::cost::{self, Cost};
 use mojave_types::storage::Log;
-use mojave_types::{Micros, ValidatorIndex};
+use mojave_types::{Micros, ValidatorIndex, ValidatorSet};
 
 use super::Consensus;
 use crate::evidence::SelectedEvidence;
@@ -63,6 +63,12 @@ impl Consensus {
             }
             Message::Proposal(proposal) => {
                 let id = proposal.vertex.id;
+                let (time_ms, size) = (proposal.vertex.timestamp_ms, context.size);
+                let may_be_old = store.fence.is_before_start(id.round);
+                self.update_clock(now, |clock| match may_be_old {
+                    true => clock.observe_past_time(time_ms, now),
+                    false => clock.observe_peer_clock(from, time_ms, size, now),
+                });
                 let was_waiting = self.inbox.get_node(id).is_some();
                 self.receive_proposal(from, proposal);
                 let is_new = !was_waiting && self.inbox.get_node(id).is_some();
@@ -78,6 +84,15 @@ impl Consensus {
             Message::Pong { sent_at } => {
                 fetcher.requester.queue_probe.handle_pong(from, sent_at, now);
                 self.delay_probe.handle_pong(from, sent_at, context);
+                cost::MESSAGE
+            }
+            Message::ClockQuery => {
+                self.send_clock(ValidatorSet::from_iter([from]));
+                cost::POLL
+            }
+            Message::Clock { time_ms } => {
+                let size = context.size;
+                self.update_clock(now, |clock| clock.observe_peer_clock(from, time_ms, size, now));
                 cost::MESSAGE
             }
             Message::FenceReply { nonce, votes, progress } => {
@@ -139,6 +154,8 @@ impl Consensus {
             | Message::Vertices(_)
             | Message::Rounds { .. }
             | Message::Pong { .. }
+            | Message::ClockQuery
+            | Message::Clock { .. }
             | Message::FenceReply { .. } => {}
         }
     }
@@ -155,7 +172,6 @@ impl Consensus {
             None => {
                 let node = Node::new(proposal);
                 self.store.fence.observe_votes(&node.author_vote);
-                self.clock.observe_time(node.vertex().timestamp_ms, self.context.now);
                 let is_repeated = self.claims.get_claimed_round(from) >= id.round;
                 self.claims.observe_round(from, id.round);
                 self.context.request_poll();

@@ -50,7 +50,7 @@ impl Consensus {
         };
         // `commit_round` is that of the newest commit or jump, whose record may have been deleted.
         let (mut newest, mut commit_round) = (decider.position().clone(), Round(1));
-        let log_start = store.scan_log(log, |decision, record_position| {
+        let (log_start, heartbeat_time_ms) = store.scan_log(log, |decision, record_position| {
             decider.commits.push_decision(&decision, record_position, log_end);
             let is_empty = decision.kind == DecisionKind::Empty;
             commit_round = if is_empty { decision.previous_round } else { decision.position.round };
@@ -71,7 +71,7 @@ impl Consensus {
         }
         consensus.replayed_round = consensus.decider.commits.get_commit_round();
         consensus.replayed_proposal_round = consensus.proposer.proposed_round();
-        consensus.clock.observe_start(durable_time_ms, now);
+        consensus.clock.observe_start(durable_time_ms.max(heartbeat_time_ms), now);
         if !PlantedBug::NoRecoveryFence.is_selected() {
             consensus.store.fence.start_query(consensus.context.rng.random());
         }

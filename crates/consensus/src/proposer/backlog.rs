@@ -72,7 +72,7 @@ impl Backlog {
     }
 
     /// Discards all requeued batches but the first `max_count`.
-    pub fn truncate_requeued_batches(&mut self, max_count: usize, source: &mut dyn PayloadSource) {
+    fn truncate_requeued_batches(&mut self, max_count: usize, source: &mut dyn PayloadSource) {
         for (digest, _) in self.requeued.drain(self.requeued.len().min(max_count)..) {
             source.discard_batch(&digest);
         }

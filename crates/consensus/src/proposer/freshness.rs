@@ -9,10 +9,8 @@ use std::collections::BTreeMap;
 
 use mojave_types::{Micros, Round};
 
-use crate::api::ItemTime;
 use crate::context::Context;
 use crate::dag::Dag;
-use crate::retry::Timeouts;
 
 /// After this many own vertices without payload, old parents no longer count. The own clock may be ahead of theirs.
 const MAX_WITHHELD_COUNT: u8 = 8;
@@ -94,47 +92,4 @@ fn compute_parent_time_ms(round: Round, dag: &Dag, context: &Context) -> u64 {
         parents.filter_map(|(_, entry)| Some(entry.node.as_ref()?.vertex().timestamp_ms)).collect();
     timestamps_ms.sort_unstable();
     timestamps_ms.into_iter().nth_back(context.size.max_faulty().saturating_sub(1)).unwrap_or(0)
-}
-
-/// The round times that the items of a peer's vertex require, at one reading of the wall clock.
-pub(crate) struct TimeRequirements {
-    wall_time_ms: u64,
-    /// The wall clock, less a jump that is not confirmed.
-    timestamp_ms: u64,
-    /// An expiry before this is overdue. The margin exceeds the longest postponement of a vote, so that postponed votes
-    /// cannot themselves make the next round outdated.
-    overdue_time_ms: u64,
-    stall_duration_ms: u64,
-}
-
-impl TimeRequirements {
-    pub fn new(wall_time_ms: u64, timestamp_ms: u64, timeouts: &Timeouts) -> Self {
-        let margin = timeouts.get_retry_timeout(1).saturating_mul(2);
-        let margin_ms = margin.saturating_add(timeouts.timing.max_timestamp_age) / 1000;
-        Self {
-            wall_time_ms,
-            timestamp_ms,
-            overdue_time_ms: wall_time_ms.saturating_sub(margin_ms),
-            stall_duration_ms: timeouts.get_stall_duration() / 1000,
-        }
-    }
-
-    /// Returns whether `round_time_ms` satisfies any item, as it does in a busy committee.
-    pub fn is_current(&self, round_time_ms: u64) -> bool {
-        round_time_ms >= self.overdue_time_ms.max(self.wall_time_ms.saturating_sub(self.stall_duration_ms))
-    }
-
-    /// Returns the lowest round time for an item. It never exceeds the wall clock, so later rounds reach it.
-    pub fn compute_required_time_ms(&self, time: ItemTime) -> u64 {
-        match time {
-            ItemTime::Expiry(time_ms) if time_ms < self.overdue_time_ms => time_ms + 1,
-            // The sender chooses an id's time, so that can only raise the requirement.
-            ItemTime::Creation(time_ms) => {
-                let time_ms = if time_ms <= self.wall_time_ms { time_ms } else { 0 };
-                time_ms.max(self.timestamp_ms).saturating_sub(self.stall_duration_ms)
-            }
-            ItemTime::Current => self.wall_time_ms.saturating_sub(self.stall_duration_ms),
-            ItemTime::Expiry(_) => 0,
-        }
-    }
 }

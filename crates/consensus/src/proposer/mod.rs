@@ -12,7 +12,7 @@ use mojave_types::storage::Log;
 use mojave_types::{CommitteeSize, Micros, ProtocolVersion, Round, ValidatorIndex, ValidatorSet};
 
 use self::backlog::Backlog;
-pub(crate) use self::freshness::{Freshness, TimeRequirements};
+pub(crate) use self::freshness::Freshness;
 use self::pacer::Pacer;
 use crate::api::PayloadSource;
 use crate::claims::Claims;
@@ -29,7 +29,6 @@ pub(crate) struct VertexInput {
     pub id: VertexId,
     pub eligible: ValidatorSet,
     pub timestamp_ms: u64,
-    pub is_clock_confirmed: bool,
     pub protocol_version: ProtocolVersion,
     pub coin_share: CoinShare,
 }
@@ -184,14 +183,9 @@ impl Proposer {
         context: &mut Context,
         log: &mut dyn Log,
     ) -> Arc<Node> {
-        let VertexInput { id, eligible, timestamp_ms, is_clock_confirmed, protocol_version, coin_share } =
-            input;
+        let VertexInput { id, eligible, timestamp_ms, protocol_version, coin_share } = input;
         let round = id.round;
         self.backlog.requeue_abandoned_batches(self.eligible_round, &store.dag, context);
-        if !is_clock_confirmed {
-            // They may have been admitted before the jump, within which their items or holds have expired.
-            self.backlog.truncate_requeued_batches(0, source);
-        }
         if eligible.contains(id.author) {
             self.eligible_round = round;
         }

@@ -1,10 +1,9 @@
 //! Block times when wall clocks jump, and after long stops.
 
-use mojave_consensus::{Batch, MAX_BATCHES_PER_VERTEX, Message, Vertex};
-use mojave_types::{Micros, Round};
+use mojave_consensus::{ClockState, Message};
+use mojave_types::Micros;
 
 use crate::cluster::{Cluster, MILLISECOND, SECOND};
-use crate::faulty_authors::{HONEST, create_vertex, get_id, send_proposal, start_honest};
 
 const ALL: [usize; 4] = [0, 1, 2, 3];
 const HOUR: Micros = 3600 * SECOND;
@@ -24,7 +23,7 @@ fn restart_after(cluster: &mut Cluster, downtime: Micros) {
 #[track_caller]
 fn assert_block_time(cluster: &mut Cluster, client_time: Micros) {
     let (now, expected_ms) = (cluster.now, client_time / MILLISECOND);
-    cluster.get_consensus_mut(0).observe_client_time(expected_ms, now);
+    cluster.get_consensus_mut(0).observe_id_time(expected_ms, now);
     cluster.assert_progress(&[0], 2 * SECOND);
     let highest_ms = cluster.commits.iter().map(|commit| commit.1).max().unwrap();
     assert!((expected_ms..expected_ms + 2000).contains(&highest_ms), "{highest_ms} for {expected_ms}");
@@ -46,12 +45,23 @@ fn clocks_that_run_48_hours_fast_do_not_move_ledger_time() {
 }
 
 #[test]
-fn restart_with_fast_clocks_follows_the_time_of_clients() {
+fn restart_with_fast_clocks_signs_nothing_until_they_are_corrected() {
     let mut cluster = Cluster::create(4, 2);
     cluster.assert_progress(&ALL, SECOND);
-    let true_time = cluster.now + 2 * HOUR;
     restart_after(&mut cluster, 50 * HOUR);
-    assert_block_time(&mut cluster, true_time);
+    let now = cluster.now;
+    for index in ALL {
+        cluster.get_consensus_mut(index).observe_client_clock((now - 48 * HOUR) / MILLISECOND, now);
+    }
+    cluster.run_for(2 * HOUR);
+    let now = cluster.now;
+    for index in ALL {
+        let consensus = cluster.get_consensus_mut(index);
+        assert_eq!(consensus.get_clock_state(), ClockState::Contradicted);
+        consensus.set_clock_offset(-48 * HOUR as i64, now);
+        assert_eq!(consensus.get_clock_state(), ClockState::Known);
+    }
+    assert_block_time(&mut cluster, now - 48 * HOUR);
 }
 
 #[test]
@@ -79,36 +89,18 @@ fn wall_clock_that_nobody_contradicts_is_accepted_after_an_hour() {
 }
 
 #[test]
-fn outdated_voter_decodes_few_batches_of_one_author_per_turn() {
-    const VERTEX_COUNT: usize = 40;
-    let (mut cluster, view, _) = start_honest(5, 8);
-    while view.borrow().get_newest_round() <= Round(VERTEX_COUNT as u64) {
-        cluster.assert_progress(&HONEST, 5 * SECOND);
+fn heartbeats_keep_an_idle_period_from_counting_as_a_stop() {
+    for (offset, expected_state) in [(0, ClockState::Known), (HOUR, ClockState::Unconfirmed)] {
+        let mut cluster = Cluster::create(4, 5);
+        cluster.assert_progress(&ALL, SECOND);
+        cluster.run_for(HOUR / 2);
+        set_clock_offsets(&mut cluster, offset);
+        // Any message causes the poll that a shell makes periodically.
+        for index in ALL {
+            cluster.inject_message((index + 1) % 4, index, Message::Ping { sent_at: 0 }, cluster.now);
+        }
+        cluster.run_for(SECOND);
+        restart_after(&mut cluster, offset + SECOND);
+        assert_eq!(ALL.map(|index| cluster.get_consensus_mut(index).get_clock_state()), [expected_state; 4]);
     }
-    cluster.run_for(60 * SECOND);
-    let voter = HONEST[0];
-    let count_decoded = |cluster: &Cluster| cluster.get_process(voter).mempool.decoded_batch_count.get();
-    let initial_count = count_decoded(&cluster);
-
-    let batches: Vec<_> = (0..MAX_BATCHES_PER_VERTEX).map(|index| Batch::new(vec![index as u8; 8])).collect();
-    let digests: Vec<_> = batches.iter().map(Batch::digest).collect();
-    let newest_round = view.borrow().get_newest_round();
-    for round in (0..VERTEX_COUNT as u64).map(|age| newest_round - age) {
-        let vertex = create_vertex(&cluster, get_id(round, 0), view.borrow().list_links(round - 1));
-        send_proposal(&mut cluster, &Vertex { batches: digests.clone(), ..vertex }, &[voter], 0);
-    }
-    // The vertices wait for their batches, so all become votable at once.
-    cluster.run_for(50 * MILLISECOND);
-    for batch in batches {
-        cluster.inject_message(0, voter, Message::Batch(batch), cluster.now);
-    }
-    let mut max_count_per_turn = 0;
-    for _ in 0..SECOND {
-        let previous_count = count_decoded(&cluster);
-        cluster.run_for(0);
-        max_count_per_turn = max_count_per_turn.max(count_decoded(&cluster) - previous_count);
-        cluster.now += 1;
-    }
-    assert_eq!(count_decoded(&cluster) - initial_count, VERTEX_COUNT * MAX_BATCHES_PER_VERTEX);
-    assert_eq!(max_count_per_turn, MAX_BATCHES_PER_VERTEX);
 }

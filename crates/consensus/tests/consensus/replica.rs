@@ -1,9 +1,8 @@
 //! One validator around `Consensus`: a payload queue, held messages, and snapshots instead of execution.
 
-use std::cell::Cell;
 use std::collections::VecDeque;
 
-use mojave_consensus::{Batch, Commit, Consensus, ItemTime, MAX_BATCH_BYTES, Message, PayloadSource};
+use mojave_consensus::{Batch, Commit, Consensus, MAX_BATCH_BYTES, Message, PayloadSource};
 use mojave_storage::memory::{MemoryDisk, MemoryLog};
 use mojave_types::storage::LogPosition;
 use mojave_types::{Micros, ValidatorSet};
@@ -13,18 +12,11 @@ use mojave_types::{Micros, ValidatorSet};
 pub struct Mempool {
     pub ids: VecDeque<u64>,
     pub request_bytes: usize,
-    /// The calls of `list_item_times`.
-    pub decoded_batch_count: Cell<usize>,
 }
 
 impl PayloadSource for Mempool {
     fn has_payload(&self) -> bool {
         !self.ids.is_empty()
-    }
-
-    fn list_item_times(&mut self, _batch: &Batch) -> Vec<ItemTime> {
-        self.decoded_batch_count.update(|count| count + 1);
-        Vec::new()
     }
 
     fn take_batches(&mut self, max_count: usize, _max_weight: usize) -> Vec<Batch> {

@@ -1,24 +1,21 @@
 //! What a validator asks of the executor between commits. Nothing here changes the replicated state.
 
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use mojave_state::StoreReads;
-use mojave_state::keys::{RowKey, decode_row};
 use mojave_types::volume::RecordWitness;
 use mojave_types::{
-    AccountId, Answer, BlockHeader, BucketId, ChannelState, Height, Item, MoveId, MoveTask, ProtocolConfig,
-    ProtocolVersion, Query, Receipt, Record, Refusal, RequestKey, SegmentRun, ShardId, SignedRequest,
-    SystemConfig, ValidatorIndex,
+    AccountId, Answer, BlockHeader, BucketId, ChannelState, Height, Item, MoveTask, ProtocolConfig,
+    ProtocolVersion, Query, Record, Refusal, RequestKey, SegmentRun, ShardId, SignedRequest, SystemConfig,
+    ValidatorIndex,
 };
 
 use super::Executor;
 use crate::block::ExecutionError;
 use crate::channels::{Channel, ChannelProgress};
-use crate::hold_ends::scan_hold_ends;
 use crate::hops::RecordKeeper;
 use crate::prefetch::{PrefetchPlan, Prefetched};
-use crate::query::HoldTimes;
+use crate::query::ReadClock;
 use crate::routing;
 use crate::sealed_lookup::SealedLookup;
 
@@ -82,25 +79,6 @@ impl Executor {
         self.block.expiry_ticks.get_next_time_ms()
     }
 
-    /// Returns whether a hold ends after ledger time and by `time_ms`. It may read the store.
-    pub fn has_hold_end_by(&self, time_ms: u64) -> bool {
-        self.iter_hold_ends_ms(self.get_height()).next().is_some_and(|end_ms| end_ms <= time_ms)
-    }
-
-    /// Returns the ascending ends of the pending holds that existed at `height`. If it was not called at that height, or a
-    /// bucket has arrived since, it includes later holds. It may read the store.
-    pub fn iter_hold_ends_ms(&self, height: Height) -> impl Iterator<Item = u64> {
-        self.block.hold_ends.iter_times_ms(&self.state, self.get_header().ledger_time_ms, height)
-    }
-
-    /// Returns the ends of the pending holds in `bucket`, or none if it is not active. It may read the store.
-    pub fn list_hold_ends_ms(&self, bucket: BucketId) -> BTreeSet<u64> {
-        match self.state.buckets.is_active(bucket) {
-            true => scan_hold_ends(&self.state, bucket, self.get_header().ledger_time_ms),
-            false => BTreeSet::new(),
-        }
-    }
-
     /// Returns how many rows requests and queries have read. It wraps around.
     pub fn count_row_reads(&self) -> u64 {
         self.state.rows.get_read_count()
@@ -127,32 +105,6 @@ impl Executor {
     /// Returns the ascending runs of segments from `peer` that wait in the early window, each after a gap.
     pub fn list_early_ranges(&self, peer: ShardId) -> Vec<Range<u64>> {
         self.channels.as_slice().get(peer.index()).map(Channel::list_early_ranges).unwrap_or_default()
-    }
-
-    /// Returns the segments of [`Self::list_early_ranges`]. It may read the store.
-    pub fn iter_early_segments(&self, peer: ShardId) -> impl Iterator<Item = Vec<u8>> {
-        let sequences = self.list_early_ranges(peer).into_iter().flatten();
-        sequences.filter_map(move |sequence| {
-            self.state.rows.get_uncached(RowKey::for_early_segment(peer, sequence))
-        })
-    }
-
-    /// Returns the incoming moves whose bucket is not active yet, each with the number of its parked messages.
-    pub fn iter_pending_moves(&self) -> impl Iterator<Item = (MoveId, u64)> {
-        self.destination.iter_pending_moves()
-    }
-
-    /// Returns the buckets of `iter_pending_moves`.
-    pub fn iter_awaited_buckets(&self) -> impl Iterator<Item = BucketId> {
-        self.destination.iter_awaited_buckets()
-    }
-
-    /// Returns the receipts that wait for a handoff. It may read the store.
-    pub fn iter_parked_receipts(&self) -> impl Iterator<Item = Receipt> {
-        let keys = self
-            .iter_pending_moves()
-            .flat_map(|(id, count)| (0..count).map(move |index| RowKey::for_parked_receipt(id, index)));
-        keys.filter_map(|key| self.state.rows.get_uncached(key)).map(|row| decode_row(&row))
     }
 
     /// Returns the unacknowledged segments from `first_sequence` that `state`, this shard's view at any height,
@@ -235,16 +187,21 @@ impl Executor {
     /// executed yet or no longer readable, or if the answer is behind so many deleted rows that a plan of `plan_preload`
     /// must run first.
     pub fn read(&mut self, height: Height, query: &Query) -> Option<Answer> {
-        self.read_current(height, query, HoldTimes::default())
+        self.read_current(height, query, None)
     }
 
-    /// Like `read`, with the validator's own knowledge of the time for a read of holds.
-    pub fn read_current(&mut self, height: Height, query: &Query, times: HoldTimes) -> Option<Answer> {
+    /// Like `read`, but also returns `None` if the answer shows a hold that is overdue by `clock`.
+    pub fn read_current(
+        &mut self,
+        height: Height,
+        query: &Query,
+        clock: Option<ReadClock>,
+    ) -> Option<Answer> {
         if self.error.is_some() {
             return None;
         }
         self.state.evict_loaded_rows();
-        self.history.answer_query(&mut self.state, &self.network.genesis.parameters, height, query, times)
+        self.history.answer_query(&mut self.state, &self.network.genesis.parameters, height, query, clock)
     }
 
     /// Calls `read`, which may use the methods of this file, without waiting for the disk. Returns `None` if it has

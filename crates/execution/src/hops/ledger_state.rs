@@ -248,7 +248,6 @@ impl LedgerState for ShardLedger<'_> {
 
     fn request_block_at(&mut self, time_ms: u64) {
         self.block.expiry_ticks.insert_time(time_ms);
-        self.block.hold_ends.insert_time(time_ms, self.block.get_finished_header().height);
     }
 
     fn is_congested(&self, account: AccountId) -> bool {

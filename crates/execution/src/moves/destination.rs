@@ -234,7 +234,6 @@ impl MigrationDestination {
         let bucket =
             self.enter_phase(state, id, Phase::Activated).expect("a switched move is never aborted").bucket;
         state.activate_bucket(bucket, Partition::for_move(id), summary);
-        block.hold_ends = Default::default();
         let totals = &mut block.header.totals;
         totals.received = totals.received.wrapping_add(summary.held);
         let size_bytes =
@@ -256,16 +255,6 @@ impl MigrationDestination {
         let size_bytes = value.len();
         state.write_unversioned_row(key, Some(value));
         size_bytes
-    }
-
-    /// Returns the moves whose bucket is not active yet, each with the number of its parked messages.
-    pub fn iter_pending_moves(&self) -> impl Iterator<Item = (MoveId, u64)> {
-        let moves = self.moves.iter().filter(|(_, incoming)| !incoming.is_activated());
-        moves.map(|(id, incoming)| (*id, incoming.parked_count))
-    }
-
-    pub fn iter_awaited_buckets(&self) -> impl Iterator<Item = BucketId> {
-        self.iter_pending_moves().map(|(id, _)| self.moves[&id].route.bucket)
     }
 
     /// Returns the next message that waited for the handoff of move `id`, once that is executed.

@@ -246,20 +246,15 @@ fn recalls_that_fail_free_no_escrow() {
 }
 
 #[test]
-fn ends_of_holds_are_known_after_a_move_and_after_a_restore() {
+fn overdue_hold_is_unreadable_after_a_move_and_after_a_restore() {
     for (is_seat_hold, is_restored) in [(false, false), (false, true), (true, false), (true, true)] {
         let mut test = TestNetwork::new(2);
         let [owner, other] = test.get_wallets();
-        let has_hold_end = |test: &mut TestNetwork, shard, duration_ms| {
-            let time_ms = test.now_ms + duration_ms;
-            test.get_executor(shard).has_hold_end_by(time_ms)
-        };
-        assert!(!has_hold_end(&mut test, 0, HOLD_MS) && !has_hold_end(&mut test, 1, HOLD_MS));
+        let event = EventId { issuer: owner, number: 7 };
         if is_seat_hold {
             let range =
                 SeatRange { first_seat: 0, seat_count: 2, terms: DERIVED_TICKET_TERMS, opens_at_ms: 0 };
             let rules = SaleRules { hold_ms: Some(600_000), ..SaleRules::default() };
-            let event = EventId { issuer: owner, number: 7 };
             assert_eq!(test.run(owner, Operation::IssueTickets { event_number: 7, range }), Settled);
             assert_eq!(test.run(owner, Operation::SetSaleRules { event_number: 7, rules }), Settled);
             let hold = Operation::HoldSeats { event, seats: SeatChoice::Any(1), max_total: 5000 };
@@ -267,7 +262,6 @@ fn ends_of_holds_are_known_after_a_move_and_after_a_restore() {
         } else {
             hold_funds(&mut test, owner, other, 1).unwrap();
         }
-        assert!(has_hold_end(&mut test, 0, HOLD_MS));
         if is_restored {
             let replay = test.replay_blocks(&[usize::MAX; 2], |_| 0);
             test.restore_from(&replay);
@@ -275,30 +269,15 @@ fn ends_of_holds_are_known_after_a_move_and_after_a_restore() {
             test.move_bucket(owner.bucket(), 1);
         }
         let shard = test.find_active_shard(owner.bucket()).unwrap();
-        assert_eq!(
-            [60_000, HOLD_MS].map(|duration_ms| has_hold_end(&mut test, shard, duration_ms)),
-            [false, true]
-        );
+        let query = match is_seat_hold {
+            true => Query::SeatMap { event, first_seat: 0, limit: 2 },
+            false => Query::Reserves(owner),
+        };
+        let is_readable_after = |duration_ms| {
+            let clock = mojave_execution::ReadClock { time_ms: test.now_ms + duration_ms, max_idle_ms: 3000 };
+            let executor = test.get_executor(shard);
+            executor.read_current(executor.get_height(), &query, Some(clock)).is_some()
+        };
+        assert_eq!([60_000, HOLD_MS].map(is_readable_after), [true, false]);
     }
-}
-
-#[test]
-fn end_of_a_hold_stays_known_after_a_restored_receipt_and_an_old_request() {
-    let mut test = TestNetwork::new(2);
-    let [payer, other] = test.get_wallets();
-    hold_funds(&mut test, payer, other, 1).unwrap();
-    let end_ms = test.now_ms + HOLD_MS;
-    let payment = Operation::Transfer { to: payer, amount: 1 };
-    let undecided = test.sign(payer, payment.clone());
-    // The other shard has run for longer, and its receipt is in transit at the restore.
-    test.now_ms += 30_000;
-    let in_transit = test.sign(other, payment);
-    assert_eq!(test.submit(&in_transit).unwrap().status, Status::Saved);
-    let replay = test.replay_blocks(&[usize::MAX; 2], |_| 0);
-    test.restore_from(&replay);
-    test.commit(0, vec![Item::Tick]);
-    assert_eq!(test.get_final_entry(in_transit.request.key).status, Settled);
-    assert!(test.get_executor(0).has_hold_end_by(end_ms), "after the restored receipt");
-    assert_eq!(test.settle(&undecided).status, Settled);
-    assert!(test.get_executor(0).has_hold_end_by(end_ms), "after the request from before the stop");
 }

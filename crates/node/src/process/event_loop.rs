@@ -237,9 +237,13 @@ impl EventLoop {
         for effect in self.protocol.poll_effects(now) {
             match effect {
                 Effect::SendPeer { .. } if !self.start_gate.is_open() => {}
-                Effect::SendPeer { shard, to, message } => {
-                    let peers = to.iter().map(|index| Peer::Validator(ValidatorId { shard, index }));
-                    self.send_message(peers, message.lane(), &message);
+                Effect::SendPeer { shard, mut to, message } => {
+                    let get_peer = |index| Peer::Validator(ValidatorId { shard, index });
+                    if let Some(version) = message.find_min_wire_version() {
+                        let get_version = |index| self.endpoint.get_wire_version(get_peer(index), Lane::Data);
+                        to = to.iter().filter(|index| get_version(*index) >= Some(version)).collect();
+                    }
+                    self.send_message(to.iter().map(get_peer), message.lane(), &message);
                 }
                 Effect::SendClient { to, mut message } => {
                     if let ServerMessage::Status { status, .. } = &mut message {

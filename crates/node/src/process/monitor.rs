@@ -75,10 +75,12 @@ async fn get_health(State(sampler): State<Sampler>) -> Result<&'static str, Fail
 }
 
 async fn get_readiness(State(sampler): State<Sampler>) -> Result<&'static str, Failure> {
-    let is_ready = sampler.take_sample().await?.is_ready();
-    is_ready
-        .then_some("ready\n")
-        .ok_or((StatusCode::SERVICE_UNAVAILABLE, "recovering, catching up, cut off or out of disk space\n"))
+    let sample = sampler.take_sample().await?;
+    let reason = match sample.status.unconfirmed_clock_jump_ms {
+        0 => "recovering, catching up, cut off or out of disk space\n",
+        _ => "no other clock confirms the wall clock; correct it, or run `mojave status` if it is right\n",
+    };
+    sample.is_ready().then_some("ready\n").ok_or((StatusCode::SERVICE_UNAVAILABLE, reason))
 }
 
 async fn get_metrics(State(sampler): State<Sampler>) -> Result<impl IntoResponse, Failure> {

@@ -1,4 +1,4 @@
-//! Items that reach consensus after a long stop without passing an admission that knows the ended holds.
+//! Holds that end during a long stop, and the items and buckets that are in transit meanwhile.
 
 use mojave_consensus::Message;
 use mojave_execution::{ChannelMessage, parse_segment};
@@ -9,7 +9,9 @@ use mojave_types::{
 };
 use mojave_validator::PeerMessage;
 
-use crate::clock_steps::{MINUTE, hold_funds, read_held_amount, stop_shard_for, submit_before_confirmation};
+use crate::clock_steps::{
+    MINUTE, hold_funds, read_held_amount, report_clock, stop_shard_for, submit_before_confirmation,
+};
 use crate::support::{SECOND, Script, TestResult, get_validator_id};
 
 /// Stops all validators for 15 minutes, with a capture that only the log of validator 0 has. Returns the payer's balance.
@@ -36,6 +38,7 @@ fn capture_from_the_log_is_not_proposed_again_after_a_long_stop() -> TestResult 
     let transfer = script.sign_transfer(2, 1, 1);
     let balance = stop_with_logged_capture(&mut script)?;
     script.restart(1..4)?;
+    report_clock(&mut script)?;
     script.settle(&transfer)?;
     assert_eq!((read_held_amount(&mut script)?, script.read_balance(0)?), (0, balance));
     script.restart(0..1)?;
@@ -139,11 +142,7 @@ fn capture_does_not_take_an_ended_hold_of_a_bucket_whose_handoff_was_in_transit(
         script.set_filter(|_, _, _| true);
         script.restart(4..8)?;
         script.run_for(10 * SECOND)?;
-        assert_eq!(
-            script.get_count(Counter::Moves),
-            u64::from(!is_parked),
-            "only a parked capture delays the handoff"
-        );
+        assert_eq!(script.get_count(Counter::Moves), 0, "the handoff waits for a confirmed clock");
         let status = submit_before_confirmation(&mut script, capture)?;
         assert_eq!(status, Status::Rejected(RejectCode::HoldNotFound));
     }
@@ -161,6 +160,7 @@ fn receipt_for_another_bucket_does_not_await_a_handoff() -> TestResult {
     script.run_for(2 * SECOND)?;
     stop_shard_for(&mut script, 15 * MINUTE)?;
     script.restart(8..12)?;
+    report_clock(&mut script)?;
     script.run_until("the capture's receipt", |world| {
         let mut entries = world.get_blocks(ShardId(2)).iter().flat_map(|block| &block.entries);
         entries.any(|entry| entry.key == capture.request.key)
@@ -206,9 +206,10 @@ fn execute_on_destination(script: &mut Script, request: &SignedRequest) -> Resul
 fn request_from_during_the_stop_does_not_revive_the_hold_of_an_arriving_bucket() -> TestResult {
     let mut script = Script::start_quiet(3)?;
     let request = stop_during_handoff(&mut script, Operation::CancelEvent { event_number: 77 })?;
-    // An author without a guard, whose vertex the round needs, orders the request after the handoff without a race.
+    // An author with a slow clock, whose vertex the round needs, orders the request after the handoff without a race.
     script.inject_fault(Fault::SetClockLag(8, 29 * MINUTE))?;
     script.restart(4..11)?;
+    report_clock(&mut script)?;
     script.run_for(30 * SECOND)?;
     assert_eq!(script.get_count(Counter::Moves), 1);
     assert!(execute_on_destination(&mut script, &request)?);
@@ -231,6 +232,7 @@ fn local_ticket_transfer_does_not_await_the_handoff_of_its_recipient() -> TestRe
     let transfer =
         stop_during_handoff(&mut script, Operation::TransferTicket { ticket, to: get_account_id(1) })?;
     start_destination(&mut script)?;
+    report_clock(&mut script)?;
     assert!(execute_on_destination(&mut script, &transfer)?);
     Ok(())
 }
@@ -249,13 +251,17 @@ fn local_purchase_awaits_the_handoff_of_its_seller() -> TestResult {
     Ok(())
 }
 
+/// The shard refuses a request, and serves once its clocks are corrected.
 fn restart_destination_with_fast_clocks(script: &mut Script) -> TestResult {
     (8..12).try_for_each(|node| script.inject_fault(Fault::Crash(node)))?;
     (8..12).try_for_each(|node| script.inject_fault(Fault::SetClockLead(node, 30 * MINUTE)))?;
     script.run_for(15 * SECOND)?;
     script.set_filter(|_, _, _| true);
     start_destination(script)?;
-    script.transfer(2, 5, 1)?;
+    let transfer = script.sign_transfer(2, 5, 1);
+    assert!(!execute_on_destination(script, &transfer)?);
+    (8..12).try_for_each(|node| script.inject_fault(Fault::SetClockLead(node, 0)))?;
+    script.settle(&transfer)?;
     Ok(())
 }
 
@@ -295,9 +301,7 @@ fn parked_purchase_does_not_block_other_buckets_after_a_start_with_fast_clocks()
     Ok(())
 }
 
-/// See journal/parked-purchase-stopped-ticket-operations.md.
 #[test]
-#[should_panic(expected = "the handoff waits")]
 fn parked_purchase_does_not_block_its_handoff_after_a_start_with_fast_clocks() {
     let mut script = restart_with_parked_purchase().unwrap();
     script.run_for(30 * SECOND).unwrap();
@@ -309,13 +313,11 @@ fn parked_purchase_does_not_block_the_handoff_of_another_bucket() -> TestResult 
     let mut script = restart_with_parked_purchase()?;
     script.start_move(3, 0, 2);
     script.run_for(30 * SECOND)?;
-    assert_eq!(script.get_count(Counter::Moves), 1);
+    assert_eq!(script.get_count(Counter::Moves), 2);
     Ok(())
 }
 
-/// See journal/local-purchase-met-arriving-hold.md.
 #[test]
-#[should_panic(expected = "the purchase is refused")]
 fn purchase_is_admitted_during_a_move_after_a_start_with_fast_clocks() {
     let mut script = Script::start_quiet(3).unwrap();
     withhold_handoff(&mut script).unwrap();
@@ -334,6 +336,7 @@ fn hold_that_ends_after_a_request_from_during_the_stop_is_omitted() -> TestResul
     script.run_for(MINUTE)?;
     let request = script.sign(2, Operation::CancelEvent { event_number: 77 });
     stop_shard_for(&mut script, 29 * MINUTE)?;
+    report_clock(&mut script)?;
     script.submit(request.clone());
     script.wait_for_outcome(request.request.key)?;
     assert_eq!(read_held_amount(&mut script)?, 7);
@@ -343,7 +346,7 @@ fn hold_that_ends_after_a_request_from_during_the_stop_is_omitted() -> TestResul
 }
 
 #[test]
-fn validator_that_alone_starts_with_a_fast_clock_admits_what_its_peers_order() -> TestResult {
+fn validator_that_alone_starts_with_a_fast_clock_admits_holds() -> TestResult {
     let mut script = Script::start_quiet(3)?;
     let until_ms = (script.get_time() + 10 * MINUTE) / 1000;
     let sign_hold = |script: &mut Script| {
@@ -354,13 +357,6 @@ fn validator_that_alone_starts_with_a_fast_clock_admits_what_its_peers_order() -
     script.inject_fault(Fault::SetClockLead(8, 30 * MINUTE))?;
     start_destination(&mut script)?;
     script.run_for(15 * SECOND)?;
-    let hold = sign_hold(&mut script);
-    assert!(!execute_on_destination(&mut script, &hold)?);
-    script.settle(&hold)?;
-    script.run_for(11 * SECOND)?;
-    let hold = sign_hold(&mut script);
-    script.settle(&hold)?;
-    script.run_for(SECOND)?;
     let hold = sign_hold(&mut script);
     assert!(execute_on_destination(&mut script, &hold)?);
     Ok(())
@@ -394,6 +390,7 @@ fn read_held_amount_after_stall(delay: u64) -> Result<Amount, String> {
     let requests: Vec<_> =
         (0..100).map(|_| script.sign(2, Operation::CancelEvent { event_number: 77 })).collect();
     stop_shard_for(&mut script, 29 * MINUTE)?;
+    report_clock(&mut script)?;
     let idle_duration = until + delay - SECOND / 2 - script.get_time();
     script.run_for(idle_duration)?;
     for request in requests {
@@ -407,9 +404,7 @@ fn read_held_amount_after_stall(delay: u64) -> Result<Amount, String> {
     read_held_amount(&mut script)
 }
 
-/// See journal/guard-ended-before-hold.md.
 #[test]
-#[should_panic(expected = "the ended hold is shown")]
 fn stall_with_requests_in_flight_does_not_revive_an_ended_hold() {
     for delay_ms in [3005, 3010, 3020, 3040, 3080] {
         assert_eq!(read_held_amount_after_stall(delay_ms * 1000).unwrap(), 0, "the ended hold is shown");
@@ -439,9 +434,7 @@ fn has_handoff(message: &PeerMessage) -> bool {
     messages.any(|message| matches!(message, ChannelMessage::Handoff { .. }))
 }
 
-/// See journal/voters-ignored-ended-holds.md.
 #[test]
-#[should_panic(expected = "the ended hold has blocked the transfer")]
 fn vertex_that_its_round_needs_does_not_meet_an_ended_hold() {
     let mut script = Script::start_quiet(1).unwrap();
     let transfer = sign_blocked_transfer(&mut script).unwrap();

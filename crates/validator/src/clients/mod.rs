@@ -124,6 +124,8 @@ impl ClientService {
                 self.receive_watch(key, watch, context);
             }
             ClientMessage::EnableTentativeEntries => _ = self.watches.tentative_clients.insert(client),
+            // Consensus has taken it.
+            ClientMessage::ReportClock { .. } => {}
             ClientMessage::ProbeHeight { id } => {
                 if context.readiness.can_report_height {
                     let executed = context.executor.get_height();
@@ -150,8 +152,7 @@ impl ClientService {
                 self.queries.push(client, query, now);
             }
             ClientMessage::SubmitPlan(plan) => {
-                if !context.unconfirmed_times.contains(&plan.plan.expires_at_ms) && self.is_authorized(&plan)
-                {
+                if self.is_authorized(&plan) {
                     self.queries.push(client, ClientQuery::Plan(plan), now);
                 }
             }

@@ -22,9 +22,9 @@ pub(super) fn read_answers(
     if !context.can_read_state {
         return Some(None);
     }
-    let times = context.get_hold_times();
+    let clock = Some(context.get_read_clock());
     let answers = context.executor.try_read(reads, |executor| {
-        queries.iter().map(|query| executor.read_current(height, query, times)).collect::<Option<Vec<_>>>()
+        queries.iter().map(|query| executor.read_current(height, query, clock)).collect::<Option<Vec<_>>>()
     })?;
     if answers.is_none() {
         context.refresh_ledger_time();

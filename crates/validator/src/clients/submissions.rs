@@ -5,7 +5,6 @@ use mojave_types::{ClientId, OverloadCause, Refusal, RequestKey, SignedRequest};
 use super::watches::Watch;
 use super::{ClientContext, ClientService};
 use crate::demand_meter::RequestCosts;
-use crate::hold_guard::{can_meet_holds_in, can_order_request};
 use crate::mempool::{Seller, Slot};
 
 impl ClientService {
@@ -87,24 +86,11 @@ impl ClientService {
         if !request.request.operation.is_well_formed() {
             return Err(Refusal::Malformed);
         }
-        if !context.readiness.admits_requests()
-            || can_meet_holds_in(&request.request, &context.awaited_buckets)
-            || context.unconfirmed_hold_time_ms.is_some_and(|time_ms| {
-                !context.can_read_state || !can_order_request(&request.request, time_ms, context.executor)
-            })
-        {
+        if !context.readiness.admits_requests() {
             return Err(OverloadCause::NotReady.into());
         }
         if !self.watches.has_capacity(client) {
             return Err(OverloadCause::ConnectionLimit.into());
-        }
-        // It would settle at the held time, although it, its token or its hold may have expired.
-        let unconfirmed_times = &context.unconfirmed_times;
-        if !unconfirmed_times.is_empty()
-            && (request.request.operation.uses_hold()
-                || request.request.list_expiries_ms().any(|time_ms| unconfirmed_times.contains(&time_ms)))
-        {
-            return Err(OverloadCause::NotReady.into());
         }
         context.executor.check_admission(request)
     }

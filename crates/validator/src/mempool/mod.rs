@@ -84,11 +84,6 @@ impl Mempool {
         self.hold_end = executor.get_hold_end_ms().map(|end_ms| (end_ms, backoff));
     }
 
-    /// Returns when the newest block was executed.
-    pub fn get_block_time(&self) -> Micros {
-        self.height.1
-    }
-
     fn get_tick_time(&self, consensus: &Consensus, now: Micros) -> Option<Micros> {
         let interval_ms = self.config.network.genesis.parameters.snapshot_interval_ms;
         let delays_ms =

@@ -31,7 +31,6 @@ impl Validator {
         self.statistics.state_sync_count += 1;
         let executor = self.pipeline.executor();
         tracing::info!(height = executor.get_height().0, "installed a snapshot from peers");
-        self.consensus.observe_synced_time(executor.get_header().ledger_time_ms);
         self.mempool.admission.forget_proposals();
         self.adopt_snapshot(now);
     }
@@ -82,39 +81,22 @@ impl Validator {
         let is_replaying = !self.readiness.is_ready;
         let is_stalled = self.certification_stall.is_stalled_at(self.pipeline.chain.get_height());
         self.roll_back_if_refuted(now);
-        self.update_hold_guard(now);
         while self.pipeline.can_execute(&self.sync, is_stalled)
             && (self.pipeline.has_commit() || self.pull_commit(now))
             && let Some(batches) = self.pipeline.execute_commit(is_replaying, &mut self.outbox, now)
         {
             self.relay.observe_executed(batches.iter().flat_map(|items| items.iter()));
-            let time_ms = self.pipeline.executor().get_header().ledger_time_ms;
-            self.hold_guard.observe_commit(&batches, time_ms, self.consensus.find_downtime(now));
-            self.update_hold_guard(now);
             self.follow_execution(now);
         }
         if self.pipeline.can_execute(&self.sync, is_stalled)
             && !self.pipeline.has_commit()
             && let Some((commit, is_signable)) = self.peek_next_commit(is_replaying)
-            && let time_ms = commit.timestamp_ms
             && let Some(batches) =
                 self.pipeline.execute_tentative_commit(commit, is_signable, &mut self.outbox, now)
         {
             self.relay.observe_executed(batches.iter().flat_map(|items| items.iter()));
-            self.hold_guard.observe_commit(batches, time_ms, self.consensus.find_downtime(now));
-            self.update_hold_guard(now);
         }
         self.roll_back_if_refuted(now);
-    }
-
-    fn update_hold_guard(&mut self, now: Micros) {
-        if self.can_read_state() {
-            self.hold_guard.observe_state(
-                self.pipeline.executor(),
-                self.consensus.find_downtime(now),
-                self.consensus.get_stall_duration_ms(),
-            );
-        }
     }
 
     /// Returns the commit to execute before its decision, and whether this validator may sign its blocks.

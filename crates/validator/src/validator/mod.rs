@@ -32,7 +32,6 @@ use crate::cost::{self, Cost};
 use crate::disk_space::{DiskGuard, DiskPressure};
 use crate::effect::{Completion, Effect, JobResult};
 use crate::gap_search::GapSearch;
-use crate::hold_guard::{HoldGuard, UnconfirmedExpiries};
 use crate::mempool::Mempool;
 use crate::message::PeerMessage;
 use crate::outbox::Outbox;
@@ -70,7 +69,6 @@ pub struct Validator {
     disk: DiskGuard,
     stall_timer: StallTimer,
     certification_stall: CertificationStall,
-    hold_guard: HoldGuard,
     commit_time: CommitTime,
     statistics: Statistics,
     /// Whether the last turn left work that needs no further event.
@@ -122,7 +120,6 @@ impl Validator {
             disk: DiskGuard::default(),
             stall_timer: StallTimer::default(),
             certification_stall: CertificationStall::default(),
-            hold_guard: HoldGuard::default(),
             commit_time: CommitTime::new(&config.tuning),
             statistics: Statistics::default(),
             has_more_work: true,
@@ -223,28 +220,13 @@ impl Validator {
                 self.gap_search.handle_certificate(from.index, certificate.header.height, now);
                 certification.handle_certificate(from.index, *certificate, outbox, now)
             }
-            PeerMessage::Bundle { mut bundle, purpose } if self.readiness.is_ready => {
-                self.consensus.observe_ledger_time(bundle.certificate.header.ledger_time_ms, now);
-                let mut read_cost = 0;
-                let expiries = self.find_unconfirmed_expiries(now);
-                if !expiries.times_ms.is_empty() {
-                    read_cost = cost::estimate_message(&bundle);
-                    let executor = self.pipeline.executor();
-                    if !self.hold_guard.filter_bundle(&mut bundle, &expiries, executor, &mut read_cost) {
-                        return read_cost;
-                    }
+            PeerMessage::Bundle { bundle, purpose } => {
+                self.consensus.observe_past_time(bundle.certificate.header.ledger_time_ms, now);
+                match self.readiness.is_ready {
+                    true => self.relay.handle_bundle(from, bundle, purpose, &state.executor, outbox, now),
+                    false => 0,
                 }
-                read_cost
-                    + self.relay.handle_bundle(
-                        from,
-                        bundle,
-                        purpose,
-                        self.pipeline.executor(),
-                        &mut self.outbox,
-                        now,
-                    )
             }
-            PeerMessage::Bundle { .. } => 0,
             PeerMessage::ChannelPull(pull) => self.serve_pull(from, pull, StoreReads::default(), now),
         }
     }
@@ -252,19 +234,23 @@ impl Validator {
     pub fn handle_client_message(&mut self, client: ClientId, message: ClientMessage, now: Micros) {
         match &message {
             ClientMessage::Submit(signed) => {
-                self.consensus.observe_client_time(signed.request.key.id.timestamp_ms(), now)
+                self.consensus.observe_id_time(signed.request.key.id.timestamp_ms(), now)
+            }
+            ClientMessage::ReportClock { time_ms } => self.consensus.observe_client_clock(*time_ms, now),
+            // The connection may have another key than the plan. A revocation of the operator's key has no effect.
+            ClientMessage::SubmitPlan(signed)
+                if signed.public_key != self.config.network.genesis.operator_key
+                    && self.get_system_config().1.revoked_credentials.contains_key(&signed.public_key) =>
+            {
+                return;
             }
             ClientMessage::SubmitPlan(signed) => {
-                // The connection may have another key than the plan. A revocation of the operator's key has no effect.
-                if signed.public_key != self.config.network.genesis.operator_key
-                    && self.get_system_config().1.revoked_credentials.contains_key(&signed.public_key)
-                {
-                    return;
-                }
                 self.consensus.observe_expiry_time(signed.plan.expires_at_ms, now)
             }
             _ => {}
         }
+        // A request that has confirmed the clock is admitted.
+        self.readiness.clock_state = self.consensus.get_clock_state();
         let executor = self.pipeline.executor();
         if let Some(message) = self.sealed.defer_if_sealed(client, message, executor, &mut self.outbox) {
             self.dispatch_client_message(client, message, StoreReads::default(), now);
@@ -353,34 +339,9 @@ impl Validator {
         !self.sync.is_replacing_store() && !self.pipeline.speculation.is_rolling_back()
     }
 
-    /// Returns the current time if a hold has ended during a long stop, by a wall clock that nobody has confirmed. Reads
-    /// then omit the hold, so no item that depends on it may execute at the held time, at which it still exists.
-    fn find_unconfirmed_hold_time_ms(&self, now: Micros) -> Option<u64> {
-        let downtime_ms = self.consensus.find_downtime(now)?;
-        (!self.can_read_state() || self.hold_guard.is_active(&downtime_ms, self.pipeline.executor()))
-            .then_some(downtime_ms.end)
-    }
-
-    fn find_unconfirmed_expiries(&self, now: Micros) -> UnconfirmedExpiries {
-        let Some(downtime_ms) = self.consensus.find_downtime(now) else { return Default::default() };
-        let executor = self.pipeline.executor();
-        let awaited_buckets = self.hold_guard.list_awaited_buckets(&downtime_ms, executor);
-        UnconfirmedExpiries {
-            times_ms: self.consensus.get_remaining_downtime(now),
-            hold_time_ms: self.find_unconfirmed_hold_time_ms(now),
-            // Without a readable state, `hold_time_ms` blocks every handoff.
-            blocked_handoff_ids: match self.can_read_state() {
-                true => self.hold_guard.list_blocked_handoffs(&awaited_buckets, executor),
-                false => Default::default(),
-            },
-            awaited_buckets,
-        }
-    }
-
     /// Returns the client service, and the other components as far as it may use them.
     fn borrow_clients(&mut self, now: Micros) -> (&mut ClientService, ClientContext<'_>) {
         let can_read_state = self.can_read_state();
-        let expiries = self.find_unconfirmed_expiries(now);
         let context = ClientContext {
             executor: &mut self.pipeline.state.executor,
             chain: &self.pipeline.chain,
@@ -389,9 +350,7 @@ impl Validator {
             outbox: &mut self.outbox,
             readiness: self.readiness,
             can_read_state,
-            unconfirmed_times: self.consensus.get_unconfirmed_times(now),
-            unconfirmed_hold_time_ms: expiries.hold_time_ms,
-            awaited_buckets: expiries.awaited_buckets,
+            clock_time_ms: self.consensus.get_clock_time_ms(now),
             round_trip: self.consensus.get_round_trip(),
             now,
         };
@@ -432,8 +391,7 @@ impl Validator {
             supported_protocol: self.config.tuning.supported_protocol,
             active_protocol: executor.get_system_config().protocol_version,
             is_ready: consensus.is_ready
-                && self.readiness.can_report_height
-                && self.readiness.admits_requests()
+                && self.readiness.can_serve_clients()
                 && self.disk.pressure < DiskPressure::Refusing,
             round: consensus.round,
             executed_height: self.pipeline.get_decided_height(),

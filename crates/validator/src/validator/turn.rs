@@ -108,7 +108,7 @@ impl Validator {
             let error = ExecutionError::UnsupportedVersion { active: version, supported };
             self.outbox.halt(HaltCause::OutdatedRelease, error.to_string());
         }
-        self.readiness.update(&status, &self.pipeline, &self.sync);
+        self.readiness.update(&status, self.consensus.get_clock_state(), &self.pipeline, &self.sync);
         self.consensus.set_execution_lag(self.readiness.is_behind);
         self.relay.set_active_round(status.is_active.then_some(status.round));
         self.pipeline.certification.observe_backlog(status.pending_commit_count);
@@ -177,15 +177,10 @@ impl Validator {
             self.mempool.push_due_tick(&self.consensus, self.commit_time, now);
         }
         let mut payload = Payload {
-            expiries: if self.can_read_state() {
-                self.find_unconfirmed_expiries(now)
-            } else {
-                Default::default()
-            },
             mempool: &mut self.mempool,
             relay: &mut self.relay,
             verification: &mut self.pipeline.verification,
-            executor: &mut self.pipeline.state.executor,
+            executor: &self.pipeline.state.executor,
             outbox: &mut self.outbox,
             allows_requests: !self.readiness.is_behind,
             now,
