@@ -24,3 +24,5 @@ A capture with a current id confirms the wall clock itself, and does not wait.
 Any request with a current id ends the wait, such as a transfer of 0 from the payee to itself.
 
 **Tests.** `old_capture_gets_an_outcome_as_the_first_request_after_a_long_stop` is expected to fail. `capture_with_a_new_id_settles_as_the_first_request_after_a_long_stop` passes.
+
+**Closed** by [one time for blocks and reads](one-time.md), which removed the guard.

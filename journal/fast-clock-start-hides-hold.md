@@ -19,3 +19,5 @@ Meanwhile the shard refuses all requests but [payments](ended-hold-stopped-payme
 It takes f+1 clocks of one committee that are over 10 minutes fast at their start. Correct them; no restart is needed.
 
 **Test.** `shard_that_started_with_fast_clocks_shows_a_live_hold` is expected to fail.
+
+**Closed** by [one time for blocks and reads](one-time.md), which removed the guard.

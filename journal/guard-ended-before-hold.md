@@ -18,3 +18,5 @@ Counting only the items of later rounds was not tried. `stall_with_requests_in_f
 
 **Tests.** `hold_that_ends_after_a_request_from_during_the_stop_is_omitted`, `items_that_execute_late_do_not_revive_an_ended_hold`, `items_in_flight_at_a_long_round_trip_do_not_revive_an_ended_hold`, `items_that_keep_passing_end_the_guard_of_every_hold`,
 `end_of_a_captured_hold_hides_no_other_hold_after_a_start_with_fast_clocks` and `validator_that_alone_starts_with_a_fast_clock_admits_what_its_peers_order`
+
+**Closed** by [one time for blocks and reads](one-time.md), which removed the guard.

@@ -13,3 +13,5 @@ Admitting them until the switch is unsafe, because the switch and the handoff ca
 
 **Tests.** `local_purchase_awaits_the_handoff_of_its_seller` and `local_ticket_transfer_does_not_await_the_handoff_of_its_recipient`.
 `purchase_is_admitted_during_a_move_after_a_start_with_fast_clocks` is expected to fail.
+
+**Closed** by [one time for blocks and reads](one-time.md), which removed the guard.

@@ -8,7 +8,8 @@ The cost is that a committee with fast clocks refuses requests, and that the mar
 
 | Option | Result |
 |---|---|
-| Any peer with an earlier time fails `/ready` (tried) | One slow clock made the three correct validators report not ready after a real stop. Fewer than f+1 peers now only postpone the timeout. |
+| Any peer with an earlier time fails `/ready` (tried) | One slow clock made the three correct validators report not ready after a real stop. Fewer than f+1 peers now contradict nothing. |
+| Any such peer postpones the timeout (tried) | One faulty peer kept a committee without current clients stopped forever |
 | Take peers' times only from proposals (on paper) | Those that are retransmitted after a stop are old, and would contradict every right clock. Idle peers send none. Hence `ClockQuery`, and only proposals above the recovery fence count as current. |
 | `/ready` as before (on paper) | After a stop under load it needs the interrupted rounds, which need a client, which operators start after `/ready` |
 | Clients report their clock with every call (on paper) | A gateway on the validators' host would confirm their wrong step at once. One report per connection does not. |

@@ -12,3 +12,5 @@
 They could release a bucket whose staged copy has no hold. That was rejected on paper: a delta that was undecided at the stop can add a hold after the handoff is admitted, so a wait would become a wrong capture.
 
 **Tests.** `parked_purchase_does_not_block_other_buckets_after_a_start_with_fast_clocks` and `parked_purchase_does_not_block_the_handoff_of_another_bucket`. `parked_purchase_does_not_block_its_handoff_after_a_start_with_fast_clocks` is expected to fail.
+
+**Closed** by [one time for blocks and reads](one-time.md), which removed the guard.

@@ -21,3 +21,5 @@ A capture in transit then settled, and a transfer was rejected as `insufficient_
 
 **Tests.** `voters_postpone_a_transfer_that_an_ended_hold_would_block`, `voters_postpone_a_bundle_that_captures_an_ended_hold` and `clock_that_is_corrected_before_any_peer_replies_counts_as_a_long_stop`.
 `vertex_that_its_round_needs_does_not_meet_an_ended_hold` is expected to fail.
+
+**Closed** by [one time for blocks and reads](one-time.md), which removed the guard.

@@ -113,7 +113,7 @@ groups:
         annotations:
           summary: The clock of this machine, or of most of its committee, is wrong.
       - alert: MojaveClockJump
-        # A start after a long idle time looks like a jump too, until the first request confirms the clock.
+        # A start after a long stop looks like a jump too, until a client confirms the clock.
         expr: mojave_unconfirmed_clock_jump_milliseconds > 0 and changes(mojave_certified_height[20s]) > 0
         for: 30s
         labels: { severity: warning }

@@ -39,6 +39,7 @@ pub(crate) struct Clock {
     heartbeat_time_ms: u64,
     /// The newest request id time that has contradicted the wall clock.
     id_time_ms: u64,
+    /// The peers that have shown an earlier time since f+1 last did.
     contradicting_peers: ValidatorSet,
     query_timer: RetryTimer,
     has_warned: bool,
@@ -144,7 +145,7 @@ impl Clock {
     }
 
     /// Takes the current timestamp of `peer`. One of f+1 is right, so the known time is then good enough to sign with.
-    /// Fewer only postpone the timeout, or a faulty peer could make the whole committee report that it is not ready.
+    /// Fewer contradict nothing, or a faulty peer could postpone the timeout forever.
     pub fn observe_peer_clock(
         &mut self,
         peer: ValidatorIndex,
@@ -153,12 +154,12 @@ impl Clock {
         now: Micros,
     ) {
         self.observe_past_time(time_ms, now);
-        self.accept_at = self.accept_at.max(now.saturating_add(self.confirmation_timeout));
-        if !self.is_known()
+        if self.get_unconfirmed_jump() > 0
             && self.contradicting_peers.insert(peer)
             && self.contradicting_peers.len() >= size.weak_quorum()
         {
-            self.state = ClockState::Known;
+            self.accept_at = self.accept_at.max(now.saturating_add(self.confirmation_timeout));
+            (self.state, self.contradicting_peers) = (ClockState::Known, ValidatorSet::default());
         }
     }
 
@@ -243,6 +244,23 @@ mod tests {
         let now = START + 2 * Timing::default().clock_confirmation_timeout;
         clock.set_offset(20 * MINUTE as i64, false, now);
         assert_eq!(clock.get_unconfirmed_jump(), 20 * MINUTE);
+    }
+
+    #[test]
+    fn only_a_weak_quorum_of_peers_postpones_the_timeout() {
+        let timeout = Timing::default().clock_confirmation_timeout;
+        for (peer_count, expected_jump) in [(1, 0), (2, 20 * MINUTE)] {
+            let mut clock = Clock::new(&Timing::default());
+            clock.observe_start(START / MICROS_PER_MS, START);
+            clock.set_offset(20 * MINUTE as i64, true, START);
+            for now in (START..=START + 2 * timeout).step_by(MINUTE as usize) {
+                for peer in (0..peer_count).map(ValidatorIndex) {
+                    clock.observe_peer_clock(peer, now / MICROS_PER_MS, CommitteeSize(4), now);
+                }
+                clock.poll_heartbeat(now);
+            }
+            assert_eq!((clock.is_known(), clock.get_unconfirmed_jump()), (true, expected_jump));
+        }
     }
 
     #[test]
