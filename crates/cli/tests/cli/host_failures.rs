@@ -295,8 +295,9 @@ fn damaged_files_stay_until_the_validator_has_recovered() {
 
     keys.iter().for_each(|key| fs::rename(key.with_extension("hidden"), key).unwrap());
     let _host = start_host();
-    wait_until("the damaged files are deleted", || !copy_path.exists());
+    // The recovery needs rounds, and `mojave status` confirms the clocks for those.
     wait_for_ready_counts(&shell, &[4]);
+    wait_until("the damaged files are deleted", || !copy_path.exists());
     assert!(!data_directory.join("unreplaced-1").exists());
 }
 
