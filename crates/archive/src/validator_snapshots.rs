@@ -26,11 +26,10 @@ impl ValidatorSnapshots {
     /// `credential` must be that of an archiver.
     pub fn connect(network: Arc<Network>, shard: ShardId, credential: ClientCredential) -> Result<Self> {
         let weak_quorum = network.committee_size.weak_quorum();
-        Ok(Self {
-            committee: Committee::connect(network, shard, Some(credential), None)?,
-            shard,
-            weak_quorum,
-        })
+        let mut committee = Committee::connect(network, shard, Some(credential), None)?;
+        // After a long stop, a shard takes its next snapshot only once its clocks are confirmed.
+        committee.reports_clock = true;
+        Ok(Self { committee, shard, weak_quorum })
     }
 
     /// Repeats `request` until `decide` accepts what `extract` has made of each member's last reply.

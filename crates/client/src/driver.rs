@@ -16,6 +16,14 @@ use mojave_types::{
 use crate::credential_file::load_environment_credential;
 use crate::{ClientConfig, ClientCore};
 
+/// Sends the wall clock to a validator that has just connected, unless its release cannot decode that.
+pub fn report_clock(endpoint: &mut Endpoint, peer: Peer) {
+    if endpoint.get_wire_version(peer, Lane::Data) >= Some(CLOCK_WIRE_VERSION) {
+        let report = ClientMessage::ReportClock { time_ms: read_wall_clock() / 1000 };
+        endpoint.send(peer, Lane::Data, &encode(&report));
+    }
+}
+
 pub struct Driver {
     pub core: ClientCore,
     endpoint: Endpoint,
@@ -137,12 +145,7 @@ impl Driver {
                 _ => {}
             }
         })?;
-        for peer in connected_peers {
-            if endpoint.get_wire_version(peer, Lane::Data) >= Some(CLOCK_WIRE_VERSION) {
-                let report = ClientMessage::ReportClock { time_ms: read_wall_clock() / 1000 };
-                endpoint.send(peer, Lane::Data, &encode(&report));
-            }
-        }
+        connected_peers.into_iter().for_each(|peer| report_clock(endpoint, peer));
         core.poll(clock.now());
         self.send_frames();
         Ok(())

@@ -23,7 +23,7 @@ pub use call_table::CallTable;
 pub use client::Client;
 pub use config::ClientConfig;
 pub use credential_file::{CREDENTIAL_VARIABLE, load_credential, save_credential};
-pub use driver::Driver;
+pub use driver::{Driver, report_clock};
 pub use error::ClientError;
 pub use event::{CallId, ClientCounters, ClientEvent, ReadResult, RequestRecord};
 pub use id_clock::{IdClock, LedgerLead};

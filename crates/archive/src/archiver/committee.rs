@@ -28,6 +28,8 @@ pub const RECEIVING_LOG_INTERVAL: Duration = Duration::from_secs(10);
 pub struct Committee {
     network: Arc<Network>,
     endpoint: Endpoint,
+    /// See `ClientConfig::reports_clock`.
+    pub reports_clock: bool,
     timeout: Duration,
     /// Per member, the time per page of its last reply, or `Duration::MAX` after a failure. The fastest is asked first.
     page_times: BTreeMap<ValidatorId, Duration>,
@@ -78,6 +80,7 @@ impl Committee {
             page_times: members.map(|id| (id, Duration::ZERO)).collect(),
             endpoint: create_endpoint(network.clone(), credential, emulation)?,
             network,
+            reports_clock: false,
             timeout: MIN_TIMEOUT,
             backlogs: BTreeMap::new(),
             volume_lists: BTreeMap::new(),
@@ -135,7 +138,11 @@ impl Committee {
             && let Some(timeout) = deadline.checked_duration_since(Instant::now())
         {
             self.endpoint.flush();
+            let mut connected_peers = Vec::new();
             self.endpoint.poll(Some(timeout), &mut |event| {
+                if let (Event::Connected(validator), true) = (&event, self.reports_clock) {
+                    connected_peers.push(Peer::Validator(*validator));
+                }
                 let Event::Frame { from: Peer::Validator(from), bytes } = event else { return };
                 match decode(bytes) {
                     Ok(ServerMessage::Archive(ArchiveReply::Backlog(backlog))) => {
@@ -167,6 +174,9 @@ impl Committee {
                     Err(_) => {}
                 }
             })?;
+            connected_peers
+                .into_iter()
+                .for_each(|peer| mojave_client::report_clock(&mut self.endpoint, peer));
         }
         Ok(replies)
     }
