@@ -16,4 +16,5 @@ A validator that does not answer may have been downgraded too, so `protocol acti
 **Open.** Up to f silent validators per shard still count with their last report. One that was downgraded halts at its next start, until it is upgraded, and loses nothing.
 It sends the same messages as an upgraded one that is down: none. So a command can only refuse both or accept both. The release of protocol 3 documents an activation
 while one validator of each committee is down, and `activate_protocol` of the independent check requires it, without `--ignore`.
-`silent_downgraded_validator_prevents_an_activation` is expected to fail.
+
+**Verdict.** It is therefore a [limit](../docs/guarantees.md), which `silent_downgraded_validator_misses_an_activation_and_returns_once_upgraded` tests.

@@ -18,3 +18,5 @@ Hosts with one restore id could then have [different states](restore-sources-div
 
 **Tests.** `account_that_leaves_a_shard_that_is_two_days_ahead_can_send_a_request`, `inherited_time_is_a_lead_without_an_answer_of_the_shard_that_was_ahead`
 and `inherited_time_is_reported_while_the_shard_that_was_ahead_is_down`.
+
+**Verdict.** It needs over f wrong clocks and a stopped shard, but a restore that keeps the row would remove it. So it stays a known issue, and is not a limit.

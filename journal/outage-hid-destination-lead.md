@@ -20,4 +20,6 @@ The source withholds `CaughtUp` and sends `TimeProbe` until a sample excludes th
 | Require a second accepted sample (on paper) | Every move takes another round trip, and that commit can be stale too. Until a current one, the destination's ledger time has no lead. |
 
 **Tests.** `outage_of_the_source_does_not_hide_a_lead` and `move_ends_if_every_message_is_delayed_by_more_than_the_clock_skew`.
-`slow_samples_do_not_hide_a_lead` and `stale_timestamp_of_the_destination_does_not_hide_a_lead` are expected to fail.
+
+**Verdict.** It is a [limit](../docs/guarantees.md). It needs over f wrong clocks, and a lead and a delay give equal samples, so any rule either accepts both or stops moves on a slow network.
+`move_completes_if_slow_samples_hide_a_lead` and `move_completes_if_a_stale_timestamp_hides_a_lead` test that the move then loses nothing.

@@ -16,4 +16,7 @@ prove a success, because a move may still hold the receipt or its return.
 
 **Cost.** That wait alone [ended calls too early](paused-sender-got-outcome-unknown.md) if a shard was stalled.
 
-**Tests.** `resend_and_look_up_end_as_outcome_unknown_if_the_recipient_has_pruned_the_only_final_record`. `settled_payment_keeps_its_outcome_after_the_recipients_shard_jumps_ahead` is expected to fail.
+**Tests.** `resend_and_look_up_end_as_outcome_unknown_if_the_recipient_has_pruned_the_only_final_record`.
+
+**Verdict.** It is a [limit](../docs/guarantees.md). It needs over f wrong clocks, and a shard cannot tell their jump from a day that has passed. A copy at the sender would expire when that shard jumps, and records that never expire are unbounded.
+`jump_of_the_recipients_shard_expires_the_outcome_but_repeats_no_payment` tests the stated behavior.

@@ -10,6 +10,7 @@
 
 **Open.** The first request after such a move, or after a jump of over a day, is still refused, and tokens are expired until the next call. Ids and tokens are signed offline, so they cannot depend on a change
 that no call has reported. The SDK cannot sign again with a new id either: a refusal has no proof, so a gateway could have both executed.
-Python's `test_first_id_after_a_jump_of_ledger_time_has_that_time` is expected to fail; TypeScript has no such test.
+
+**Verdict.** It is a [limit](../docs/guarantees.md), and needs over f wrong clocks. Python's `test_ids_follow_a_jump_of_ledger_time_only_after_the_next_call` tests the stated behavior.
 
 **Tests.** `sdk/python/tests/test_id_clock.py` and `sdk/typescript/test/id-clock.test.js`.

@@ -66,9 +66,11 @@ def test_id_in_future_drops_the_lead_of_a_shard_that_the_sender_has_left(gateway
         assert get_id_time_ms(ledger, SIGNER) == WALL_TIME_MS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="`sign` makes no network call, so its leads are stale")
-def test_first_id_after_a_jump_of_ledger_time_has_that_time(gateway: Any, ledger: mojave.Ledger) -> None:
-    gateway.network_fields = {"ledger_leads": [LEAD]}
+def test_ids_follow_a_jump_of_ledger_time_only_after_the_next_call(gateway: Any, ledger: mojave.Ledger) -> None:
+    gateway.network_fields, gateway.script = {"ledger_leads": [LEAD]}, [[build_error("outcome_unknown")]]
+    assert get_id_time_ms(ledger, SIGNER) == WALL_TIME_MS
+    with pytest.raises(mojave.UnresolvedError):
+        ledger.submit(ledger.sign(SIGNER, FREEZE))
     assert get_id_time_ms(ledger, SIGNER) == LEDGER_TIME_MS
 
 

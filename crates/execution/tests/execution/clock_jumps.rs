@@ -74,10 +74,9 @@ fn segment_counts_show_a_receipt_and_its_returned_outcome_in_transit() {
     assert_outcome(&mut test, &signed, Settled);
 }
 
-/// See journal/resend-after-recipient-clock-jump.md.
+/// A limit in docs/guarantees.md.
 #[test]
-#[should_panic(expected = "no bucket has the final record")]
-fn settled_payment_keeps_its_outcome_after_the_recipients_shard_jumps_ahead() {
+fn jump_of_the_recipients_shard_expires_the_outcome_but_repeats_no_payment() {
     let mut test = TestNetwork::new(3);
     let [sender, to] = test.get_wallets();
     let signed = test.sign(sender, Operation::Transfer { to, amount: 7 });
@@ -87,7 +86,10 @@ fn settled_payment_keeps_its_outcome_after_the_recipients_shard_jumps_ahead() {
     let answers = [sender, to].map(|account| test.read(Query::Record { key: signed.request.key, account }));
     let is_settled =
         |answer: &Answer| matches!(answer, Answer::Record(Some(record)) if record.status == Settled);
-    assert!(answers.iter().any(is_settled), "no bucket has the final record: {answers:?}");
+    assert!(!answers.iter().any(is_settled), "{answers:?}");
+    assert_eq!(test.submit(&signed).unwrap().step, Step::Replay);
+    test.drain();
+    assert_eq!(test.get_balance(to), INITIAL_BALANCE + 7);
 }
 
 #[test]
@@ -430,19 +432,18 @@ fn start_staging_with_lead(lead_ms: u64) -> (TestNetwork, BucketId) {
     (test, bucket)
 }
 
-/// See journal/outage-hid-destination-lead.md.
+/// A limit in docs/guarantees.md.
 #[test]
-#[should_panic(expected = "the bucket moved to the shard that is ahead")]
-fn slow_samples_do_not_hide_a_lead() {
+fn move_completes_if_slow_samples_hide_a_lead() {
     let (mut test, bucket) = start_staging_with_lead(20_000);
     finish_move_slowly(&mut test, bucket, 16_000, 0);
-    assert_ne!(test.find_active_shard(bucket), Some(2), "the bucket moved to the shard that is ahead");
+    assert_eq!(test.find_active_shard(bucket), Some(2));
+    test.verify_history();
 }
 
-/// See journal/outage-hid-destination-lead.md.
+/// A limit in docs/guarantees.md.
 #[test]
-#[should_panic(expected = "the bucket moved to the shard that is ahead")]
-fn stale_timestamp_of_the_destination_does_not_hide_a_lead() {
+fn move_completes_if_a_stale_timestamp_hides_a_lead() {
     let mut test = TestNetwork::new(3);
     test.now_ms += 20_000;
     // The clocks of shard 2 are 20 s fast, and its timestamps are as stale until it has sent its sample.
@@ -452,5 +453,6 @@ fn stale_timestamp_of_the_destination_does_not_hide_a_lead() {
     test.clock_lags_ms[2] = 0;
     test.commit(2, vec![Item::Tick]);
     test.drain();
-    assert_ne!(test.find_active_shard(bucket), Some(2), "the bucket moved to the shard that is ahead");
+    assert_eq!(test.find_active_shard(bucket), Some(2));
+    test.verify_history();
 }
