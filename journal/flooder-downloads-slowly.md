@@ -15,3 +15,5 @@ In the test, it took 24 times as long. The debt itself is bounded, since no read
 again and again, which that limit must keep from using its peers' disks. A newer snapshot is served at the full rate.
 
 **Tests.** `a_peer_that_has_read_only_the_last_rows_of_a_snapshot_downloads_it_with_its_whole_budget`. `a_peer_that_has_read_most_of_a_snapshot_downloads_it_with_its_whole_budget` is expected to fail.
+
+With [certified checkpoints](certified-checkpoints.md), a pass also ends once the validator has read nothing for as long as that pass takes at 4 MB/s.

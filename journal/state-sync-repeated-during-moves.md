@@ -14,3 +14,5 @@
 Some limit must stay, because a faulty peer can renew a lease forever. A higher one for small buckets needs a limit on open checkpoints, since a served one stays open until its deletion.
 
 **Tests.** `a_lease_keeps_the_bucket_that_its_log_needs_until_it_expires`, `a_lease_keeps_no_bucket_above_its_size_limit`. `a_lease_keeps_33_separately_staged_buckets` is expected to fail.
+
+[Certified checkpoints](certified-checkpoints.md) keep every bucket since the checkpoint without a lease, and the limit of 32 now counts only large buckets. That test passes.

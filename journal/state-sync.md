@@ -55,3 +55,5 @@ Staged copies [follow that log](state-sync-repeated-during-moves.md). A validato
 `large-state-rejoin.toml` without its move, on one machine of 8 vCPUs, one run: the paused validator was back after 6.1 s and the wiped
 one after 23.7 s. Each installed one snapshot, in 4.8 and 4.3 s. The longest commit gap was 2.0 s. The 3 GB are in the genesis store, so
 neither downloaded them.
+
+From protocol 5, a validator syncs from a [certified checkpoint](certified-checkpoints.md) instead.

@@ -4,7 +4,9 @@
 use std::collections::BTreeSet;
 
 use mojave_consensus::Message;
+use mojave_crypto::Digest;
 use mojave_sync::{SectionSet, Subject};
+use mojave_types::checkpoint::ManifestPage;
 use mojave_types::{Attestation, Item, MoveId, ShardId, ValidatorSet, decode};
 use mojave_validator::PeerMessage;
 
@@ -31,7 +33,10 @@ impl Strategy for CorruptSnapshot {
                 bytes.last_mut().into_iter().for_each(|byte| *byte ^= 1);
                 context.fault_count += 1;
             }
-            PeerMessage::Sync(mojave_sync::Message::Manifest { chunks, .. }) => {
+            PeerMessage::Sync(
+                mojave_sync::Message::Manifest { chunks, .. }
+                | mojave_sync::Message::Page { page: ManifestPage { chunks, .. }, .. },
+            ) => {
                 chunks.iter_mut().for_each(|chunk| chunk.digest.0[0] ^= 1);
                 context.fault_count += 1;
             }
@@ -43,12 +48,19 @@ impl Strategy for CorruptSnapshot {
                 if self.claimed.insert(*id) =>
             {
                 self.lies.push(Item::Attestation(Attestation::Staged { id: *id }));
+                self.lies.push(Item::Attestation(Attestation::StagedWithRoot {
+                    id: *id,
+                    manifest_root: Digest::default(),
+                }));
             }
             PeerMessage::Consensus(Message::Batch(batch)) => {
                 for item in decode::<Vec<Item>>(batch.bytes()).unwrap_or_default() {
                     if let Item::Attestation(Attestation::Exported { id, mut manifest }) = item {
                         manifest.digest.0[0] ^= 1;
                         self.lies.push(Item::Attestation(Attestation::Exported { id, manifest }));
+                    } else if let Item::Attestation(Attestation::Checkpoint(mut root)) = item {
+                        root.manifest_root.0[0] ^= 1;
+                        self.lies.push(Item::Attestation(Attestation::Checkpoint(root)));
                     }
                 }
             }

@@ -158,6 +158,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
                 timestamp_ms,
                 eligible: ValidatorSet(1),
                 position: &[],
+                summary: Default::default(),
                 items: &items,
             });
             block_times.push(start.elapsed());

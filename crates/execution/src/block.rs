@@ -2,6 +2,7 @@
 
 use mojave_crypto::{Digest, MerkleTree, Signature, hash_leaves};
 use mojave_state::keys::{decode_row, read_array};
+use mojave_types::checkpoint::CommitSummary;
 use mojave_types::storage::StateChanges;
 use mojave_types::{
     AccountId, BlockHeader, ChannelState, Entry, ProtocolVersion, Refusal, RequestId, RequestKey, SegmentRun,
@@ -15,6 +16,7 @@ pub struct BlockInput<'a> {
     pub eligible: ValidatorSet,
     /// The consensus position after this commit. A snapshot stores it.
     pub position: &'a [u8],
+    pub summary: CommitSummary,
     /// Each item with the author that ordered it.
     pub items: &'a [(ValidatorIndex, &'a VerifiedItem)],
 }

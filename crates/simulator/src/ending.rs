@@ -40,6 +40,9 @@ impl World {
         }
         self.finish_moves()?;
         self.read_final_state()?;
+        self.durable_replay.check_certified_blocks(|shard, (height, hash)| {
+            self.cluster.monitor.find_decided_hash(shard, height) == Some(hash)
+        })?;
 
         let options = CheckOptions { use_threads: false, use_porcupine: true };
         let report = check_history(

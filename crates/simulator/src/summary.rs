@@ -40,6 +40,8 @@ define_counters! {
     FaultyClientMessages,
     /// Messages that members of a coalition have composed or dropped.
     CoalitionMessages,
+    /// Signed blocks that were reproduced from the durable bytes of their signer.
+    DurableReplays,
     Crashes,
     CrashesAtPrepare,
     CrashesAtManifest,

@@ -14,6 +14,7 @@ use crate::chains::Chains;
 use crate::client_host::ClientHost;
 use crate::cluster::Cluster;
 use crate::fault::{Fault, NodeIndex};
+use crate::invariants::durable_replay::{DurableReplayMonitor, find_signed_block};
 use crate::invariants::fetches::FetchMonitor;
 use crate::invariants::ledger_time::LedgerTimeMonitor;
 use crate::invariants::searches::SearchMonitor;
@@ -48,6 +49,7 @@ pub struct World {
     pub(crate) batch_shadowing: Option<BatchShadowing>,
     pub(crate) step_faults: Option<StepFaults>,
     pub(crate) ledger_time: LedgerTimeMonitor,
+    pub(crate) durable_replay: DurableReplayMonitor,
     /// Per shard, and empty outside the fault phase of a coalition.
     pub(crate) fetches: Vec<FetchMonitor>,
     /// Per node.
@@ -68,6 +70,7 @@ impl World {
             batch_shadowing: None,
             step_faults: None,
             ledger_time: LedgerTimeMonitor::default(),
+            durable_replay: DurableReplayMonitor::default(),
             fetches: Vec::new(),
             searches: vec![SearchMonitor::default(); cluster.nodes.len()],
             unanswered_probe_counts: vec![0; cluster.nodes.len()],
@@ -153,7 +156,9 @@ impl World {
     }
 
     fn poll_node(&mut self, node: NodeIndex) -> Result<(), String> {
-        for effect in self.cluster.nodes[node].poll(&mut self.cluster.agenda) {
+        let effects = self.cluster.nodes[node].poll(&mut self.cluster.agenda);
+        let signed_block = effects.iter().filter_map(find_signed_block).max();
+        for effect in effects {
             let is_last = matches!(effect, Effect::Halt { .. });
             self.carry_out(node, effect)?;
             if is_last {
@@ -161,6 +166,15 @@ impl World {
             }
         }
         self.chains.collect_blocks(&mut self.cluster, node)?;
+        let signer = &self.cluster.nodes[node];
+        // A validator may also sign a block that is certified without it.
+        if let Some(block) =
+            signed_block.filter(|(height, _)| *height > self.chains.get_height(signer.id().shard))
+            && signer.is_honest()
+            && self.durable_replay.observe_signature(&signer.config, &signer.disk, block)
+        {
+            self.cluster.count(Counter::DurableReplays);
+        }
         let refuted_count = self.cluster.nodes[node].take_refuted_count();
         self.cluster.records.summary.add(Counter::RefutedCommits, refuted_count);
         for _ in 0..self.cluster.nodes[node].take_sync_count() {

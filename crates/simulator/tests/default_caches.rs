@@ -146,6 +146,7 @@ fn measure_executor_mib(version_bytes: usize) -> u64 {
             timestamp_ms,
             eligible: ValidatorSet::full(4),
             position: &[],
+            summary: Default::default(),
             items: &items,
         });
     }

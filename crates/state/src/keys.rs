@@ -281,6 +281,10 @@ impl RowKey {
         Self::for_demand_reports().get_successor()
     }
 
+    pub fn for_checkpoints() -> Self {
+        Self::for_shard_state().get_successor()
+    }
+
     pub fn for_lead_certificate() -> Self {
         Self::for_shard_timer().get_successor()
     }

@@ -3,12 +3,16 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use mojave_crypto::Digest;
+use mojave_types::checkpoint::{CertifiedCheckpoint, Manifest};
+use mojave_types::planted_bugs::{self, PlantedBug};
 use mojave_types::storage::{LogPosition, Partition};
 use mojave_types::{Height, Micros, MoveId};
 
+use crate::certified::CertifiedRoots;
 use crate::checkpoint::{Checkpoint, Snapshot};
 use crate::config::Tuning;
-use crate::message::ChunkInfo;
+use crate::download::MAX_SMALL_BUCKET_BYTES;
 use crate::metadata::{FlushRecord, Label, StagedBucket, decode_label};
 use crate::output::{JobQueue, JobResult, Outbox, Output};
 use crate::store::{CheckpointId, StateStore};
@@ -16,12 +20,14 @@ use crate::writes;
 
 /// The newest snapshots, which are kept with their log for peers that are behind.
 const RECENT_SNAPSHOT_COUNT: usize = 2;
-/// The checkpoints of staged copies that only a lease keeps. That of a large bucket retains the tables of the whole store.
-const MAX_LEASED_CHECKPOINT_COUNT: usize = 32;
+/// The checkpoints of staged copies that only a lease keeps.
+const MAX_LEASED_CHECKPOINT_COUNT: usize = 1024;
+/// The same for large buckets, whose checkpoint retains the tables of the whole store.
+const MAX_LEASED_LARGE_CHECKPOINT_COUNT: usize = 32;
 
 /// A bucket as it was downloaded, for validators of this committee that stage it late.
 pub struct StagedCopy {
-    pub manifest: Vec<ChunkInfo>,
+    pub manifest: Manifest,
     pub checkpoint: Arc<Checkpoint>,
     listed_height: Height,
     /// The executed height and the time at which its task was first missing.
@@ -30,10 +36,20 @@ pub struct StagedCopy {
     unused_from: Option<u64>,
 }
 
+/// Rows that a manifest root identifies.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum RootedRows {
+    Checkpoint(Height),
+    StagedBucket(MoveId),
+}
+
 pub struct Catalog {
     store: Arc<dyn StateStore>,
     pub snapshots: BTreeMap<Height, Snapshot>,
     pub copies: BTreeMap<MoveId, StagedCopy>,
+    pub roots: CertifiedRoots,
+    /// The newest certified checkpoint whose proof was in the store at the start or after the last state sync.
+    stored_proof_height: Option<Height>,
     /// Every checkpoint on disk. One that no snapshot or copy uses is deleted.
     checkpoints: BTreeMap<CheckpointId, Arc<Checkpoint>>,
     next_checkpoint_id: CheckpointId,
@@ -52,6 +68,8 @@ impl Catalog {
         let mut catalog = Self {
             snapshots: BTreeMap::new(),
             copies: BTreeMap::new(),
+            roots: CertifiedRoots::load(&*store),
+            stored_proof_height: None,
             checkpoints: BTreeMap::new(),
             next_checkpoint_id: CheckpointId(0),
             staged_partitions: writes::list_move_partitions(&*store).into_iter().collect(),
@@ -81,6 +99,7 @@ impl Catalog {
                 writes::finish_flush(&store, Arc::new(record), existing, catalog.allocate_checkpoint_id());
             catalog.add_snapshot(snapshot, now);
         }
+        catalog.stored_proof_height = catalog.find_checkpoint_height();
         catalog
     }
 
@@ -120,13 +139,53 @@ impl Catalog {
     pub fn add_installed_snapshot(&mut self, snapshot: Snapshot, now: Micros) {
         self.installed_height = snapshot.record.scope.height;
         self.add_snapshot(snapshot, now);
+        self.stored_proof_height = self.find_checkpoint_height();
+    }
+
+    /// Returns the height of the newest certified checkpoint that this validator holds.
+    pub fn find_checkpoint_height(&self) -> Option<Height> {
+        self.roots.iter_held(&self.snapshots).next().map(|(root, _)| root.height)
+    }
+
+    pub fn describe_checkpoint(&self, height: Height) -> Option<CertifiedCheckpoint> {
+        self.roots.describe_checkpoint(&self.snapshots, height)
+    }
+
+    /// Buckets with equal rows have one root, and any of them serves for the others.
+    pub fn find_rooted_rows(&self, manifest_root: Digest) -> Option<RootedRows> {
+        let mut roots = self.roots.iter_held(&self.snapshots).map(|(root, _)| root);
+        let checkpoint = roots.find(|root| root.manifest_root == manifest_root);
+        checkpoint.map(|root| RootedRows::Checkpoint(root.height)).or_else(|| {
+            let (id, _) = self.copies.iter().rfind(|(_, copy)| copy.manifest.get_root() == manifest_root)?;
+            Some(RootedRows::StagedBucket(*id))
+        })
+    }
+
+    pub fn find_durable_checkpoint_height(&self) -> Option<Height> {
+        self.roots.find_durable_height(&self.snapshots, self.stored_proof_height)
+    }
+
+    /// Returns the height from which the disk must reproduce every block, or `None` before the shard's first checkpoint.
+    pub fn find_replay_height(&self) -> Option<Height> {
+        let status = &self.roots.status;
+        self.find_durable_checkpoint_height()
+            .or(status.certified_height.or(status.pending_height).and(Some(Height(0))))
+    }
+
+    /// Returns the oldest height whose log and staged copies are kept without a lease.
+    fn get_retained_height(&self) -> Height {
+        self.list_recent_heights().chain(self.find_replay_height()).min().unwrap_or_default()
+    }
+
+    fn get_replay_position(&self, height: Height) -> u64 {
+        self.snapshots.get(&height).map_or(0, |snapshot| snapshot.record.replay_from)
     }
 
     pub fn add_copies(&mut self, buckets: Vec<StagedBucket>, checkpoint: Arc<Checkpoint>) {
         self.checkpoints.insert(checkpoint.id, checkpoint.clone());
         for StagedBucket { id, listed_height, manifest } in buckets {
             let copy = StagedCopy {
-                manifest,
+                manifest: Manifest::new(manifest),
                 checkpoint: checkpoint.clone(),
                 listed_height,
                 unlisted_since: None,
@@ -154,7 +213,8 @@ impl Catalog {
     pub fn recover_unlisted_heights(&mut self) {
         let scopes: Vec<_> =
             self.list_recent_heights().map(|height| &self.snapshots[&height].record.scope).collect();
-        let [newest, .., oldest] = scopes[..] else { return };
+        // The replay from a checkpoint may need a bucket whose move was aborted later.
+        let ([newest, .., oldest], None) = (&scopes[..], self.find_replay_height()) else { return };
         for (id, copy) in &mut self.copies {
             let [is_live, was_live] = [newest, oldest]
                 .map(|scope| scope.live_partitions.binary_search(&Partition::for_move(*id)).is_ok());
@@ -164,38 +224,49 @@ impl Catalog {
         }
     }
 
-    /// Forgets a copy once every recent snapshot is past its task, so that a laggard can sync past it instead.
+    /// Forgets a copy once the checkpoint and every recent snapshot are past its task, so that a laggard can sync past it instead.
     /// A task may also be missing because a replay has not reached it yet, which `listed_height` covers.
     /// With `has_leases`, the newest copies stay for as long as the log whose replay needs them.
-    pub fn release_copies(&mut self, has_leases: bool, tuning: &Tuning, now: Micros) {
-        let oldest_height = self.list_recent_heights().last().unwrap_or(Height(0));
-        let replay_from =
-            self.snapshots.get(&oldest_height).map_or(0, |snapshot| snapshot.record.replay_from);
+    pub fn release_copies(
+        &mut self,
+        has_leases: bool,
+        archiver_leases: &[RootedRows],
+        tuning: &Tuning,
+        now: Micros,
+    ) {
+        let oldest_height = self.get_retained_height();
+        let replay_from = self.get_replay_position(oldest_height);
         let (mut leased_bytes, mut leased_ids, mut released_ids) = (0, BTreeSet::new(), BTreeSet::new());
+        let mut large_ids = BTreeSet::new();
         for (id, copy) in self.copies.iter_mut().rev() {
             let is_recent = copy.unlisted_since.is_none_or(|(height, time)| {
                 oldest_height < height.max(copy.listed_height)
                     || now.saturating_sub(time) < tuning.min_retention
             });
-            if is_recent {
+            if is_recent || archiver_leases.contains(&RootedRows::StagedBucket(*id)) {
                 continue;
             }
-            leased_bytes += copy.manifest.iter().map(|chunk| u64::from(chunk.size_bytes)).sum::<u64>();
+            leased_bytes += copy.manifest.count_bytes();
             leased_ids.insert(copy.checkpoint.id);
+            large_ids
+                .extend((copy.manifest.count_bytes() > MAX_SMALL_BUCKET_BYTES).then_some(copy.checkpoint.id));
             let is_leased = has_leases
                 && self.released_before < *copy.unused_from.get_or_insert(replay_from)
                 && leased_bytes <= tuning.max_leased_log_bytes
-                && leased_ids.len() <= MAX_LEASED_CHECKPOINT_COUNT;
+                && leased_ids.len() <= MAX_LEASED_CHECKPOINT_COUNT
+                && large_ids.len() <= MAX_LEASED_LARGE_CHECKPOINT_COUNT;
             released_ids.extend((!is_leased).then_some(*id));
         }
         self.copies.retain(|id, _| !released_ids.contains(id));
     }
 
-    /// Forgets the snapshots that are neither recent, pinned by the last flush, nor in `used_heights`.
+    /// Forgets the snapshots that are neither recent, a current checkpoint, pinned by the last flush, nor in `used_heights`.
     pub fn release_snapshots(&mut self, mut used_heights: BTreeSet<Height>) {
         used_heights.extend(self.list_recent_heights());
         used_heights.extend(self.get_flushed().iter().flat_map(|record| &record.pinned_heights));
+        used_heights.extend(self.roots.list_retained_heights(self.find_durable_checkpoint_height()));
         self.snapshots.retain(|height, _| used_heights.contains(height));
+        self.roots.remove_unused_proofs(&self.snapshots);
     }
 
     /// The jobs follow every read of these checkpoints on the same queue.
@@ -237,7 +308,7 @@ impl Catalog {
         }
     }
 
-    /// Releases the log that no recent snapshot needs, except for its last `leased_bytes`.
+    /// Releases the log that neither the checkpoint nor a recent snapshot needs, except for its last `leased_bytes`.
     pub fn release_log(&mut self, leased_bytes: u64, tuning: &Tuning, now: Micros, outbox: &mut Outbox) {
         let is_old = |(time, _): &(Micros, u64)| now.saturating_sub(*time) >= tuning.min_retention;
         while self.flush_history.get(1).is_some_and(is_old) {
@@ -246,9 +317,11 @@ impl Catalog {
         let Some(&(_, old_position)) = self.flush_history.front().filter(|flush| is_old(flush)) else {
             return;
         };
-        let snapshots = self.list_recent_heights().filter_map(|height| self.snapshots.get(&height));
-        let before = snapshots
-            .map(|snapshot| snapshot.record.replay_from)
+        let replay_height = self
+            .find_replay_height()
+            .filter(|_| !planted_bugs::is_selected(PlantedBug::LogPrunedBehindSnapshot));
+        let before = (self.list_recent_heights().chain(replay_height))
+            .map(|height| self.get_replay_position(height))
             .fold(old_position, u64::min)
             .saturating_sub(leased_bytes);
         if before > self.released_before {

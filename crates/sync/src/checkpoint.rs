@@ -2,10 +2,13 @@
 
 use std::sync::{Arc, OnceLock};
 
-use mojave_types::storage::{ChangeSet, SharedReader};
+use mojave_types::MoveId;
+use mojave_types::checkpoint::{ChunkInfo, Manifest};
+use mojave_types::storage::{ChangeSet, Job, Partition, SharedReader};
 
 use crate::chunk::{Chunk, KeyRange, Selection};
 use crate::metadata::{FlushRecord, Label, encode_metadata};
+use crate::sections::SectionSet;
 use crate::store::{CheckpointId, StateStore};
 
 pub struct Checkpoint {
@@ -54,6 +57,15 @@ pub struct Snapshot {
     pub checkpoint: Arc<Checkpoint>,
 }
 
+impl Snapshot {
+    pub fn select_rows(&self) -> ServedRows {
+        let scope = &self.record.scope;
+        let sections = SectionSet::from_partitions(&scope.live_partitions);
+        let selection = Selection::for_snapshot(sections, scope.watermarks.clone());
+        ServedRows { checkpoint: self.checkpoint.clone(), selection }
+    }
+}
+
 /// The rows of one subject that this validator can serve.
 #[derive(Clone)]
 pub struct ServedRows {
@@ -62,6 +74,33 @@ pub struct ServedRows {
 }
 
 impl ServedRows {
+    pub fn for_staged_bucket(checkpoint: Arc<Checkpoint>, id: MoveId) -> Self {
+        Self { checkpoint, selection: Selection::for_bucket(Partition::for_move(id), Default::default()) }
+    }
+
+    /// Returns the entries of the manifest from `start_key` on, until they have cost `max_cost_bytes`. It blocks.
+    pub fn hash_chunks(
+        &self,
+        start_key: Vec<u8>,
+        chunk_bytes: usize,
+        max_cost_bytes: usize,
+    ) -> Option<Vec<ChunkInfo>> {
+        let (mut chunks, mut next_key, mut cost_bytes) = (Vec::new(), Some(start_key), 0);
+        while let Some(key) = next_key.filter(|_| cost_bytes < max_cost_bytes) {
+            let chunk = self.read_chunk(key, chunk_bytes)?;
+            chunks.push(chunk.compute_info());
+            (next_key, cost_bytes) = (chunk.end_key, cost_bytes + chunk.cost_bytes);
+        }
+        Some(chunks)
+    }
+
+    /// Returns the job that reads the chunk at `index` of `manifest`, which must be that of these rows.
+    pub fn prepare_chunk_read(&self, manifest: &Manifest, index: usize) -> Option<Job<Option<Vec<u8>>>> {
+        let size_bytes = manifest.get_chunks().get(index)?.size_bytes as usize;
+        let (rows, start_key) = (self.clone(), KeyRange::for_chunk(manifest.get_chunks(), index).start);
+        Some(Box::new(move || Some(rows.read_chunk(start_key, size_bytes)?.bytes)))
+    }
+
     /// Blocks, and returns `None` if the checkpoint is damaged.
     pub fn read_chunk(&self, start_key: Vec<u8>, target_bytes: usize) -> Option<Chunk> {
         let reader = self.checkpoint.get_reader()?;

@@ -1,10 +1,13 @@
-//! Finds a snapshot that f+1 peers offer. One of them is honest, so its scope and its position are true.
+//! Finds a certified checkpoint. Until the shard has one, it finds a snapshot that f+1 peers offer: one of them is honest, so its
+//! scope and its position are true.
 
 use std::collections::BTreeMap;
 
+use mojave_types::checkpoint::CertifiedCheckpoint;
 use mojave_types::{Height, Micros, Network, RetryTimer, ValidatorId};
 use rand::CryptoRng;
 
+use crate::checkpoint_offers::{CheckpointOffer, CheckpointOffers, StallCounts};
 use crate::config::{Config, compute_deadline, create_request_backoff};
 use crate::message::{Message, Offer};
 use crate::output::Outbox;
@@ -34,6 +37,8 @@ pub struct Discovery {
     repeated_stall_count: u32,
     /// The newest reply of each peer. Its certificate is verified.
     replies: BTreeMap<ValidatorId, Option<Box<Offer>>>,
+    /// Of the peers that are not in `replies`.
+    checkpoints: CheckpointOffers,
 }
 
 impl Discovery {
@@ -58,6 +63,7 @@ impl Discovery {
             is_shard_idle: false,
             repeated_stall_count,
             replies: BTreeMap::new(),
+            checkpoints: CheckpointOffers::default(),
         }
     }
 
@@ -111,9 +117,37 @@ impl Discovery {
                 && certificate.header.shard == from.shard
                 && (is_known || certificate.verify(network, rng).is_ok())
         });
-        if is_valid {
+        if is_valid && !self.checkpoints.has_peer(from) {
             self.replies.insert(from, offer);
         }
+    }
+
+    /// `from` must be in this validator's committee.
+    pub fn add_checkpoint(
+        &mut self,
+        from: ValidatorId,
+        checkpoint: Box<CertifiedCheckpoint>,
+        network: &Network,
+        rng: &mut impl CryptoRng,
+    ) {
+        if checkpoint.scope.height > self.above
+            && !self.checkpoints.has_peer(from)
+            && checkpoint.certificate.header.epoch >= network.get_first_epoch()
+            && let Ok(root) = checkpoint.verify(network, from.shard, rng)
+        {
+            self.replies.remove(&from);
+            self.checkpoints.insert_offer(from, root, checkpoint);
+        }
+    }
+
+    pub fn choose_checkpoint(
+        &self,
+        stall_counts: &StallCounts,
+        network: &Network,
+    ) -> Option<&CheckpointOffer> {
+        let replies =
+            (self.replies.len() + self.checkpoints.count_peers(), self.request_timer.attempt_count > 1);
+        self.checkpoints.choose_offer(replies, stall_counts, network.committee_size)
     }
 
     /// Returns the newest snapshot that f+1 peers offer. Its changed sections omit those that f+1 of them omit.
@@ -150,6 +184,6 @@ impl Discovery {
     /// Returns whether so many peers have no newer snapshot that the rest cannot vouch for one.
     pub fn is_futile(&self, network: &Network) -> bool {
         let empty_count = self.replies.values().filter(|offer| offer.is_none()).count();
-        empty_count >= 2 * network.committee_size.max_faulty()
+        self.checkpoints.count_peers() == 0 && empty_count >= 2 * network.committee_size.max_faulty()
     }
 }

@@ -73,6 +73,7 @@ impl Flusher {
     pub fn submit_flush(
         &mut self,
         request: FlushRequest,
+        proofs_row: Option<Vec<u8>>,
         id: CheckpointId,
         now: Micros,
         outbox: &mut Outbox,
@@ -119,7 +120,7 @@ impl Flusher {
         let store = self.store.clone();
         let job = Box::new(move || {
             before_flush();
-            JobResult::Flushed(writes::write_flush(&store, rows, record, id))
+            JobResult::Flushed(writes::write_flush(&store, rows, proofs_row, record, id))
         });
         self.delayed = Some(DelayedFlush { start_at, is_exported, job });
         self.poll(now, outbox);

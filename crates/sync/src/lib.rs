@@ -7,7 +7,9 @@
 
 mod archiver_reads;
 mod catalog;
+mod certified;
 mod checkpoint;
+mod checkpoint_offers;
 mod chunk;
 mod config;
 mod discovery;
@@ -16,6 +18,7 @@ mod export_order;
 mod flusher;
 #[cfg(any(test, feature = "fuzzing"))]
 mod fuzz_chunks;
+mod hasher;
 mod history;
 mod ingestion;
 mod message;
@@ -29,6 +32,7 @@ mod service;
 mod staging;
 mod state_sync;
 mod store;
+mod stored_inputs;
 mod writes;
 
 pub use chunk::{RowCursor, decode_chunks};
@@ -43,4 +47,5 @@ pub use restored::build_flush_row;
 pub use sections::SectionSet;
 pub use service::SyncService;
 pub use store::{CheckpointId, RowStore, StateStore, find_first_key};
+pub use stored_inputs::{StoredInputs, StoredRows};
 pub use writes::is_unfinished_replacement;

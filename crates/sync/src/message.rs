@@ -2,9 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::Digest;
+use mojave_types::checkpoint::{CertifiedCheckpoint, ManifestPage};
 pub use mojave_types::checkpoint::{ChunkInfo, MAX_PAGE_CHUNK_COUNT, SnapshotScope};
 use mojave_types::cost::Cost;
-use mojave_types::{Certificate, Height, Lane, Micros, MoveId};
+use mojave_types::{Certificate, Height, Lane, MAX_CERTIFICATE_DESCENDANTS, Micros, MoveId};
 
 use crate::sections::SectionSet;
 
@@ -104,6 +105,21 @@ pub enum Message {
     ProbeReply {
         sent_at: Micros,
     },
+    /// It replaces `Offer` once the sender holds a certified checkpoint. The sender has leased it.
+    CheckpointOffer {
+        search_id: u64,
+        checkpoint: Box<CertifiedCheckpoint>,
+    },
+    /// Asks a member for a page of the manifest with a certified root. The reply waits until that manifest is computed.
+    GetPage {
+        subject: Subject,
+        manifest_root: Digest,
+        page_index: u32,
+    },
+    Page {
+        subject: Subject,
+        page: ManifestPage,
+    },
 }
 
 impl Message {
@@ -123,9 +139,14 @@ impl Message {
                     && offer.scope.height == offer.certificate.header.height
             }
             Self::GetManifest { sections: Some(sections), .. } => sections.is_well_formed(),
-            Self::Manifest { chunks, .. } => {
+            Self::Manifest { chunks, .. } | Self::Page { page: ManifestPage { chunks, .. }, .. } => {
                 chunks.len() <= MAX_PAGE_CHUNK_COUNT
                     && chunks.iter().flat_map(|chunk| &chunk.end_key).all(|key| key.len() <= MAX_KEY_BYTES)
+            }
+            Self::CheckpointOffer { checkpoint, .. } => {
+                [&checkpoint.certificate, &checkpoint.proof.certificate]
+                    .iter()
+                    .all(|certificate| certificate.descendants.len() <= MAX_CERTIFICATE_DESCENDANTS)
             }
             Self::GetChunk { start_key, sections, .. } => {
                 start_key.len() <= MAX_KEY_BYTES
@@ -162,6 +183,11 @@ impl Message {
             }
             Self::GetManifest { sections: Some(sections), .. } => 20 * sections.count_ranges(),
             Self::Manifest { chunks, .. } => 100 * chunks.len(),
+            Self::CheckpointOffer { checkpoint, .. } => {
+                OFFER_COST + 4 * borsh::object_length(checkpoint).unwrap_or(0)
+            }
+            Self::GetPage { .. } => 100 * MAX_PAGE_CHUNK_COUNT,
+            Self::Page { page, .. } => 500 * page.chunks.len(),
             _ => 0,
         };
         (BASE_COST + cost) as Cost

@@ -3,6 +3,7 @@
 use mojave_types::storage::{Job, LogPosition, Partition};
 use mojave_types::{Attestation, Height, Micros, TimerTable, ValidatorId};
 
+use crate::certified::CertifiedRoots;
 use crate::checkpoint::Snapshot;
 use crate::ingestion::IngestionResult;
 use crate::message::{ChunkInfo, Message, Subject};
@@ -40,8 +41,9 @@ pub struct Completion(pub(crate) JobResult);
 
 pub(crate) enum JobResult {
     Flushed(Snapshot),
-    Installed { snapshot: Snapshot, move_partitions: Vec<Partition> },
+    Installed { snapshot: Snapshot, roots: CertifiedRoots, move_partitions: Vec<Partition> },
     Scanned(ScanStep),
+    Hashed { height: Height, chunks: Option<Vec<ChunkInfo>> },
     ChunkRead(Option<SnapshotRead>),
     Ingested(IngestionResult),
     Deleted,

@@ -34,7 +34,11 @@ pub struct SectionSet(Vec<Range<u64>>);
 
 impl SectionSet {
     pub fn from_partitions(partitions: &[Partition]) -> Self {
-        Self::find_covered(partitions.iter().copied().map(get_partition_sections), 1)
+        let ranges = partitions.iter().copied().map(get_partition_sections);
+        match partitions.is_sorted_by(|left, right| left < right) {
+            true => Self::merge_ascending(ranges),
+            false => Self::find_covered(ranges, 1),
+        }
     }
 
     /// Returns the union of `ranges`, which ascend and do not overlap. Unlike [`Self::find_covered`], it takes linear time.

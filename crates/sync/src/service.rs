@@ -2,11 +2,16 @@
 
 use std::sync::Arc;
 
+use mojave_crypto::Digest;
 use mojave_types::archive::SnapshotChunk;
-use mojave_types::{Certificate, Height, Micros, MoveTask, ValidatorId};
+use mojave_types::checkpoint::{
+    CertifiedCheckpoint, CheckpointStatus, ManifestPage, RootProof, find_certified_root,
+};
+use mojave_types::storage::Job;
+use mojave_types::{Certificate, Height, Micros, MoveTask, ShardEvent, ValidatorId};
 
-use crate::catalog::Catalog;
-use crate::checkpoint::Snapshot;
+use crate::catalog::{Catalog, RootedRows};
+use crate::checkpoint::{ServedRows, Snapshot};
 use crate::config::Config;
 use crate::download::{DiskBudget, Downloader};
 use crate::flusher::{FlushRequest, Flusher};
@@ -109,17 +114,9 @@ impl SyncService {
     /// Returns the size of the buckets that are moving in, as far as their manifests have arrived.
     pub fn estimate_incoming_bytes(&self) -> u64 {
         let find_size_bytes = |id| {
-            self.downloader.get_size_bytes(Subject::Move(id)).or_else(|| {
-                Some(
-                    self.catalog
-                        .copies
-                        .get(&id)?
-                        .manifest
-                        .iter()
-                        .map(|chunk| u64::from(chunk.size_bytes))
-                        .sum(),
-                )
-            })
+            self.downloader
+                .get_size_bytes(Subject::Move(id))
+                .or_else(|| Some(self.catalog.copies.get(&id)?.manifest.count_bytes()))
         };
         self.stager.list_ids().filter_map(find_size_bytes).sum()
     }
@@ -135,8 +132,75 @@ impl SyncService {
 
     /// Stores the changes atomically with their certificate, and keeps a snapshot.
     pub fn flush(&mut self, request: FlushRequest, now: Micros) {
-        self.flusher.submit_flush(request, self.catalog.allocate_checkpoint_id(), now, &mut self.outbox);
+        let (proofs_row, id) = (self.catalog.roots.encode_row(), self.catalog.allocate_checkpoint_id());
+        self.flusher.submit_flush(request, proofs_row, id, now, &mut self.outbox);
         self.outbox.schedule_poll(now);
+    }
+
+    /// Must be called for each certified block, before its flush.
+    pub fn observe_certified_block(&mut self, certificate: &Certificate, events: &[ShardEvent], now: Micros) {
+        if find_certified_root(events).is_some() {
+            self.catalog
+                .roots
+                .insert_proof(RootProof { certificate: certificate.clone(), events: events.to_vec() });
+            self.outbox.schedule_poll(now);
+        }
+    }
+
+    /// Must precede each call of [`Self::set_move_tasks`].
+    pub fn set_checkpoint_status(&mut self, status: CheckpointStatus, now: Micros) {
+        if status != self.catalog.roots.status {
+            self.catalog.roots.status = status;
+            self.outbox.schedule_poll(now);
+        }
+    }
+
+    /// Returns the newest certified checkpoint that this validator holds.
+    pub fn get_checkpoint(&self) -> Option<CertifiedCheckpoint> {
+        self.catalog.describe_checkpoint(self.catalog.find_checkpoint_height()?)
+    }
+
+    /// Returns the ledger time of the checkpoint from which the log is kept, or `None` before the shard's first one.
+    pub fn find_replay_time_ms(&self) -> Option<u64> {
+        let snapshot = self.catalog.snapshots.get(&self.catalog.find_replay_height()?);
+        Some(snapshot.map_or(0, |snapshot| snapshot.record.certificate.header.ledger_time_ms))
+    }
+
+    /// Returns a page of the checkpoint or the staged bucket with `manifest_root`, and leases that for an archiver. The
+    /// result is also `None` while the manifest is being computed, which the first call starts.
+    pub fn get_manifest_page(
+        &mut self,
+        manifest_root: Digest,
+        page_index: usize,
+        now: Micros,
+    ) -> Option<ManifestPage> {
+        let rows = self.lease_rooted_rows(manifest_root, now)?;
+        self.server.request_manifest(rows, &self.catalog)?.get_page(page_index)
+    }
+
+    /// Like [`Self::get_manifest_page`], for a chunk. The caller must queue the job on [`crate::JobQueue::Bulk`] at once, and
+    /// limit how many wait there.
+    pub fn start_chunk_read(
+        &mut self,
+        manifest_root: Digest,
+        index: usize,
+        now: Micros,
+    ) -> Option<Job<Option<Vec<u8>>>> {
+        let rows = self.lease_rooted_rows(manifest_root, now)?;
+        let served = match rows {
+            RootedRows::Checkpoint(height) => self.catalog.snapshots.get(&height)?.select_rows(),
+            RootedRows::StagedBucket(id) => {
+                ServedRows::for_staged_bucket(self.catalog.copies.get(&id)?.checkpoint.clone(), id)
+            }
+        };
+        served.prepare_chunk_read(self.server.request_manifest(rows, &self.catalog)?, index)
+    }
+
+    fn lease_rooted_rows(&mut self, manifest_root: Digest, now: Micros) -> Option<RootedRows> {
+        let rows = self.catalog.find_rooted_rows(manifest_root)?;
+        self.server.archiver_reads.renew_lease(rows, now);
+        self.outbox.schedule_poll(now);
+        Some(rows)
     }
 
     /// Must be called at the start, after each executed commit and after [`Output::StateReplaced`].
@@ -200,6 +264,12 @@ impl SyncService {
             Message::Probe { sent_at } => return self.outbox.send(from, Message::ProbeReply { sent_at }),
             Message::ProbeReply { sent_at } => return self.pacer.handle_probe_reply(from, sent_at, now),
             Message::Offer { search_id, offer } => self.state_sync.handle_offer(from, search_id, offer),
+            Message::CheckpointOffer { search_id, checkpoint } => {
+                self.state_sync.handle_checkpoint_offer(from, search_id, checkpoint)
+            }
+            Message::Page { subject, page } => {
+                self.downloader.handle_certified_page(from, subject, page, now)
+            }
             Message::Manifest { subject, first_index, chunks } => {
                 self.downloader.handle_page(from, subject, first_index, chunks, now)
             }
@@ -220,7 +290,7 @@ impl SyncService {
                 self.flusher.start_delayed_flush(&mut self.outbox);
                 self.server.handle_request(from, message, &self.catalog, now, &mut self.outbox)
             }
-            Message::RenewLease { .. } | Message::EndLease => {
+            Message::GetPage { .. } | Message::RenewLease { .. } | Message::EndLease => {
                 self.server.handle_request(from, message, &self.catalog, now, &mut self.outbox)
             }
         }
@@ -250,11 +320,15 @@ impl SyncService {
     pub fn handle_completion(&mut self, completion: Completion, now: Micros) {
         match completion.0 {
             JobResult::Flushed(snapshot) => self.handle_flushed(snapshot, now),
-            JobResult::Installed { snapshot, move_partitions } => {
+            JobResult::Installed { snapshot, roots, move_partitions } => {
+                self.catalog.roots = roots;
                 self.catalog.staged_partitions = move_partitions.into_iter().collect();
                 self.handle_installed(snapshot, now)
             }
             JobResult::Scanned(step) => self.server.handle_scan_step(step, now, &mut self.outbox),
+            JobResult::Hashed { height, chunks } => {
+                self.server.hasher.handle_job_result(&self.catalog, height, chunks)
+            }
             JobResult::ChunkRead(read) => self.server.handle_chunk_read(read, now),
             JobResult::Ingested(result) => self.handle_ingested(result, now),
             JobResult::Deleted => return,
@@ -271,7 +345,10 @@ impl SyncService {
         outbox.timers.clear();
         self.flusher.poll(now, outbox);
         self.state_sync.poll(catalog, downloader, now, outbox);
-        self.stager.attest_stages(outbox);
+        self.stager.attest_stages(catalog, outbox);
+        for (id, root) in &catalog.roots.status.staged_roots {
+            root.iter().for_each(|root| downloader.set_root(Subject::Move(*id), *root));
+        }
         self.server.poll(catalog, self.flusher.get_queued_height(), pacer, now, outbox);
         match downloader.take_works(now, outbox) {
             Some(works) if self.state_sync.blocks_execution() => self.state_sync.ingest_chunks(works, outbox),
@@ -279,6 +356,7 @@ impl SyncService {
             None => {}
         }
         downloader.poll(pacer, now, outbox);
+        self.server.poll_hasher(catalog, downloader.is_ingesting(), now, outbox);
         pacer.poll(now, outbox);
         let is_release_due = self.startup_release_at.take_if(|time| outbox.poll_timer(*time, now)).is_some();
         if is_release_due || (self.has_leased_copies && !self.may_keep_leased_copies()) {
@@ -320,7 +398,8 @@ impl SyncService {
     /// Uses the tasks as last observed, because `stager` lists none between an installation and the next tasks.
     fn release_checkpoints(&mut self, now: Micros) {
         self.has_leased_copies = self.may_keep_leased_copies();
-        self.catalog.release_copies(self.has_leased_copies, &self.config.tuning, now);
+        let archiver_leases = Vec::from_iter(self.server.archiver_reads.list_leases(now));
+        self.catalog.release_copies(self.has_leased_copies, &archiver_leases, &self.config.tuning, now);
         self.server.release_unused(&mut self.catalog, now, &mut self.outbox);
     }
 

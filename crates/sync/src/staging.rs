@@ -86,7 +86,10 @@ impl Stager {
                 let download = Download {
                     subject,
                     selection: Selection::for_bucket(partition, Default::default()),
-                    manifest: catalog.copies.get(&id).map_or(Vec::new(), |copy| copy.manifest.clone()),
+                    manifest: catalog
+                        .copies
+                        .get(&id)
+                        .map_or(Vec::new(), |copy| copy.manifest.get_chunks().to_vec()),
                     may_hold_rows: !catalog.staged_partitions.insert(partition),
                     // The other sources may not have flushed yet.
                     first_sources: sources.filter(|peer| exporters.contains(peer.index)).collect(),
@@ -133,11 +136,18 @@ impl Stager {
         self.stages.entry(id).and_modify(|stage| stage.is_complete = true);
     }
 
-    pub fn attest_stages(&mut self, outbox: &mut Outbox) {
+    pub fn attest_stages(&mut self, catalog: &Catalog, outbox: &mut Outbox) {
         for (id, stage) in &mut self.stages {
             if stage.is_complete && stage.needs_attestation && !stage.has_attested {
                 stage.has_attested = true;
-                outbox.push(Output::Attest(Attestation::Staged { id: *id }));
+                let copy =
+                    catalog.copies.get(id).filter(|_| catalog.roots.status.staged_roots.contains_key(id));
+                outbox.push(Output::Attest(match copy {
+                    Some(copy) => {
+                        Attestation::StagedWithRoot { id: *id, manifest_root: copy.manifest.get_root() }
+                    }
+                    None => Attestation::Staged { id: *id },
+                }));
             }
         }
     }

@@ -2,11 +2,14 @@
 
 use std::sync::Arc;
 
+use mojave_types::checkpoint::CertifiedCheckpoint;
 use mojave_types::{Height, Micros, ValidatorId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use crate::catalog::Catalog;
+use crate::certified::{CertifiedRoots, encode_proofs};
+use crate::checkpoint_offers::{CheckpointOffer, StallCounts};
 use crate::chunk::Selection;
 use crate::config::{Config, compute_deadline};
 use crate::discovery::Discovery;
@@ -16,8 +19,9 @@ use crate::ingestion::{Work, ingest_snapshot_chunks};
 use crate::message::{Message, Offer, SnapshotId, Subject};
 use crate::metadata::FlushRecord;
 use crate::output::{JobQueue, JobResult, Outbox, Output};
+use crate::sections::SectionSet;
 use crate::store::StateStore;
-use crate::writes;
+use crate::writes::{self, LocalRow, ROOT_PROOFS_KEY};
 
 const RENEWALS_PER_LEASE_TIMEOUT: u64 = 5;
 const MIN_RENEWAL_INTERVAL: Micros = 100_000;
@@ -25,6 +29,8 @@ const MIN_RENEWAL_INTERVAL: Micros = 100_000;
 /// The chosen snapshot. Consensus has left the executor's position for it.
 struct Target {
     offer: Offer,
+    /// `None` for a snapshot that f+1 peers have vouched for.
+    certified: Option<CheckpointOffer>,
     base: Height,
     is_installing: bool,
 }
@@ -39,6 +45,7 @@ pub struct StateSync {
     searched_at: Micros,
     /// The searches that a stalled download has started since this validator last caught up.
     stall_count: u32,
+    offer_stall_counts: StallCounts,
     target: Option<Target>,
     /// Whether peers may have a lease for this validator.
     has_leases: bool,
@@ -57,6 +64,7 @@ impl StateSync {
             discovery: None,
             searched_at: 0,
             stall_count: 0,
+            offer_stall_counts: StallCounts::new(),
             target: None,
             has_leases: false,
             next_renewal_at: None,
@@ -91,6 +99,7 @@ impl StateSync {
 
     pub fn finish_catch_up(&mut self, now: Micros, outbox: &mut Outbox) {
         self.stall_count = 0;
+        self.offer_stall_counts.clear();
         if self.next_renewal_at.take().is_some() {
             outbox.schedule_poll(now);
         }
@@ -114,6 +123,25 @@ impl StateSync {
         }
     }
 
+    pub fn handle_checkpoint_offer(
+        &mut self,
+        from: ValidatorId,
+        search_id: u64,
+        checkpoint: Box<CertifiedCheckpoint>,
+    ) {
+        if let Some(discovery) = self.discovery.as_mut().filter(|discovery| discovery.search_id == search_id)
+        {
+            discovery.add_checkpoint(from, checkpoint, &self.config.network, &mut self.rng);
+        }
+    }
+
+    fn count_stall(&mut self) {
+        self.stall_count += 1;
+        for peer in self.target.iter().flat_map(|target| &target.certified).flat_map(|offer| &offer.peers) {
+            *self.offer_stall_counts.entry(*peer).or_default() += 1;
+        }
+    }
+
     pub fn poll(&mut self, catalog: &Catalog, downloader: &mut Downloader, now: Micros, outbox: &mut Outbox) {
         self.poll_discovery(downloader, now, outbox);
         // A correct source that has lost the subject says so, so silence alone is no reason to give it up.
@@ -127,7 +155,7 @@ impl StateSync {
             if outbox
                 .poll_timer(compute_deadline(start, self.config.tuning.stall_timeout, self.stall_count), now)
             {
-                self.stall_count += 1;
+                self.count_stall();
                 self.start_search(catalog, now);
                 self.poll_discovery(downloader, now, outbox);
                 if self.target.is_some() && !self.is_installing() {
@@ -145,29 +173,39 @@ impl StateSync {
             return;
         }
         discovery.poll(&self.config, now, outbox);
-        match discovery.find_vouched_offer(&self.config.network) {
-            Some(offer) => self.start_download(offer, discovery.base, downloader, now, outbox),
+        let (network, base) = (&self.config.network, discovery.base);
+        let certified = discovery.choose_checkpoint(&self.offer_stall_counts, network).cloned();
+        let describe_checkpoint = |offer: &CheckpointOffer| {
+            let CertifiedCheckpoint { certificate, scope, position, .. } = *offer.checkpoint.clone();
+            let changed_sections = SectionSet::from_partitions(&scope.live_partitions);
+            Offer { certificate, scope, position, changed_sections }
+        };
+        match certified.as_ref().map(describe_checkpoint).or_else(|| discovery.find_vouched_offer(network)) {
+            Some(offer) => self.start_download(
+                Target { offer, certified, base, is_installing: false },
+                downloader,
+                now,
+                outbox,
+            ),
             None => self.discovery = Some(discovery),
         }
     }
 
     fn start_download(
         &mut self,
-        offer: Offer,
-        base: Height,
+        target: Target,
         downloader: &mut Downloader,
         now: Micros,
         outbox: &mut Outbox,
     ) {
-        let height = offer.scope.height;
-        tracing::info!(%height, %base, "downloading a snapshot");
+        let (offer, height) = (&target.offer, target.offer.scope.height);
+        tracing::info!(%height, base = %target.base, "downloading a snapshot");
         // The jobs of staged buckets precede the creation of the replacement on the bulk queue.
         downloader.cancel(|_| true);
+        let subject =
+            Subject::Snapshot(SnapshotId { height, sections: offer.changed_sections.compute_digest() });
         let download = Download {
-            subject: Subject::Snapshot(SnapshotId {
-                height,
-                sections: offer.changed_sections.compute_digest(),
-            }),
+            subject,
             selection: Selection::for_snapshot(
                 offer.changed_sections.clone(),
                 offer.scope.watermarks.clone(),
@@ -179,8 +217,9 @@ impl StateSync {
             is_urgent: true,
         };
         downloader.start(download, now);
+        target.certified.iter().for_each(|offer| downloader.set_root(subject, offer.root.manifest_root));
         outbox.push(Output::SnapshotChosen { height, position: offer.position.clone() });
-        self.target = Some(Target { offer, base, is_installing: false });
+        self.target = Some(target);
         (self.next_renewal_at, self.may_have_replacement) = (Some(now), true);
     }
 
@@ -226,10 +265,16 @@ impl StateSync {
             history: Default::default(),
         };
         let (store, id) = (self.store.clone(), catalog.allocate_checkpoint_id());
+        let proofs_row = encode_proofs(target.certified.as_ref().map(|offer| &offer.checkpoint.proof));
         let job = move || {
             let replacement = writes::open_replacement(&*store, base, height);
+            replacement.ingest(vec![Box::new(LocalRow(ROOT_PROOFS_KEY, proofs_row))]);
             let snapshot = writes::install_replacement(&store, replacement, &changed_sections, record, id);
-            JobResult::Installed { snapshot, move_partitions: writes::list_move_partitions(&*store) }
+            JobResult::Installed {
+                snapshot,
+                roots: CertifiedRoots::load(&*store),
+                move_partitions: writes::list_move_partitions(&*store),
+            }
         };
         flusher.submit_installation(height, Box::new(job), outbox);
     }
@@ -243,7 +288,9 @@ impl StateSync {
             && downloader.get_stall_start().is_some_and(is_overdue)
             && is_overdue(downloader.get_partial_frame_time());
         // The next search replaces the one that `poll` would start.
-        self.stall_count += u32::from(is_stalled && downloader.has_refusal());
+        if is_stalled && downloader.has_refusal() {
+            self.count_stall();
+        }
         is_stalled
     }
 

@@ -13,6 +13,7 @@ use crate::sections::{SectionSet, get_section};
 use crate::store::{CheckpointId, RowStore, StateStore, find_first_key};
 
 /// Local rows are in the last partition, which is never live.
+pub const ROOT_PROOFS_KEY: &[u8] = b"\xff\xff\xff\xff\x00certified";
 pub const FLUSH_RECORD_KEY: &[u8] = b"\xff\xff\xff\xff\x00flush";
 pub const MARKER_KEY: &[u8] = b"\xff\xff\xff\xff\x00marker";
 /// The height of the newest snapshot from which a replacement may have rows, big-endian.
@@ -31,6 +32,7 @@ impl ChangeSet for LocalRow {
 /// The rows of a flush, followed by its record, whose history they update.
 struct FlushedRows {
     rows: Box<dyn ChangeSet>,
+    proofs_row: Option<Vec<u8>>,
     record: FlushRecord,
     written_record: Arc<OnceLock<Arc<FlushRecord>>>,
 }
@@ -48,6 +50,7 @@ impl ChangeSet for FlushedRows {
         let changed = SectionSet::find_covered(sections.into_iter().map(|section| section..section + 1), 1);
         let FlushRecord { scope, history, .. } = &mut self.record;
         history.record_changes(scope.height, &scope.live_partitions, &changed);
+        self.proofs_row.iter().for_each(|row| visit(ROOT_PROOFS_KEY, Some(row)));
         visit(FLUSH_RECORD_KEY, Some(&encode_metadata(&self.record)));
         self.written_record.get_or_init(|| Arc::new(self.record.clone()));
     }
@@ -72,16 +75,22 @@ fn inherit_history(previous: Option<FlushRecord>, live_partitions: &[Partition])
     }
 }
 
-/// Writes `rows` and `record` atomically, and then the checkpoint. It fills in the history of `record`.
+/// Writes `rows`, `proofs_row` and `record` atomically, and then the checkpoint. It fills in the history of `record`.
 pub fn write_flush(
     store: &Arc<dyn StateStore>,
     rows: Box<dyn ChangeSet>,
+    proofs_row: Option<Vec<u8>>,
     mut record: FlushRecord,
     id: CheckpointId,
 ) -> Snapshot {
     record.history = inherit_history(read_flush_record(&**store), &record.scope.live_partitions);
     let written_record = Arc::new(OnceLock::new());
-    store.ingest(vec![Box::new(FlushedRows { rows, record, written_record: written_record.clone() })]);
+    store.ingest(vec![Box::new(FlushedRows {
+        rows,
+        proofs_row,
+        record,
+        written_record: written_record.clone(),
+    })]);
     finish_flush(store, written_record.get().expect("an ingestion visits its rows").clone(), None, id)
 }
 

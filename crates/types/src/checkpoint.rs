@@ -3,6 +3,7 @@
 //! A block certificate proves a [`CheckpointRoot`]. That proves the first page of a manifest, each page proves the next, and
 //! each entry of a page proves one chunk of rows.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,11 +13,34 @@ use serde::{Deserialize, Serialize};
 
 use crate::storage::{Partition, Watermarks};
 use crate::{
-    BlockHeader, Certificate, Height, Network, ProofError, ShardEvent, ShardId, hash_events, hash_value,
+    BlockHeader, Certificate, Height, MoveId, Network, ProofError, Round, ShardEvent, ShardId, hash_events,
+    hash_value,
 };
 
 /// The most chunks in one page of a manifest.
 pub const MAX_PAGE_CHUNK_COUNT: usize = 1024;
+
+/// What execution needs to know of a commit besides its items.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct CommitSummary {
+    pub digest: Digest,
+    pub round: Round,
+    /// Of all its batches, valid or not.
+    pub size_bytes: u64,
+}
+
+/// What a shard's replicated state asks of one validator's checkpoints and staged buckets.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct CheckpointStatus {
+    /// The newest certified checkpoint. At first that is genesis, unless the network began without checkpoints or was restored.
+    pub certified_height: Option<Height>,
+    /// A later checkpoint that lacks attestations.
+    pub pending_height: Option<Height>,
+    /// Whether it lacks that of this validator.
+    pub needs_attestation: bool,
+    /// The Stage tasks whose attestation must have a root, each with its certified root once there is one.
+    pub staged_roots: BTreeMap<MoveId, Option<Digest>>,
+}
 
 /// Which rows make up a snapshot.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -304,4 +304,15 @@ pub enum Attestation {
         height: Height,
         root: Digest,
     },
+    /// The validator has durably stored the checkpoint with this root.
+    Checkpoint(CheckpointRoot),
+    /// It replaces `Staged` for a move that begins under a protocol with checkpoints.
+    StagedWithRoot {
+        id: MoveId,
+        manifest_root: Digest,
+    },
+    /// A peer of the validator cannot execute beyond `above`, and seeks a later checkpoint.
+    CheckpointNeeded {
+        above: Height,
+    },
 }

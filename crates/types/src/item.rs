@@ -35,6 +35,11 @@ impl Item {
         match self {
             Self::Witness(_) | Self::Attestation(Attestation::Sealed { .. }) => ProtocolVersion::V2,
             Self::Demand(_) => ProtocolVersion::V5,
+            Self::Attestation(
+                Attestation::Checkpoint(_)
+                | Attestation::StagedWithRoot { .. }
+                | Attestation::CheckpointNeeded { .. },
+            ) => ProtocolVersion::V5,
             Self::Request(signed) => signed.request.operation.get_min_version(),
             Self::Prove { .. }
             | Self::Bundle(_)

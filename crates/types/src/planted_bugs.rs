@@ -8,6 +8,8 @@ pub enum PlantedBug {
     RecordsLeftBehind,
     /// A paced queue prunes idle classes after it has created an outermost class, instead of before.
     NewClassPruned,
+    /// The log is pruned behind the last two snapshots, whether or not one is a certified checkpoint.
+    LogPrunedBehindSnapshot,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -177,6 +177,8 @@ pub struct ProtocolConfig {
     pub merges_seat_ranges: bool,
     /// Whether a recall is refused while another of its seat is in transit, and rejected at once if the ticket is void.
     pub serializes_recalls: bool,
+    /// Whether some snapshots and all staged buckets get certified roots, and a header covers the digest of its commit.
+    pub has_checkpoints: bool,
 }
 
 /// Indexed by version, from 1. The entry of a released version never changes.
@@ -233,6 +235,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     replaces_version_signals: false,
     merges_seat_ranges: false,
     serializes_recalls: false,
+    has_checkpoints: false,
 };
 
 const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
@@ -286,6 +289,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     replaces_version_signals: false,
     merges_seat_ranges: false,
     serializes_recalls: false,
+    has_checkpoints: false,
 };
 
 const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
@@ -337,6 +341,7 @@ const PROTOCOL_5: ProtocolConfig = ProtocolConfig {
     version: ProtocolVersion::V5,
     merges_seat_ranges: true,
     serializes_recalls: true,
+    has_checkpoints: true,
     reports_demand: true,
     ..PROTOCOL_4
 };

@@ -107,8 +107,14 @@ impl LocalBlocks {
     }
 
     /// Returns the job that must precede the flush at `ledger_time_ms`. It makes all blocks durable, and deletes those
-    /// that the archive has kept. Only without an archive do blocks expire after `retention_ms`.
-    pub fn prepare_flush(&mut self, ledger_time_ms: u64, retention_ms: u64) -> Job<()> {
+    /// that the archive has kept. Only without an archive do blocks expire after `retention_ms`. Those from
+    /// `replay_time_ms` on stay, since a peer that starts from the checkpoint needs their certificates.
+    pub fn prepare_flush(
+        &mut self,
+        ledger_time_ms: u64,
+        retention_ms: u64,
+        replay_time_ms: Option<u64>,
+    ) -> Job<()> {
         let mut oldest_time_ms = ledger_time_ms.saturating_sub(retention_ms);
         if self.has_archive {
             let needed_from_ms = std::mem::replace(&mut self.flush_times_ms[0], ledger_time_ms)
@@ -117,6 +123,6 @@ impl LocalBlocks {
             oldest_time_ms =
                 needed_from_ms.min(self.retained_from_ms.unwrap_or_else(|| self.find_archived_time_ms()));
         }
-        self.disk.prepare_sync(oldest_time_ms)
+        self.disk.prepare_sync(oldest_time_ms.min(replay_time_ms.unwrap_or(u64::MAX)))
     }
 }

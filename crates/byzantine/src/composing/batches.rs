@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use mojave_consensus::{Batch, MAX_BATCH_BYTES};
 use mojave_crypto::Digest;
+use mojave_types::checkpoint::CheckpointRoot;
 use mojave_types::{
     AccountId, Attestation, Item, MoveId, Operation, ProtocolVersion, Request, RequestId, RequestKey,
     SignedRequest, encode_into,
@@ -83,10 +84,19 @@ impl BatchComposer {
             Content::Attestations => {
                 let (rng, id) = (&mut context.rng, MoveId(index as u32 - 1));
                 let height = observations.signed_height.saturating_sub(rng.random_range(0..16));
-                match rng.random_range(0..4) {
+                match rng.random_range(0..6) {
                     0 => Item::Attestation(Attestation::Staged { id }),
                     1 => Item::Attestation(Attestation::ExportLost { id }),
                     2 => Item::Attestation(Attestation::Sealed { height, root: Digest::default() }),
+                    3 => Item::Attestation(Attestation::StagedWithRoot {
+                        id,
+                        manifest_root: Digest::default(),
+                    }),
+                    4 => Item::Attestation(Attestation::Checkpoint(CheckpointRoot {
+                        height,
+                        scope_digest: Digest::default(),
+                        manifest_root: Digest::default(),
+                    })),
                     _ => Item::SupportedVersion(ProtocolVersion(rng.random_range(0..4))),
                 }
             }

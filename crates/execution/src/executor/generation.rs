@@ -40,6 +40,7 @@ impl Executor {
             store_cancellation(&mut self.state, &mut self.block, event);
         }
         self.snapshots.require_snapshot();
+        self.checkpoints.restart();
     }
 
     /// Runs before the items of a commit. As after a move, receipts that arrive meanwhile do not wait for these.

@@ -145,6 +145,9 @@ impl Executor {
                     .scales_staging_grace
                     .then_some(self.timer.get_time_ms(self.block.header.ledger_time_ms));
                 destination.start_staging(state, id, route, manifest, exporters, started_at_ms);
+                if self.protocol.has_checkpoints {
+                    self.checkpoints.start_staging(id, manifest.size_bytes);
+                }
             }
             Message::Ready { id } => source.start_catch_up(id),
             Message::TimeProbe { id, destination_time_ms } => {

@@ -1,5 +1,6 @@
 //! The executor: turns each commit into blocks.
 
+mod checkpoints;
 mod generation;
 mod interface;
 mod messages;
@@ -10,15 +11,17 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use mojave_control::ControlState;
+use mojave_crypto::Digest;
 use mojave_ledger::Environment;
 use mojave_state::keys::RowKey;
 use mojave_state::{BucketTable, CacheConfig, PREFETCH_BATCH_SIZE, Seals, State, prefetch_value};
 use mojave_types::storage::SharedReader;
 use mojave_types::{
-    AccountId, Attestation, CONTROL_SHARD, Certificate, Item, Network, Ownership, ProtocolConfig,
+    AccountId, Attestation, CONTROL_SHARD, Certificate, Item, MoveId, Network, Ownership, ProtocolConfig,
     ProtocolVersion, Refusal, RequestKey, ShardId, SignedRequest, SystemConfig, ValidatorIndex, VerifiedItem,
 };
 
+use self::checkpoints::Checkpoints;
 use crate::block::{BlockInput, ExecutedBlock, Execution, ExecutionError, RefusedItem};
 use crate::block_builder::BlockBuilder;
 use crate::cancellations::CancellationQueue;
@@ -76,6 +79,7 @@ pub struct Executor {
     /// times that buckets have inherited, also while their previous owner is down.
     lead_certificate: Option<Arc<Certificate>>,
     snapshots: SnapshotSchedule,
+    checkpoints: Checkpoints,
     history: VersionHistory,
     preloads: PreloadQueue,
 
@@ -110,6 +114,7 @@ impl Executor {
             lead_certificate: load_optional_row(&*store, RowKey::for_lead_certificate()),
             ledger_leads: load_optional_row(&*store, RowKey::for_ledger_leads()),
             restored_receipts: load_optional_row(&*store, RowKey::for_restored_receipt_range()),
+            checkpoints: load_optional_row(&*store, RowKey::for_checkpoints()),
             system_config: system.config,
             protocol: ProtocolVersion::LATEST.get_config(),
             supported_version: ProtocolVersion::LATEST,
@@ -175,8 +180,10 @@ impl Executor {
         self.advance_ledger_time(input.timestamp_ms);
         self.block.header.eligible = input.eligible;
         self.position = Some(input.position.to_vec());
-        self.block.position_digest =
-            self.protocol.has_tentative_blocks.then(|| mojave_crypto::hash_bulk(input.position));
+        self.block.position_digest = match self.protocol.has_checkpoints {
+            true => Some(input.summary.digest),
+            false => self.protocol.has_tentative_blocks.then(|| mojave_crypto::hash_bulk(input.position)),
+        };
         self.block.entries.reserve(MAX_RESERVED_ENTRIES.min(2 * input.items.len()));
 
         self.channels.start_commit();
@@ -199,6 +206,9 @@ impl Executor {
         self.send_reports();
         self.deliver_local_messages()?;
         self.switch_epoch()?;
+        if self.protocol.has_checkpoints {
+            self.count_inputs(input.summary, input.items.len());
+        }
         self.finish_block();
         self.proven_records.clear();
         Ok(())
@@ -305,23 +315,24 @@ impl Executor {
     }
 
     fn execute_attestation(&mut self, author: ValidatorIndex, attestation: Attestation) {
-        let timer_ms = self.get_timer_ms();
         let Self { network, state, channels, .. } = self;
         match attestation {
             Attestation::Exported { id, manifest } => {
                 let size = network.committee_size;
                 self.source.count_export(state, channels, self.protocol, size, author, (id, manifest));
             }
-            Attestation::Staged { id } => {
-                self.destination.count_staged_copy(
-                    network,
-                    self.protocol,
-                    self.block.header.eligible,
-                    timer_ms,
-                    author,
-                    id,
-                );
+            Attestation::Staged { id } => self.count_staged_copy(author, id, None),
+            Attestation::StagedWithRoot { id, manifest_root } => {
+                self.count_staged_copy(author, id, Some(manifest_root))
             }
+            Attestation::Checkpoint(root) => {
+                self.block.events.extend(self.checkpoints.count_attestation(
+                    author,
+                    root,
+                    network.committee_size,
+                ));
+            }
+            Attestation::CheckpointNeeded { above } => self.request_checkpoint(above),
             Attestation::Sealed { height, root } => {
                 if state.seals.count_attestation(author, height, root) >= network.committee_size.quorum() {
                     let State { seals, buckets, rows, journal, .. } = state;
@@ -333,6 +344,13 @@ impl Executor {
             Attestation::ExportLost { id } => {
                 self.source.count_lost_export(state, channels, network.committee_size, author, id);
             }
+        }
+    }
+
+    fn count_staged_copy(&mut self, author: ValidatorIndex, id: MoveId, root: Option<Digest>) {
+        if self.checkpoints.count_staged_root(author, (id, root), self.network.committee_size) {
+            let (eligible, timer_ms) = (self.block.header.eligible, self.get_timer_ms());
+            self.destination.count_staged_copy(&self.network, self.protocol, eligible, timer_ms, author, id);
         }
     }
 

@@ -16,6 +16,7 @@ impl Executor {
     pub(super) fn take_snapshot_if_due(&mut self) -> Option<StateChanges> {
         let (exported, timer_ms) = (self.source.start_exports(self.get_height()), self.get_timer_ms());
         let is_due = !exported.is_empty()
+            || self.needs_first_checkpoint()
             || self.snapshots.finish_commit(&self.network, self.shard, timer_ms, &self.state);
         is_due.then(|| self.take_snapshot(&exported))
     }
@@ -27,6 +28,7 @@ impl Executor {
 
     /// `exported` has the buckets whose moves copy this snapshot.
     fn take_snapshot(&mut self, exported: &[BucketId]) -> StateChanges {
+        self.start_checkpoint_if_due();
         let (header, timer_ms) = (self.block.get_finished_header(), self.get_timer_ms());
         if self.protocol.leaves_residues {
             let (parameters, ages) = (&self.network.genesis.parameters, &self.snapshots.id_ages);
@@ -54,6 +56,7 @@ impl Executor {
         write_optional_row(&mut self.state, RowKey::for_ledger_leads(), &self.ledger_leads);
         write_optional_row(&mut self.state, RowKey::for_restored_receipt_range(), &self.restored_receipts);
         write_optional_row(&mut self.state, RowKey::for_lead_certificate(), &self.lead_certificate);
+        write_optional_row(&mut self.state, RowKey::for_checkpoints(), &self.checkpoints);
         self.block.expiry_ticks.write_row(&mut self.state);
         self.timer.write_row(&mut self.state);
         let State { buckets, journal, seals, .. } = &mut self.state;

@@ -228,7 +228,8 @@ fn ready_waits_for_a_quorum_and_then_for_the_grace_period() {
     let mut test = TestNetwork::new(3);
     let id = test.start_move(BUCKET, 2);
     assert!(test.relay(0, 1) && test.attest(1) && test.relay(1, 2));
-    let attest = |validator| (ValidatorIndex(validator), Item::Attestation(Attestation::Staged { id }));
+    let attestation = test.create_staged_attestation(2, id);
+    let attest = |validator| (ValidatorIndex(validator), Item::Attestation(attestation));
     test.commit_from(2, [0, 1, 1, 0].map(attest).to_vec());
     assert_eq!(test.get_executor(2).get_tick_deadline_ms(), None);
 
@@ -253,7 +254,8 @@ fn grace_period_grows_with_the_time_of_the_copy() {
         let mut test = TestNetwork::with_protocol(3, version);
         let id = test.start_move(BUCKET, 2);
         assert!(test.relay(0, 1) && test.attest(1) && test.relay(1, 2));
-        let attest = |validator| (ValidatorIndex(validator), Item::Attestation(Attestation::Staged { id }));
+        let attestation = test.create_staged_attestation(2, id);
+        let attest = |validator| (ValidatorIndex(validator), Item::Attestation(attestation));
         test.now_ms += 9995;
         test.commit_from(2, [0, 1, 2].map(attest).to_vec());
         let deadline_ms = test.now_ms + expected_ms;
@@ -270,7 +272,8 @@ fn outage_during_a_small_copy_lengthens_the_grace_period_by_at_most_five_seconds
         let mut test = TestNetwork::with_protocol(3, version);
         let id = test.start_move(BUCKET, 2);
         assert!(test.relay(0, 1) && test.attest(1) && test.relay(1, 2));
-        let attest = |validator| (ValidatorIndex(validator), Item::Attestation(Attestation::Staged { id }));
+        let attestation = test.create_staged_attestation(2, id);
+        let attest = |validator| (ValidatorIndex(validator), Item::Attestation(attestation));
         test.now_ms += 3_600_000;
         test.commit_from(2, [0, 1, 2].map(attest).to_vec());
         let deadline_ms = test.get_executor(2).get_tick_deadline_ms().unwrap();
@@ -280,7 +283,8 @@ fn outage_during_a_small_copy_lengthens_the_grace_period_by_at_most_five_seconds
 
 /// Returns the grace period of shard 2, rounded up to seconds, if three of its validators stage move `id` after `copy_ms`.
 fn measure_grace_period_s(test: &mut TestNetwork, id: MoveId, copy_ms: u64) -> u64 {
-    let attest = |validator| (ValidatorIndex(validator), Item::Attestation(Attestation::Staged { id }));
+    let attestation = test.create_staged_attestation(2, id);
+    let attest = |validator| (ValidatorIndex(validator), Item::Attestation(attestation));
     test.now_ms += copy_ms;
     test.commit_from(2, [0, 1, 2].map(attest).to_vec());
     let staged_at_ms = test.now_ms;
@@ -459,7 +463,8 @@ fn grace_period_ends_while_ledger_time_stands_still() {
         test.commit(2, vec![Item::Tick]);
         test.clock_lags_ms[2] = 540_000;
         assert!(test.relay(0, 1) && test.attest(1) && test.relay(1, 2));
-        let attest = |validator| (ValidatorIndex(validator), Item::Attestation(Attestation::Staged { id }));
+        let attestation = test.create_staged_attestation(2, id);
+        let attest = |validator| (ValidatorIndex(validator), Item::Attestation(attestation));
         test.commit_from(2, [0, 1, 2].map(attest).to_vec());
         let mut is_required_after = |duration_ms| {
             test.now_ms += duration_ms;

@@ -1,5 +1,6 @@
 //! One checker per invariant. Each observes a run and returns a violation as an error.
 
+pub mod durable_replay;
 pub mod fairness;
 pub mod fetches;
 pub mod latency;

@@ -21,6 +21,10 @@ impl SignatureMonitor {
         self.rolled_back.insert(validator);
     }
 
+    pub fn find_decided_hash(&self, shard: ShardId, height: Height) -> Option<Digest> {
+        self.headers.get(&(shard, height)).copied()
+    }
+
     fn observe_vote(&mut self, voter: ValidatorId, vote: VertexRef) -> Result<(), String> {
         let first_digest = *self.votes.entry((voter, vote.id)).or_insert(vote.digest);
         if first_digest == vote.digest || self.rolled_back.contains(&voter) {

@@ -88,6 +88,7 @@ fn block_of_the_largest_commit_fits_in_an_archive_record() -> TestResult {
         timestamp_ms: script.get_time() / 1000,
         eligible: network.committee_size.members(),
         position: &[],
+        summary: Default::default(),
         items: &items,
     });
     let block_bytes = execution.blocks[0].entries.as_bytes().len();

@@ -81,3 +81,9 @@ fn pruning_a_new_class_stops_disk_reads() {
     let is_match = |scenario: &Scenario| scenario.disturbance == Disturbance::ReadBursts;
     expect_violation_in_matching_seeds(Types(NewClassPruned), is_match, "disk reads:");
 }
+
+#[test]
+fn log_pruned_behind_an_uncertified_snapshot_reproduces_no_signed_block() {
+    let is_match = |scenario: &Scenario| scenario.has_small_limits && scenario.committee_size == 4;
+    expect_violation_in_matching_seeds(Types(LogPrunedBehindSnapshot), is_match, "durable replay:");
+}

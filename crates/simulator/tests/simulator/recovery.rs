@@ -152,9 +152,31 @@ fn has_batch(message: &Message) -> bool {
     matches!(message, Message::Batch(_) | Message::FetchedBatch { .. })
 }
 
+/// The validator needs the batches after the checkpoint, which every peer that holds it has kept.
+#[test]
+fn validator_that_never_gets_one_batch_has_its_peers_take_a_checkpoint() -> TestResult {
+    let mut scenario = Scenario::create_quiet(1, 4);
+    scenario.parameters.snapshot_interval_entries = 1;
+    let mut script = Script::start(scenario)?;
+    let (laggard, mut first_digest) = (get_validator_id(0, 3), None);
+    script.set_filter(move |_, to, message| match message {
+        PeerMessage::Consensus(Message::Batch(batch) | Message::FetchedBatch { batch, .. }) => {
+            *first_digest.get_or_insert(batch.digest()) != batch.digest() || to != laggard
+        }
+        _ => true,
+    });
+    let request = script.sign_transfer(0, 1, 1);
+    script.send_raw(0, get_validator_id(0, 0), &ClientMessage::Submit(request));
+    script.run_until("a state sync", |world| world.get_count(Counter::StateSyncs) > 0)?;
+    assert!(script.get_round(ShardId(0)) < Round(GC_DEPTH), "the peers may have deleted the batch");
+    script.wait_until_caught_up(3, 0)?;
+    script.finish()
+}
+
+/// The network stays at protocol 1, whose snapshots need no later batch.
 #[test]
 fn validator_that_gets_no_batch_and_no_report_of_its_deletion_syncs_its_state() -> TestResult {
-    let mut scenario = Scenario::create_quiet(1, 4);
+    let mut scenario = Scenario { has_upgrade: true, ..Scenario::create_quiet(1, 4) };
     scenario.parameters.snapshot_interval_entries = 1;
     let mut script = Script::start(scenario)?;
     let laggard = get_validator_id(0, 3);

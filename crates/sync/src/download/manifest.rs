@@ -1,9 +1,11 @@
-//! Assembles a manifest while its sources are still scanning. An entry is true once f+1 validators of one committee
-//! have sent it.
+//! Assembles a manifest. With a certified root, any one member can send its pages. Otherwise an entry is true once f+1
+//! validators of one committee have sent it, which they do while they are still scanning.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use mojave_types::{Micros, RetryTimer, ValidatorId};
+use mojave_crypto::Digest;
+use mojave_types::checkpoint::{ManifestPage, ManifestVerifier};
+use mojave_types::{Micros, RetryTimer, ShardId, ValidatorId};
 
 use crate::chunk::is_manifest_complete;
 use crate::config::create_request_backoff;
@@ -22,7 +24,15 @@ struct Listing {
     has_scan: bool,
 }
 
+struct CertifiedRoot {
+    /// The shard that has certified it, whose validators are asked for pages instead of entries.
+    shard: ShardId,
+    digest: Digest,
+    verifier: ManifestVerifier,
+}
+
 pub struct ManifestAssembler {
+    root: Option<CertifiedRoot>,
     /// The confirmed entries.
     pub chunks: Vec<ChunkInfo>,
     listings: BTreeMap<ValidatorId, Listing>,
@@ -30,7 +40,27 @@ pub struct ManifestAssembler {
 
 impl ManifestAssembler {
     pub fn new(chunks: Vec<ChunkInfo>) -> Self {
-        Self { chunks, listings: BTreeMap::new() }
+        Self { root: None, chunks, listings: BTreeMap::new() }
+    }
+
+    pub fn set_root(&mut self, shard: ShardId, digest: Digest) {
+        if self.root.is_none() {
+            self.root = Some(CertifiedRoot { shard, digest, verifier: ManifestVerifier::new(digest) });
+            self.listings.retain(|source, _| source.shard != shard);
+        }
+    }
+
+    /// Adds `page` if it is the next one under the root, and returns whether it is.
+    pub fn add_certified_page(&mut self, page: ManifestPage) -> bool {
+        let Some(root) = &mut self.root else { return false };
+        let first_index = root.verifier.get_next_page_index().unwrap_or(0) * MAX_PAGE_CHUNK_COUNT;
+        if !root.verifier.push_page(&page) {
+            return false;
+        }
+        let known_count = self.chunks.len() - first_index;
+        self.chunks.extend(page.chunks.into_iter().skip(known_count));
+        self.listings.clear();
+        true
     }
 
     pub fn is_complete(&self) -> bool {
@@ -67,6 +97,11 @@ impl ManifestAssembler {
             return;
         }
         if outbox.timers.poll_retry(&mut listing.request_timer, create_request_backoff(timeout), now) {
+            if let Some(root) = self.root.as_ref().filter(|root| root.shard == source.shard) {
+                let page_index = root.verifier.get_next_page_index().unwrap_or(0) as u32;
+                return outbox
+                    .send(source, Message::GetPage { subject, manifest_root: root.digest, page_index });
+            }
             listing.requested_index = self.chunks.len() + listing.unconfirmed.len();
             let sections = (!listing.has_scan && subject.get_move_id().is_none()).then(|| sections.clone());
             let first_index = listing.requested_index as u32;

@@ -12,12 +12,14 @@ mod transfer;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use mojave_crypto::Digest;
+use mojave_types::checkpoint::ManifestPage;
 use mojave_types::{Micros, ValidatorId};
 
 pub use self::relays::{MAX_RELAYED_CHUNK_COUNT, Relays};
 use self::requests::RequestTable;
-pub use self::transfer::Download;
 use self::transfer::{ChunkVerdict, Transfer};
+pub use self::transfer::{Download, MAX_SMALL_BUCKET_BYTES};
 use crate::config::{Config, compute_deadline};
 use crate::ingestion::{Work, WorkResult};
 use crate::message::{ChunkInfo, Subject};
@@ -109,6 +111,25 @@ impl Downloader {
         is_urgent: bool,
     ) {
         self.transfers.entry(subject).and_modify(|transfer| transfer.add_backup_sources(ids, is_urgent));
+    }
+
+    /// Reports that this shard has certified the root of the manifest of `subject`.
+    pub fn set_root(&mut self, subject: Subject, root: Digest) {
+        self.transfers
+            .entry(subject)
+            .and_modify(|transfer| transfer.manifest.set_root(self.config.id.shard, root));
+    }
+
+    pub fn handle_certified_page(
+        &mut self,
+        from: ValidatorId,
+        subject: Subject,
+        page: ManifestPage,
+        now: Micros,
+    ) {
+        if let Some(transfer) = self.transfers.get_mut(&subject) {
+            transfer.add_certified_page(from, page, now);
+        }
     }
 
     pub fn cancel(&mut self, is_cancelled: impl Fn(Subject) -> bool) {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use mojave_crypto::hash_bulk;
+use mojave_types::checkpoint::ManifestPage;
 use mojave_types::{Micros, ValidatorId};
 
 use super::chunks::ChunkTable;
@@ -17,7 +17,7 @@ use crate::output::Outbox;
 use crate::sections::{SectionSet, get_section};
 
 /// A bucket up to this size shares its ingestion, its table and its checkpoint with others.
-const MAX_SMALL_BUCKET_BYTES: u64 = 4 << 20;
+pub const MAX_SMALL_BUCKET_BYTES: u64 = 4 << 20;
 /// The first sources keep the backups from scanning as long as the manifest grows at this rate, which is 20 MB/s.
 const MIN_SCANNED_BYTES_PER_MICROSECOND: u64 = 20;
 
@@ -56,7 +56,7 @@ pub struct Transfer {
     backups_start_at: Micros,
     /// Whether the backup sources are asked for chunks from the start.
     pub needs_all_links: bool,
-    manifest: ManifestAssembler,
+    pub manifest: ManifestAssembler,
     /// The size of the chunks in the manifest so far.
     pub size_bytes: u64,
     pub chunks: ChunkTable,
@@ -151,6 +151,14 @@ impl Transfer {
         }
     }
 
+    pub fn add_certified_page(&mut self, from: ValidatorId, page: ManifestPage, now: Micros) {
+        let known_count = self.manifest.chunks.len();
+        if self.manifest.add_certified_page(page) {
+            self.set_refusing(from, false);
+            self.adopt_entries(known_count, now);
+        }
+    }
+
     fn adopt_entries(&mut self, first_index: usize, now: Micros) {
         for size_bytes in self.manifest.chunks[first_index..].iter().map(|chunk| u64::from(chunk.size_bytes))
         {
@@ -211,13 +219,13 @@ impl Transfer {
         now: Micros,
     ) -> ChunkVerdict {
         let expected = self.manifest.chunks.get(index as usize).filter(|_| self.chunks.is_missing(index));
-        let expected = expected.map(|chunk| (chunk.size_bytes as usize, chunk.digest));
+        let expected = expected.cloned();
         let Some((source, expected)) =
             self.find_source(from).filter(|source| !source.is_corrupt).zip(expected)
         else {
             return ChunkVerdict::Ignored;
         };
-        if (bytes.len(), hash_bulk(&bytes)) != expected {
+        if !expected.matches(&bytes) {
             (source.is_corrupt, self.refused_at) = (true, now);
             return ChunkVerdict::Corrupt;
         }

@@ -20,6 +20,7 @@ struct Pass {
     /// The cost of the first reads of that snapshot, and of the repeated reads since those began.
     first_bytes: u64,
     repeated_bytes: u64,
+    read_at: Micros,
 }
 
 pub struct Budgets {
@@ -42,7 +43,10 @@ impl Budgets {
     pub fn charge_read(&mut self, read: SnapshotRead, prepaid_bytes: usize, now: Micros) {
         let SnapshotRead { requester, is_scan, height, start_key, last_key, cost_bytes } = read;
         let (pass, cost_bytes) = (self.passes.entry((requester, is_scan)).or_default(), cost_bytes as u64);
-        if height > pass.end.0 {
+        // A pause of this length makes the whole pass no faster than repeated reads.
+        let paused_bytes = (now.saturating_sub(pass.read_at) / 1_000_000)
+            .saturating_mul(self.max_ended_pass_bytes / MAX_PASS_CHARGE_S);
+        if height > pass.end.0 || height == pass.end.0 && paused_bytes > pass.first_bytes {
             *pass = Pass::default();
         }
         let repeated_bytes = if (height, start_key) >= pass.end {
@@ -57,6 +61,7 @@ impl Budgets {
             pass.repeated_bytes += cost_bytes;
             cost_bytes
         };
+        pass.read_at = now;
         pass.end = std::mem::take(&mut pass.end).max((height, last_key));
         self.limiters.spend(
             requester,

@@ -89,11 +89,7 @@ impl Exports {
     /// Returns the bucket of move `id`: from its snapshot on the source, and from its copy on the destination.
     pub fn find_rows(&self, id: MoveId, catalog: &Catalog) -> Option<ServedRows> {
         let Some(export) = self.0.get(&id) else {
-            let checkpoint = catalog.copies.get(&id)?.checkpoint.clone();
-            return Some(ServedRows {
-                checkpoint,
-                selection: Selection::for_bucket(Partition::for_move(id), Default::default()),
-            });
+            return Some(ServedRows::for_staged_bucket(catalog.copies.get(&id)?.checkpoint.clone(), id));
         };
         let snapshot = catalog.snapshots.get(&export.height)?;
         let Watermarks { watermark_ms, record_watermarks_ms } = &*snapshot.record.scope.watermarks;

@@ -14,6 +14,8 @@ struct Search {
     id: u64,
     min_height: Height,
     first_height: Height,
+    /// Whether that snapshot is a certified checkpoint.
+    is_certified: bool,
 }
 
 #[derive(Default)]
@@ -61,9 +63,20 @@ impl Leases {
         let has_released =
             search.take_if(|search| search.id != id || search.min_height < min_height).is_some();
         let first_height = min_height.max(newest);
-        let first_height = search.get_or_insert(Search { id, min_height, first_height }).first_height;
+        let first_height =
+            search.get_or_insert(Search { id, min_height, first_height, is_certified: false }).first_height;
         self.has_released |= has_released;
         first_height
+    }
+
+    /// Leases the `newest` certified checkpoint and returns its height. A repeated request gets the same one.
+    pub fn lease_checkpoint(&mut self, peer: ValidatorId, id: u64, newest: Height, now: Micros) -> Height {
+        let search = &mut self.renew_lease(peer, now).search;
+        let has_released = search.take_if(|search| search.id != id || !search.is_certified).is_some();
+        let new_search = Search { id, min_height: newest, first_height: newest, is_certified: true };
+        let height = search.get_or_insert(new_search).first_height;
+        self.has_released |= has_released;
+        height
     }
 
     /// Leases the snapshot that `peer` downloads, if any, instead of the offer that led to it.

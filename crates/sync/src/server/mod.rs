@@ -8,9 +8,12 @@ mod relay;
 mod scanner;
 mod uploader;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use mojave_types::{Height, Micros, MoveId, MoveTask, ValidatorId};
+use mojave_crypto::Digest;
+use mojave_types::checkpoint::Manifest;
+use mojave_types::{Attestation, Height, Micros, MoveId, MoveTask, ValidatorId};
 
 use self::budgets::Budgets;
 use self::exports::Exports;
@@ -19,21 +22,34 @@ use self::relay::Relay;
 use self::scanner::Scanner;
 use self::uploader::{ChunkOrigin, ChunkRequest, Uploader};
 use crate::archiver_reads::ArchiverReads;
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, RootedRows};
 use crate::checkpoint::ServedRows;
 use crate::chunk::Selection;
 use crate::config::Config;
 use crate::download::MAX_RELAYED_CHUNK_COUNT;
+use crate::hasher::Hasher;
 use crate::message::{Message, Offer, Subject};
-use crate::output::{Outbox, ScanStep, SnapshotRead};
+use crate::output::{Outbox, Output, ScanStep, SnapshotRead};
 use crate::pacer::Pacer;
 use crate::sections::SectionSet;
+
+#[derive(Clone, Copy)]
+struct PageRequest {
+    subject: Subject,
+    manifest_root: Digest,
+    page_index: u32,
+}
 
 pub struct Server {
     config: Arc<Config>,
     exports: Exports,
     leases: Leases,
     pub archiver_reads: ArchiverReads,
+    pub hasher: Hasher,
+    /// The newest request of each peer that waits for `hasher`.
+    page_requests: BTreeMap<ValidatorId, PageRequest>,
+    /// The flushed height at the last `Attestation::CheckpointNeeded`.
+    checkpoint_request_height: Height,
     scanner: Scanner,
     relay: Relay,
     uploader: Uploader,
@@ -46,6 +62,9 @@ impl Server {
             exports: Exports::default(),
             leases: Leases::new(config.tuning.lease_timeout),
             archiver_reads: ArchiverReads::default(),
+            hasher: Hasher::new(config.clone()),
+            page_requests: BTreeMap::new(),
+            checkpoint_request_height: Height(0),
             scanner: Scanner::default(),
             relay: Relay::default(),
             uploader: Uploader::new(config.tuning.clone()),
@@ -108,12 +127,25 @@ impl Server {
     ) {
         match message {
             Message::GetOffer { search_id, base, above, min_height } => {
-                let height =
-                    self.leases.lease_offer(from, search_id, min_height, catalog.get_flushed_height(), now);
-                outbox.send(
-                    from,
-                    Message::Offer { search_id, offer: create_offer(catalog, height, base, above) },
-                );
+                let reply = self.lease_offer(from, (search_id, min_height), (base, above), catalog, now);
+                outbox.send(from, reply);
+                let (status, flushed_height) = (&catalog.roots.status, catalog.get_flushed_height());
+                if status.pending_height.is_none()
+                    && status.certified_height.is_some_and(|height| height <= above)
+                    && flushed_height > above.max(self.checkpoint_request_height)
+                {
+                    self.checkpoint_request_height = flushed_height;
+                    outbox.push(Output::Attest(Attestation::CheckpointNeeded { above }));
+                }
+            }
+            Message::GetPage { subject, manifest_root, page_index } => {
+                if let Subject::Snapshot(id) = subject {
+                    self.leases.lease_download(from, Some(id.height), now);
+                }
+                let request = PageRequest { subject, manifest_root, page_index };
+                if !self.answer_page_request(from, request, catalog, outbox) {
+                    self.page_requests.insert(from, request);
+                }
             }
             Message::RenewLease { height } => self.leases.lease_download(from, height, now),
             Message::EndLease => self.leases.end_lease(from),
@@ -150,6 +182,75 @@ impl Server {
         }
     }
 
+    /// Returns the reply to a request for an offer. Once the shard has a certified checkpoint, no other snapshot is offered.
+    fn lease_offer(
+        &mut self,
+        from: ValidatorId,
+        (search_id, min_height): (u64, Height),
+        (base, above): (Height, Height),
+        catalog: &Catalog,
+        now: Micros,
+    ) -> Message {
+        if catalog.roots.status.certified_height.is_none() && catalog.find_checkpoint_height().is_none() {
+            let height =
+                self.leases.lease_offer(from, search_id, min_height, catalog.get_flushed_height(), now);
+            return Message::Offer { search_id, offer: create_offer(catalog, height, base, above) };
+        }
+        let lease_checkpoint = |newest: Height| {
+            let leased = self.leases.lease_checkpoint(from, search_id, newest, now);
+            catalog.describe_checkpoint(leased)
+        };
+        match catalog.find_checkpoint_height().filter(|height| *height > above).and_then(lease_checkpoint) {
+            Some(checkpoint) => Message::CheckpointOffer { search_id, checkpoint: Box::new(checkpoint) },
+            None => Message::Offer { search_id, offer: None },
+        }
+    }
+
+    /// Returns the manifest of `rows`. If that of a checkpoint does not exist yet, the next polls compute it.
+    pub fn request_manifest<'a>(
+        &'a mut self,
+        rows: RootedRows,
+        catalog: &'a Catalog,
+    ) -> Option<&'a Manifest> {
+        match rows {
+            RootedRows::Checkpoint(height) => {
+                self.hasher.request_manifest(height);
+                self.hasher.find_manifest(height)
+            }
+            RootedRows::StagedBucket(id) => Some(&catalog.copies.get(&id)?.manifest),
+        }
+    }
+
+    /// Returns false if `request` must wait for `hasher`.
+    fn answer_page_request(
+        &mut self,
+        from: ValidatorId,
+        request: PageRequest,
+        catalog: &Catalog,
+        outbox: &mut Outbox,
+    ) -> bool {
+        let PageRequest { subject, manifest_root, page_index } = request;
+        let rows = catalog.find_rooted_rows(manifest_root);
+        let can_hash =
+            matches!(rows, Some(RootedRows::Checkpoint(height)) if !self.hasher.is_damaged(height));
+        let manifest = rows.and_then(|rows| self.request_manifest(rows, catalog));
+        let reply = match manifest.map(|manifest| manifest.get_page(page_index as usize)) {
+            None if can_hash => return false,
+            Some(Some(page)) => Message::Page { subject, page },
+            None | Some(None) => Message::Unavailable { subject, index: None },
+        };
+        outbox.send(from, reply);
+        true
+    }
+
+    /// With `is_ingesting`, a download is using the bulk queue.
+    pub fn poll_hasher(&mut self, catalog: &Catalog, is_ingesting: bool, now: Micros, outbox: &mut Outbox) {
+        self.hasher.poll(catalog, is_ingesting || self.scanner.has_move_job(), now, outbox);
+        let mut requests = std::mem::take(&mut self.page_requests);
+        requests.retain(|peer, request| !self.answer_page_request(*peer, *request, catalog, outbox));
+        self.page_requests = requests;
+    }
+
     /// Returns whether `from` may have the bucket: as the destination of an export, or as a member that lacks its copy.
     fn may_request_move(&self, from: ValidatorId, id: MoveId, catalog: &Catalog) -> bool {
         match self.exports.get_destination(id) {
@@ -174,7 +275,8 @@ impl Server {
                 self.scanner.open_snapshot(from, id, rows)
             }
             Subject::Move(id) if self.may_request_move(from, id, catalog) => {
-                self.scanner.open_move(id, catalog.copies.get(&id).map_or(&[], |copy| &copy.manifest));
+                self.scanner
+                    .open_move(id, catalog.copies.get(&id).map_or(&[], |copy| copy.manifest.get_chunks()));
                 true
             }
             Subject::Move(_) => false,

@@ -104,6 +104,10 @@ pub struct Scanner {
 }
 
 impl Scanner {
+    pub fn has_move_job(&self) -> bool {
+        self.move_job_count > 0
+    }
+
     pub fn is_damaged(&self, id: MoveId) -> bool {
         self.scans.get(&Subject::Move(id)).is_some_and(|scan| scan.is_damaged)
     }

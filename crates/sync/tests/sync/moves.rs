@@ -320,9 +320,7 @@ fn a_restart_keeps_a_bucket_that_is_listed_or_only_in_the_newest_snapshot() {
     }
 }
 
-/// The bug is open: `journal/state-sync-repeated-during-moves.md`.
 #[test]
-#[should_panic(expected = "the replay lacks the first of 33 buckets")]
 fn a_lease_keeps_33_separately_staged_buckets() {
     let tuning = Tuning { lease_timeout: 60 * SECOND, max_leased_log_bytes: 1 << 30, ..create_tuning() };
     for move_count in [32, 33] {

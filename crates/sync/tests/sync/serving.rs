@@ -118,8 +118,9 @@ fn a_peer_that_requests_the_same_rows_again_gets_a_small_part_of_its_budget() {
     assert!((30_000_000..45_000_000).contains(&sent_bytes), "{sent_bytes} bytes in 10 s");
 }
 
-/// Returns the simulated duration of a state sync, after the laggard has had its peers scan `partitions` of that snapshot.
-fn measure_sync_after_scan(partitions: &[Partition]) -> Micros {
+/// Returns the simulated duration of a state sync, after the laggard has had its peers scan `partitions` of that snapshot
+/// and has waited for `pause`.
+fn measure_sync_after_scan(partitions: &[Partition], pause: Micros) -> Micros {
     let mut cluster = Cluster::new(4, Tuning { max_served_bytes_per_s: 10_000_000, ..create_tuning() }, 1);
     let members = cluster.list_members(DESTINATION);
     let (laggard, all_partitions) = (members[0], Vec::from_iter((0..100).map(Partition)));
@@ -128,13 +129,15 @@ fn measure_sync_after_scan(partitions: &[Partition]) -> Micros {
         deliver(&mut cluster, laggard, server, create_scan_request(Height(1), partitions));
     }
     cluster.run_until(Cluster::is_idle);
+    cluster.run_for(pause);
     let started_at = cluster.now;
     sync_to_newest(&mut cluster, laggard);
     cluster.now - started_at
 }
 
-fn assert_sync_is_not_throttled_after_scan(partitions: &[Partition]) {
-    let [duration, usual_duration] = [partitions, &[]].map(measure_sync_after_scan);
+fn assert_sync_is_not_throttled_after_scan(partitions: &[Partition], pause: Micros) {
+    let [duration, usual_duration] =
+        [partitions, &[]].map(|partitions| measure_sync_after_scan(partitions, pause));
     assert!(
         duration < 2 * usual_duration,
         "the download is throttled: {duration} us instead of {usual_duration}"
@@ -143,14 +146,20 @@ fn assert_sync_is_not_throttled_after_scan(partitions: &[Partition]) {
 
 #[test]
 fn a_peer_that_has_read_only_the_last_rows_of_a_snapshot_downloads_it_with_its_whole_budget() {
-    assert_sync_is_not_throttled_after_scan(&[Partition(99)]);
+    assert_sync_is_not_throttled_after_scan(&[Partition(99)], 0);
+}
+
+#[test]
+fn a_peer_that_has_paused_after_reading_most_of_a_snapshot_downloads_it_with_its_whole_budget() {
+    // That pass takes about 90 s at the rate of repeated reads.
+    assert_sync_is_not_throttled_after_scan(&Vec::from_iter((1..100).map(Partition)), 120 * SECOND);
 }
 
 /// See journal/flooder-downloads-slowly.md.
 #[test]
 #[should_panic(expected = "the download is throttled")]
 fn a_peer_that_has_read_most_of_a_snapshot_downloads_it_with_its_whole_budget() {
-    assert_sync_is_not_throttled_after_scan(&Vec::from_iter((1..100).map(Partition)));
+    assert_sync_is_not_throttled_after_scan(&Vec::from_iter((1..100).map(Partition)), 0);
 }
 
 #[test]

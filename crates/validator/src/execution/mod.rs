@@ -9,6 +9,7 @@ mod verified_commit;
 use mojave_consensus::Commit;
 use mojave_execution::{BlockInput, Execution, Executor};
 use mojave_types::VerifiedItems;
+use mojave_types::checkpoint::CommitSummary;
 
 pub use self::replay::{Replay, ReplayError};
 pub use self::verified_commit::VerifiedCommit;
@@ -27,6 +28,11 @@ pub(crate) fn execute_commit(
         timestamp_ms: commit.timestamp_ms,
         eligible: commit.eligible,
         position: &commit.position,
+        summary: CommitSummary {
+            digest: commit.compute_digest(),
+            round: commit.round,
+            size_bytes: commit.batches.iter().map(|(_, batch)| batch.bytes().len() as u64).sum(),
+        },
         items: &items,
     })
 }

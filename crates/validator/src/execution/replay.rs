@@ -49,9 +49,10 @@ impl Replay {
 
     /// Returns the moves whose bucket the next commit needs, each with the root of its manifest if that is certified.
     pub fn list_missing_buckets(&self) -> Vec<(MoveId, Option<Digest>)> {
+        let roots = self.executor.get_checkpoint_status(ValidatorIndex(0)).staged_roots;
         let find_missing = |task| match task {
             MoveTask::Stage { id, is_required: true, .. } if !self.staged_ids.contains(&id) => {
-                Some((id, None))
+                Some((id, roots.get(&id).copied().flatten()))
             }
             _ => None,
         };

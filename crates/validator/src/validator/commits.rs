@@ -152,6 +152,7 @@ impl Validator {
         self.consensus.set_protocol_version(executor.get_system_config().protocol_version);
         let tasks = executor.list_move_tasks(self.config.id.index);
         self.pipeline.certification.prepare_phase.follow_execution(executor, &tasks);
+        self.sync.set_checkpoint_status(executor.get_checkpoint_status(self.config.id.index), now);
         self.sync.set_move_tasks(executor.get_height(), tasks, now);
     }
 
@@ -217,11 +218,14 @@ impl Validator {
         let (clients, mut context) = self.borrow_clients(now);
         clients.restart_moved_watches(&events, &mut context);
 
+        self.sync.observe_certified_block(&certificate, &events, now);
         if let Some(PendingSnapshot { changes, position, replay_from, pinned_heights }) = pending.snapshot {
             let retention_ms = self.config.tuning.archive_retention_ms;
             let (blocks, time_ms) = (&mut self.pipeline.chain.blocks, certificate.header.ledger_time_ms);
             // It reads at most one block per snapshot.
-            let before_flush = allow_blocking_reads(|| blocks.prepare_flush(time_ms, retention_ms));
+            let before_flush = allow_blocking_reads(|| {
+                blocks.prepare_flush(time_ms, retention_ms, self.sync.find_replay_time_ms())
+            });
             let request =
                 FlushRequest { changes, certificate, position, replay_from, pinned_heights, before_flush };
             self.sync.flush(request, now);

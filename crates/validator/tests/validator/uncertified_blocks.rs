@@ -385,11 +385,18 @@ fn both_survivors_report_a_certified_block_without_tentative_signatures() {
     assert!(case_count > 0, "no case has lost a certificate");
 }
 
+/// A state sync takes a snapshot from f+1 peers under the first, and a certified checkpoint under the second.
+const SYNC_VERSIONS: [ProtocolVersion; 2] = [ProtocolVersion::V4, ProtocolVersion::LATEST];
+
 /// Returns a committee whose member 1 has chosen a snapshot, and has received none of it. It has missed one snapshot, so no block
 /// needs a prepared certificate. With `has_decisions` it has lacked only batches, and otherwise the rounds too.
-fn start_with_syncing_member(has_decisions: bool, has_own_snapshot: bool) -> Committee {
+fn start_with_syncing_member(
+    version: ProtocolVersion,
+    has_decisions: bool,
+    has_own_snapshot: bool,
+) -> Committee {
     use mojave_consensus::Message;
-    let mut committee = start_with_snapshot_interval(10_000, 0);
+    let mut committee = start_with_protocol(version, 10_000, 0);
     committee.tuning.stall_timeout = 1_000_000;
     let settle_transfers = |committee: &mut Committee| {
         for _ in 0..60 {
@@ -406,7 +413,12 @@ fn start_with_syncing_member(has_decisions: bool, has_own_snapshot: bool) -> Com
     settle_transfers(&mut committee);
     committee.restart_member(1, ProtocolVersion::LATEST);
     let is_download = |message: &PeerMessage| {
-        matches!(message, PeerMessage::Sync(mojave_sync::Message::GetManifest { .. }))
+        matches!(
+            message,
+            PeerMessage::Sync(
+                mojave_sync::Message::GetManifest { .. } | mojave_sync::Message::GetPage { .. }
+            )
+        )
     };
     let mut has_chosen = false;
     for _ in 0..5000 {
@@ -429,34 +441,37 @@ fn start_with_syncing_member(has_decisions: bool, has_own_snapshot: bool) -> Com
 
 #[test]
 fn certified_block_is_stored_although_one_of_two_survivors_has_started_a_state_sync() {
-    for case @ (has_decisions, has_own_snapshot) in [(true, true), (false, true), (false, false)] {
-        let lose_block = |isolation_ms| {
-            let mut committee = start_with_syncing_member(has_decisions, has_own_snapshot);
-            let paused = committee.members[1].validator.take();
-            let expected = lose_quorum(&mut committee, isolation_ms)?;
-            committee.members[1].validator = paused;
-            Some((committee, expected))
-        };
-        let (mut committee, expected) = (0..30).find_map(lose_block).expect("no case has lost a certificate");
-        for _ in 0..8 {
-            poll_replies(&mut committee, 1);
-        }
-        assert!(
-            poll_stored_hashes(&mut committee).contains(&expected),
-            "a certified block is lost in case {case:?}"
-        );
+    for version in SYNC_VERSIONS {
+        for case @ (has_decisions, has_own_snapshot) in [(true, true), (false, true), (false, false)] {
+            let lose_block = |isolation_ms| {
+                let mut committee = start_with_syncing_member(version, has_decisions, has_own_snapshot);
+                let paused = committee.members[1].validator.take();
+                let expected = lose_quorum(&mut committee, isolation_ms)?;
+                committee.members[1].validator = paused;
+                Some((committee, expected))
+            };
+            let (mut committee, expected) =
+                (0..30).find_map(lose_block).expect("no case has lost a certificate");
+            for _ in 0..8 {
+                poll_replies(&mut committee, 1);
+            }
+            assert!(
+                poll_stored_hashes(&mut committee).contains(&expected),
+                "a certified block is lost in case {case:?}"
+            );
 
-        (2..4).for_each(|index| committee.restart_member(index, ProtocolVersion::LATEST));
-        committee.run_for_ms(5000);
-        assert!((0..4).all(|index| committee.get_status(index).misbehaving.is_empty()));
-        committee.members[3].validator = None;
-        committee.open_accounts(1..2);
+            (2..4).for_each(|index| committee.restart_member(index, ProtocolVersion::LATEST));
+            committee.run_for_ms(5000);
+            assert!((0..4).all(|index| committee.get_status(index).misbehaving.is_empty()));
+            committee.members[3].validator = None;
+            committee.open_accounts(1..2);
+        }
     }
 }
 
 /// Polls member 1 like an archiver, until it has abandoned its download and started another. It receives no batch or manifest.
 fn stall_download(committee: &mut Committee) {
-    use mojave_sync::Message::{GetManifest, GetOffer};
+    use mojave_sync::Message::{GetManifest, GetOffer, GetPage};
     let mut has_searched = false;
     for _ in 0..100_000 {
         committee.members[1]
@@ -472,7 +487,7 @@ fn stall_download(committee: &mut Committee) {
                 has_searched = true;
                 true
             }
-            PeerMessage::Sync(GetManifest { .. }) => {
+            PeerMessage::Sync(GetManifest { .. } | GetPage { .. }) => {
                 has_chosen = has_searched;
                 false
             }
@@ -487,25 +502,27 @@ fn stall_download(committee: &mut Committee) {
 
 #[test]
 fn certified_block_is_stored_although_the_download_of_a_survivor_has_stalled_many_times() {
-    let lose_block = |isolation_ms, stall_count| {
-        let mut committee = start_with_syncing_member(true, true);
-        (0..stall_count).for_each(|_| stall_download(&mut committee));
-        let paused = committee.members[1].validator.take();
-        let expected = lose_quorum(&mut committee, isolation_ms)?;
-        committee.members[1].validator = paused;
-        Some((committee, expected))
-    };
-    let (mut committee, expected) = (0..30)
-        .filter(|isolation_ms| lose_block(*isolation_ms, 0).is_some())
-        .find_map(|isolation_ms| lose_block(isolation_ms, 3))
-        .expect("no case has lost a certificate");
-    let height = committee.get_status(1).executed_height;
-    // Step 1 of `docs/restore.md` ends after 30 s without a change of height.
-    for _ in 0..25 {
-        poll_replies(&mut committee, 1);
+    for version in SYNC_VERSIONS {
+        let lose_block = |isolation_ms, stall_count| {
+            let mut committee = start_with_syncing_member(version, true, true);
+            (0..stall_count).for_each(|_| stall_download(&mut committee));
+            let paused = committee.members[1].validator.take();
+            let expected = lose_quorum(&mut committee, isolation_ms)?;
+            committee.members[1].validator = paused;
+            Some((committee, expected))
+        };
+        let (mut committee, expected) = (0..30)
+            .filter(|isolation_ms| lose_block(*isolation_ms, 0).is_some())
+            .find_map(|isolation_ms| lose_block(isolation_ms, 3))
+            .expect("no case has lost a certificate");
+        let height = committee.get_status(1).executed_height;
+        // Step 1 of `docs/restore.md` ends after 30 s without a change of height.
+        for _ in 0..25 {
+            poll_replies(&mut committee, 1);
+        }
+        assert!(committee.get_status(1).executed_height > height, "the download still blocks execution");
+        assert!(poll_stored_hashes(&mut committee).contains(&expected), "a certified block is lost");
     }
-    assert!(committee.get_status(1).executed_height > height, "the download still blocks execution");
-    assert!(poll_stored_hashes(&mut committee).contains(&expected), "a certified block is lost");
 }
 
 #[test]
@@ -515,7 +532,12 @@ fn blocks_that_a_chosen_snapshot_replaces_await_no_certificate() {
     // The peers have deleted the certificates of the blocks that member 1 replays.
     collect_messages(&mut committee, 2000, |to, message| match message {
         PeerMessage::Certificate(_) => to == 1,
-        _ => matches!(message, PeerMessage::Sync(mojave_sync::Message::GetManifest { .. })),
+        _ => matches!(
+            message,
+            PeerMessage::Sync(
+                mojave_sync::Message::GetManifest { .. } | mojave_sync::Message::GetPage { .. }
+            )
+        ),
     });
     let status = committee.get_status(1);
     assert!(status.executed_height > status.certified_height);
@@ -547,26 +569,28 @@ fn poll_with_partial_frame(
 
 #[test]
 fn download_is_not_abandoned_while_a_reply_arrives_slowly() {
-    use mojave_sync::Message::{Chunk, Manifest};
-    for delays_manifest in [false, true] {
-        let mut committee = start_with_syncing_member(true, true);
-        let height = committee.get_status(1).executed_height;
-        let is_abandoned = poll_with_partial_frame(&mut committee, 25, |reply| match reply {
-            Chunk { .. } => None,
-            Manifest { .. } if delays_manifest => None,
-            _ => Some(reply.clone()),
-        });
-        assert!(!is_abandoned, "delays_manifest = {delays_manifest}");
-
-        // The timeout starts with the last bytes.
-        for _ in 0..15 {
-            let validator = committee.members[1].validator.as_mut().unwrap();
-            validator.report_uncertified_blocks(ClientId(9), committee.now);
-            collect_messages(&mut committee, 1000, |to, message| {
-                to == 1 && matches!(message, PeerMessage::Sync(_))
+    for version in SYNC_VERSIONS {
+        use mojave_sync::Message::{Chunk, Manifest, Page};
+        for delays_manifest in [false, true] {
+            let mut committee = start_with_syncing_member(version, true, true);
+            let height = committee.get_status(1).executed_height;
+            let is_abandoned = poll_with_partial_frame(&mut committee, 25, |reply| match reply {
+                Chunk { .. } => None,
+                Manifest { .. } | Page { .. } if delays_manifest => None,
+                _ => Some(reply.clone()),
             });
+            assert!(!is_abandoned, "delays_manifest = {delays_manifest}");
+
+            // The timeout starts with the last bytes.
+            for _ in 0..15 {
+                let validator = committee.members[1].validator.as_mut().unwrap();
+                validator.report_uncertified_blocks(ClientId(9), committee.now);
+                collect_messages(&mut committee, 1000, |to, message| {
+                    to == 1 && matches!(message, PeerMessage::Sync(_))
+                });
+            }
+            assert!(committee.get_status(1).executed_height > height, "delays_manifest = {delays_manifest}");
         }
-        assert!(committee.get_status(1).executed_height > height, "delays_manifest = {delays_manifest}");
     }
 }
 
@@ -574,14 +598,16 @@ fn download_is_not_abandoned_while_a_reply_arrives_slowly() {
 fn other_traffic_of_a_survivor_does_not_prolong_a_stalled_download() {
     use mojave_sync::Message::{Chunk, Unavailable};
     // The only survivor sends a manifest that no second source confirms.
-    let mut committee = start_with_syncing_member(true, true);
+    let mut committee = start_with_syncing_member(ProtocolVersion::V4, true, true);
     (2..4).for_each(|index| committee.members[index].validator = None);
     assert!(poll_with_partial_frame(&mut committee, 25, |reply| Some(reply.clone())));
 
     // The manifest is confirmed, but its chunks are refused.
-    let mut committee = start_with_syncing_member(false, true);
-    assert!(poll_with_partial_frame(&mut committee, 25, |reply| match *reply {
-        Chunk { subject, index, .. } => Some(Unavailable { subject, index: Some(index) }),
-        _ => Some(reply.clone()),
-    }));
+    for version in SYNC_VERSIONS {
+        let mut committee = start_with_syncing_member(version, false, true);
+        assert!(poll_with_partial_frame(&mut committee, 25, |reply| match *reply {
+            Chunk { subject, index, .. } => Some(Unavailable { subject, index: Some(index) }),
+            _ => Some(reply.clone()),
+        }));
+    }
 }

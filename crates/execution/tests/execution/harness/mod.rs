@@ -224,6 +224,14 @@ impl TestNetwork {
         bundle.map(|bundle| _ = self.commit(destination, vec![bundle])).is_some()
     }
 
+    pub fn create_staged_attestation(&mut self, shard: u16, id: MoveId) -> Attestation {
+        match self.get_executor(shard).get_checkpoint_status(ValidatorIndex(0)).staged_roots.contains_key(&id)
+        {
+            true => Attestation::StagedWithRoot { id, manifest_root: hash_bulk(&encode(&id)) },
+            false => Attestation::Staged { id },
+        }
+    }
+
     /// Returns the attestations that `validator` owes.
     pub fn list_attestations(&mut self, shard: u16, validator: u8) -> Vec<(ValidatorIndex, Item)> {
         let tasks = self.get_executor(shard).list_move_tasks(ValidatorIndex(validator));
@@ -237,7 +245,9 @@ impl TestNetwork {
                 };
                 Some(Attestation::Exported { id, manifest })
             }
-            MoveTask::Stage { id, needs_attestation: true, .. } => Some(Attestation::Staged { id }),
+            MoveTask::Stage { id, needs_attestation: true, .. } => {
+                Some(self.create_staged_attestation(shard, id))
+            }
             _ => None,
         };
         let attestations = tasks.into_iter().filter_map(attest);

@@ -6,8 +6,9 @@ use std::sync::Arc;
 use mojave_execution::{BlockInput, CacheConfig, ExecutedBlock, Executor, Prefetched, VerifiedItem, genesis};
 use mojave_storage::memory::{MemoryDisk, MemoryStore};
 use mojave_sync::{RowStore, StateStore};
+use mojave_types::checkpoint::CommitSummary;
 use mojave_types::storage::{ChangeSet, ChangeVisitor, Partition, StateChanges, StateReader, Watermarks};
-use mojave_types::{MoveId, MoveTask, Network, ShardId, ValidatorIndex, ValidatorSet, decode, encode};
+use mojave_types::{MoveId, MoveTask, Network, Round, ShardId, ValidatorIndex, ValidatorSet, decode, encode};
 
 /// Keys with their values, in ascending order.
 #[derive(Clone, Default)]
@@ -77,6 +78,7 @@ impl Replica {
             timestamp_ms: commit.timestamp_ms,
             eligible: ValidatorSet::full(4),
             position: &encode(&(self.count_commits() as u64 + 1)),
+            summary: CommitSummary { round: Round(self.count_commits() as u64 + 1), ..Default::default() },
             items: &items,
         });
         self.pending_flushes.extend(execution.snapshot);

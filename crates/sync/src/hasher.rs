@@ -1,0 +1,148 @@
+//! Computes the manifests of checkpoints in the background, and attests to their roots.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use mojave_types::checkpoint::{CheckpointRoot, Manifest};
+use mojave_types::{Attestation, Height, Micros};
+
+use crate::catalog::Catalog;
+use crate::chunk::is_manifest_complete;
+use crate::config::Config;
+use crate::export_order::compute_flush_delay;
+use crate::message::ChunkInfo;
+use crate::output::{JobQueue, JobResult, Outbox, Output};
+
+/// The reading of one job, so that no other job waits long on the bulk queue.
+const STEP_COST_BYTES: usize = 8 << 20;
+
+enum Progress {
+    Scanning(Vec<ChunkInfo>),
+    Complete(Manifest, CheckpointRoot),
+    /// The snapshot is unreadable, or has other rows than the certified ones.
+    Damaged,
+}
+
+struct Scan {
+    progress: Progress,
+    /// A root needs only f+1 validators, so the others wait until then, and usually need not start.
+    start_at: Micros,
+    /// Whether a peer or an archiver has asked for the manifest.
+    is_requested: bool,
+    has_attested: bool,
+}
+
+pub struct Hasher {
+    config: Arc<Config>,
+    scans: BTreeMap<Height, Scan>,
+    has_job: bool,
+}
+
+impl Hasher {
+    pub fn new(config: Arc<Config>) -> Self {
+        Self { config, scans: BTreeMap::new(), has_job: false }
+    }
+
+    fn open_scan(&mut self, height: Height, start_at: Micros) -> &mut Scan {
+        let progress = Progress::Scanning(Vec::new());
+        self.scans.entry(height).or_insert(Scan {
+            progress,
+            start_at,
+            is_requested: false,
+            has_attested: false,
+        })
+    }
+
+    /// Makes the next polls compute the manifest of the certified checkpoint at `height`, unless it exists.
+    pub fn request_manifest(&mut self, height: Height) {
+        self.open_scan(height, 0).is_requested = true;
+    }
+
+    pub fn find_manifest(&self, height: Height) -> Option<&Manifest> {
+        match &self.scans.get(&height)?.progress {
+            Progress::Complete(manifest, _) => Some(manifest),
+            Progress::Scanning(_) | Progress::Damaged => None,
+        }
+    }
+
+    pub fn is_damaged(&self, height: Height) -> bool {
+        self.scans.get(&height).is_some_and(|scan| matches!(scan.progress, Progress::Damaged))
+    }
+
+    /// While `is_queue_busy`, it starts no job, since a move or a download is waiting for the bulk queue.
+    pub fn poll(&mut self, catalog: &Catalog, is_queue_busy: bool, now: Micros, outbox: &mut Outbox) {
+        self.scans.retain(|height, _| catalog.snapshots.contains_key(height));
+        let status = &catalog.roots.status;
+        let attested_height = status.pending_height.filter(|_| status.needs_attestation);
+        if let Some(snapshot) = attested_height.and_then(|height| catalog.snapshots.get(&height)) {
+            let (header, config) = (&snapshot.record.certificate.header, &self.config);
+            let (size, backup_delay) = (config.network.committee_size, config.get_backup_export_delay());
+            let delay = compute_flush_delay(size, config.id.index, header.eligible, backup_delay);
+            self.open_scan(header.height, now.saturating_add(delay));
+        }
+        // The pending checkpoint comes first, so that no request delays the pruning of logs.
+        for (&height, scan) in self.scans.iter_mut().rev() {
+            let needs_attestation = attested_height == Some(height);
+            match &scan.progress {
+                Progress::Scanning(chunks) => {
+                    let is_due =
+                        scan.is_requested || needs_attestation && outbox.poll_timer(scan.start_at, now);
+                    if is_due && !is_queue_busy && !std::mem::replace(&mut self.has_job, true) {
+                        let rows = catalog.snapshots[&height].select_rows();
+                        let start_key =
+                            chunks.last().and_then(|chunk| chunk.end_key.clone()).unwrap_or_default();
+                        let chunk_bytes = self.config.tuning.chunk_bytes;
+                        outbox.run(JobQueue::Bulk, move || JobResult::Hashed {
+                            height,
+                            chunks: rows.hash_chunks(start_key, chunk_bytes, STEP_COST_BYTES),
+                        });
+                    }
+                }
+                Progress::Complete(_, root) => {
+                    if needs_attestation && !std::mem::replace(&mut scan.has_attested, true) {
+                        outbox.push(Output::Attest(Attestation::Checkpoint(*root)));
+                    }
+                    if let Some(certified) =
+                        catalog.roots.find_root(height).filter(|certified| certified != root)
+                    {
+                        tracing::error!(
+                            ?root,
+                            ?certified,
+                            "a checkpoint differs from the certified one; replace this disk"
+                        );
+                        scan.progress = Progress::Damaged;
+                    }
+                }
+                Progress::Damaged => {}
+            }
+        }
+    }
+
+    /// Takes the next entries of the manifest at `height`, or `None` if its snapshot is unreadable.
+    pub fn handle_job_result(
+        &mut self,
+        catalog: &Catalog,
+        height: Height,
+        next_chunks: Option<Vec<ChunkInfo>>,
+    ) {
+        self.has_job = false;
+        let Some((scan, snapshot)) = self.scans.get_mut(&height).zip(catalog.snapshots.get(&height)) else {
+            return;
+        };
+        let (Progress::Scanning(chunks), Some(next_chunks)) = (&mut scan.progress, next_chunks) else {
+            return scan.progress = Progress::Damaged;
+        };
+        chunks.extend(next_chunks);
+        if is_manifest_complete(chunks) {
+            let (manifest, record) = (Manifest::new(std::mem::take(chunks)), &snapshot.record);
+            tracing::debug!(%height, size_bytes = manifest.count_bytes(), "hashed a checkpoint");
+            let root = CheckpointRoot::new(
+                &record.certificate.header,
+                &record.scope,
+                &record.position,
+                manifest.get_root(),
+            );
+            scan.progress = Progress::Complete(manifest, root);
+        }
+    }
+}
