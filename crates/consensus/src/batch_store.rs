@@ -45,6 +45,11 @@ impl BatchStore {
         self.index.contains_key(digest)
     }
 
+    /// Returns a position within the record of a logged batch. The log is durable up to there once that record is.
+    pub fn find_durable_position(&self, digest: &Digest) -> Option<LogPosition> {
+        Some(LogPosition(self.index.get(digest)?.position.0 + 1))
+    }
+
     pub fn get_weight(&self, digest: &Digest) -> Option<usize> {
         Some(self.index.get(digest)?.weight)
     }

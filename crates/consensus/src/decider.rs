@@ -140,13 +140,17 @@ impl Decider {
         if block.batches.is_empty() || self.commits.count_pending() > 0 {
             return None;
         }
+        // A batch may have arrived after the prediction.
+        let batch_positions =
+            block.batches.iter().filter_map(|(_, digest)| batch_store.find_durable_position(digest));
+        let durable_after = batch_positions.fold(*log_end, LogPosition::max);
         Some(Commit {
             round: block.last_leader.round,
             timestamp_ms: block.timestamp_ms,
             eligible: position.compute_eligible(self.size),
             batches: read_batches(&block.batches, batch_store, log)?,
             position: encode(position),
-            durable_after: *log_end,
+            durable_after,
             replay_from: LogPosition(0),
         })
     }
