@@ -1,0 +1,37 @@
+# Certified checkpoints
+
+## Problem
+
+A header covered a block's writes, but not the state. So a snapshot or a staged bucket counted only if f+1 validators sent the same one, and one survivor's disk proved nothing.
+
+## Decisions
+
+None of the alternatives was built or timed.
+
+| Question | Choice | Alternative, and why not |
+|---|---|---|
+| How is a manifest proven? | Each page has the digest of the next | One digest of the whole lets a faulty source send any amount before it is found out. A Merkle tree needs paths, and nobody reads pages out of order. |
+| Where is the proof stored? | In a local row of the next flush | A field of the flush record needs a new disk version. A table of its own adds a sorted run per checkpoint. |
+| Who hashes? | f+1 validators at once, the others 2 to 4 s later if still needed | Hashing on all reads the state 2.5 times as often. It would also find every diverged disk, which this does not. |
+| What if a validator computes another root? | It logs an error | A halt would let a harmless difference between rows stop 2f validators. |
+| Which commits does a replay take from a log? | Those that the committer derives from signed records | A logged decision is only its owner's word. |
+| Are verdicts stored? | No: a replay verifies each batch again | Validity depends only on the bytes. |
+| Which offer does a sync take? | The newest of the peers with the fewest stalls | Waiting for f+1 equal ones needs a future checkpoint whenever peers lease different ones. |
+
+Attestations are inputs, so those of one checkpoint could cause the next for ever. A commit that has only first attestations therefore counts as no input.
+
+A bucket that is being staged at the activation has no root. The first checkpoint waits until it is live or aborted.
+
+## What failed
+
+- **The log did not reproduce every signed block.** The new invariant failed on seeds 146, 165 and 351 of the first 400. A tentative commit waited for the log as of its prediction,
+  but one of its batches could be fetched later. It now also waits for its batches.
+- **A validator that could not get one batch never synced**, since its peers had a later snapshot but no later checkpoint. A peer that is asked for an offer now orders `CheckpointNeeded`.
+  A faulty validator can thus cause one checkpoint per snapshot. It could already have each snapshot scanned.
+- **A validator that gets no batch at all no longer catches up.** The attestations follow the checkpoint, so there is always a commit to replay.
+- **A minimum of 16 rounds** made an almost idle shard order 24 blocks in a minute, where a test allows 20. It is now 48, which consensus keeps in any case.
+
+## Open
+
+The cost of hashing, the longer log and the time of a sync with a large state were not measured. A sync now hashes all of its own rows, where it skipped unchanged tables, and replays
+up to 512 MiB of log. It cannot read the archive, so one that outlasts its peers' leases is still repeated.
