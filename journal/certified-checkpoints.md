@@ -24,7 +24,7 @@ A bucket that is being staged at the activation has no root. The first checkpoin
 
 ## What failed
 
-- **The log did not reproduce every signed block.** The new invariant failed on seeds 146, 165 and 351 of the first 400. A tentative commit waited for the log as of its prediction,
+- **The log did not reproduce every signed block.** The new invariant failed on seeds 146, 165 and 351 of the first 400. A commit waited for the log as of its prediction or decision,
   but one of its batches could be fetched later. It now also waits for its batches.
 - **A validator that could not get one batch never synced**, since its peers had a later snapshot but no later checkpoint. A peer that is asked for an offer now orders `CheckpointNeeded`.
   A faulty validator can thus cause one checkpoint per snapshot. It could already have each snapshot scanned.

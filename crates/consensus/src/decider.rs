@@ -49,6 +49,16 @@ fn read_batches(
     digests.iter().map(|(id, digest)| Some((id.author, batch_store.read_batch(digest, log)?))).collect()
 }
 
+/// Extends `durable_after` over the batches that were fetched after the prediction or the decision of their commit.
+fn include_batches(
+    durable_after: LogPosition,
+    digests: &[(VertexId, Digest)],
+    batch_store: &BatchStore,
+) -> LogPosition {
+    let positions = digests.iter().filter_map(|(_, digest)| batch_store.find_durable_position(digest));
+    positions.fold(durable_after, LogPosition::max)
+}
+
 impl Decider {
     pub fn new(size: CommitteeSize, position: Position) -> Self {
         Self {
@@ -140,17 +150,13 @@ impl Decider {
         if block.batches.is_empty() || self.commits.count_pending() > 0 {
             return None;
         }
-        // A batch may have arrived after the prediction.
-        let batch_positions =
-            block.batches.iter().filter_map(|(_, digest)| batch_store.find_durable_position(digest));
-        let durable_after = batch_positions.fold(*log_end, LogPosition::max);
         Some(Commit {
             round: block.last_leader.round,
             timestamp_ms: block.timestamp_ms,
             eligible: position.compute_eligible(self.size),
             batches: read_batches(&block.batches, batch_store, log)?,
             position: encode(position),
-            durable_after,
+            durable_after: include_batches(*log_end, &block.batches, batch_store),
             replay_from: LogPosition(0),
         })
     }
@@ -192,13 +198,17 @@ impl Decider {
         let batches = read_batches(&decision.batches, batch_store, log)?;
         let (decision, record_end) = self.commits.pop_decision()?;
         decision.batches.iter().for_each(|(_, digest)| batch_store.evict_batch(digest));
+        let durable_after = include_batches(record_end, &decision.batches, batch_store);
+        if durable_after > record_end.max(log.get_durable_end()) {
+            log.request_sync();
+        }
         Some(Commit {
             round: decision.leader_round,
             timestamp_ms: decision.timestamp_ms,
             eligible: decision.position.compute_eligible(self.size),
             batches,
             position: encode(&decision.position),
-            durable_after: record_end,
+            durable_after,
             replay_from: LogPosition(decision.replay_from),
         })
     }
