@@ -35,3 +35,6 @@ A bucket that is being staged at the activation has no root. The first checkpoin
 
 The cost of hashing, the longer log and the time of a sync with a large state were not measured. A sync now hashes all of its own rows, where it skipped unchanged tables, and replays
 up to 512 MiB of log. It cannot read the archive, so one that outlasts its peers' leases is still repeated.
+
+The invariant failed once more, on seed 354: the log led to block 15, and the validator had signed block 19. A change of timing hid it, and the cause was not found. One candidate is that
+a fetched reply proves a vertex by the links of proposals that are then not logged. The prepare phase must stay until this is explained.
