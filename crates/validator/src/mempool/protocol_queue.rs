@@ -1,6 +1,6 @@
 //! The items that go ahead of client requests in this validator's next vertex.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use mojave_crypto::PublicKey;
 use mojave_types::{
@@ -22,6 +22,8 @@ pub(crate) struct ProtocolQueue {
     /// Each with its signer, and its number and expiry.
     plans: Vec<(PublicKey, (u64, u64), VerifiedItem)>,
     proofs: FairQueue<ClientId, ProofSubject>,
+    /// The jobs in `proofs` per key. A key that a block has answered is absent, so its jobs are skipped.
+    proof_counts: BTreeMap<RequestKey, usize>,
     /// The proof whose turn came when the last vertex was full.
     next_proof: Option<ProofSubject>,
 }
@@ -29,7 +31,13 @@ pub(crate) struct ProtocolQueue {
 impl Default for ProtocolQueue {
     fn default() -> Self {
         let proofs = FairQueue::new(1, MAX_QUEUED_PROOFS * size_of::<ProofSubject>());
-        Self { items: VecDeque::new(), plans: Vec::new(), proofs, next_proof: None }
+        Self {
+            items: VecDeque::new(),
+            plans: Vec::new(),
+            proofs,
+            proof_counts: BTreeMap::new(),
+            next_proof: None,
+        }
     }
 }
 
@@ -72,7 +80,33 @@ impl ProtocolQueue {
 
     /// Returns the proofs that a full queue has dropped, which may include this one.
     pub fn push_proof(&mut self, client: ClientId, subject: ProofSubject) -> Vec<(ClientId, ProofSubject)> {
-        self.proofs.push(client, subject, size_of::<ProofSubject>(), 1)
+        *self.proof_counts.entry(subject.0).or_default() += 1;
+        let mut dropped = self.proofs.push(client, subject, size_of::<ProofSubject>(), 1);
+        dropped.retain(|(_, (key, _))| self.release_proof(*key));
+        dropped
+    }
+
+    /// Cancels the queued proofs of `answered_keys`. Another validator has usually ordered them.
+    pub fn cancel_proofs(&mut self, answered_keys: impl Iterator<Item = RequestKey>) {
+        if !self.proof_counts.is_empty() {
+            answered_keys.for_each(|key| _ = self.proof_counts.remove(&key));
+        }
+    }
+
+    /// Accounts for a job that has left `proofs`. Returns false if it was cancelled.
+    fn release_proof(&mut self, key: RequestKey) -> bool {
+        let Some(count) = self.proof_counts.remove(&key) else { return false };
+        self.proof_counts.extend((count > 1).then_some((key, count - 1)));
+        true
+    }
+
+    fn pop_proof(&mut self) -> Option<ProofSubject> {
+        loop {
+            let (_, subject) = self.proofs.pop()?;
+            if self.release_proof(subject.0) {
+                return Some(subject);
+            }
+        }
     }
 
     /// Returns the items to propose. Unless many are left from the last vertex, they include the result of
@@ -86,8 +120,7 @@ impl ProtocolQueue {
             self.items.extend(take_bundles());
             self.items.extend(self.plans.drain(..).map(|(.., item)| item));
             for _ in 0..MAX_PROOFS_PER_VERTEX {
-                let Some((key, account)) = self.next_proof.take().or_else(|| Some(self.proofs.pop()?.1))
-                else {
+                let Some((key, account)) = self.next_proof.take().or_else(|| self.pop_proof()) else {
                     break;
                 };
                 let proof = Item::Prove { key, account };
