@@ -297,8 +297,13 @@ impl InboundRelay {
         let mut size_bytes = self.verified_bytes;
         let mut items = Vec::from(self.take_verified_bundles());
         while size_bytes < MAX_PROPOSED_BYTES {
+            // Repairs of one channel overlap, so each is trimmed only after the previous one has claimed its segments.
+            let mut repaired_shards = BTreeSet::new();
             let due = self.held.iter_mut().filter_map(|(sender, held)| {
-                let index = held.iter().position(|held| held.deadline.has_passed(now, self.vertex_count))?;
+                let index = held.iter().position(|held| {
+                    held.deadline.has_passed(now, self.vertex_count)
+                        && (held.purpose != BundlePurpose::Repair || repaired_shards.insert(sender.shard))
+                })?;
                 Some((*sender, held.remove(index)?))
             });
             let due: Vec<_> = due.collect();
