@@ -30,6 +30,8 @@ pub(crate) struct Decider {
     pub commits: CommitQueue,
     /// The newest prediction of the next commit, and the log position after everything that it rests on.
     prediction: Option<(Block, Position, LogPosition)>,
+    /// `durable_after` of the newest consumed commit.
+    consumed_durable_after: LogPosition,
 }
 
 /// Returns whether `block`, which leads to `position`, is executed. `previous_round` is `position.round` of the last commit.
@@ -49,16 +51,6 @@ fn read_batches(
     digests.iter().map(|(id, digest)| Some((id.author, batch_store.read_batch(digest, log)?))).collect()
 }
 
-/// Extends `durable_after` over the batches that were fetched after the prediction or the decision of their commit.
-fn include_batches(
-    durable_after: LogPosition,
-    digests: &[(VertexId, Digest)],
-    batch_store: &BatchStore,
-) -> LogPosition {
-    let positions = digests.iter().filter_map(|(_, digest)| batch_store.find_durable_position(digest));
-    positions.fold(durable_after, LogPosition::max)
-}
-
 impl Decider {
     pub fn new(size: CommitteeSize, position: Position) -> Self {
         Self {
@@ -66,6 +58,7 @@ impl Decider {
             committer: Committer::new(size, GC_DEPTH, position),
             commits: CommitQueue::new(),
             prediction: None,
+            consumed_durable_after: LogPosition(0),
         }
     }
 
@@ -141,6 +134,18 @@ impl Decider {
         self.build_predicted_commit(&(block, position, log.get_end()), &mut store.batches, log)
     }
 
+    /// Extends `log_end` over the batches of a commit and of all earlier ones. A batch may be fetched long after the
+    /// prediction or the decision of a later commit, whose blocks depend on it too.
+    fn compute_durable_after(
+        &self,
+        log_end: LogPosition,
+        digests: &[(VertexId, Digest)],
+        batch_store: &BatchStore,
+    ) -> LogPosition {
+        let positions = digests.iter().filter_map(|(_, digest)| batch_store.find_durable_position(digest));
+        positions.fold(log_end.max(self.consumed_durable_after), LogPosition::max)
+    }
+
     fn build_predicted_commit(
         &self,
         (block, position, log_end): &(Block, Position, LogPosition),
@@ -156,7 +161,7 @@ impl Decider {
             eligible: position.compute_eligible(self.size),
             batches: read_batches(&block.batches, batch_store, log)?,
             position: encode(position),
-            durable_after: include_batches(*log_end, &block.batches, batch_store),
+            durable_after: self.compute_durable_after(*log_end, &block.batches, batch_store),
             replay_from: LogPosition(0),
         })
     }
@@ -198,10 +203,8 @@ impl Decider {
         let batches = read_batches(&decision.batches, batch_store, log)?;
         let (decision, record_end) = self.commits.pop_decision()?;
         decision.batches.iter().for_each(|(_, digest)| batch_store.evict_batch(digest));
-        let durable_after = include_batches(record_end, &decision.batches, batch_store);
-        if durable_after > record_end.max(log.get_durable_end()) {
-            log.request_sync();
-        }
+        let durable_after = self.compute_durable_after(record_end, &decision.batches, batch_store);
+        self.consumed_durable_after = durable_after;
         Some(Commit {
             round: decision.leader_round,
             timestamp_ms: decision.timestamp_ms,
