@@ -97,6 +97,20 @@ Adding the other changes to it made most seeds recover sooner still but one fail
 
 The uplink test now runs seeds 0 to 14. They reach 12 to 18 rounds, and the minimum is 10.
 
+## Large repairs
+
+Attestations of checkpoints shifted the timing, and seed 10 of the uplink test ran 1 round in seconds 24 to 26. A log of every proposed bundle showed a repair of 116 kB at second 18.
+Its vertex needed 2 s to reach nine peers. In the next round, five validators proposed the same segments again: their six vertices had been counted from the arrival of their bundle, and not from that repair.
+
+| Change, each added to the one above | Rounds of seed 10 in seconds 22 to 24, and 24 to 26 | Fewest of seeds 0 to 14 in the latter |
+|---|---|---|
+| None | 1, 1 | 1 |
+| Each repair is trimmed after the previous one of its channel, so that a vertex has no two copies | 1, 1 | 1 |
+| The six vertices count from the proposal that postpones a bundle, once per bundle | 2, 6 | 6 |
+| **A vertex has 16 KiB of repairs, which doubles while more remain** | 13, 14 | 13 |
+
+We first took the double copy for the cause, which was wrong.
+
 ## Fetches
 
 A validator that catches up through a slow downlink has a weaker form of the problem. A reply with rounds is 570 kB, and

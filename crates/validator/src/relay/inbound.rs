@@ -14,7 +14,7 @@ use mojave_execution::{ChannelProgress, Executor};
 use mojave_types::{Bundle, Item, Micros, RateLimiters, SegmentRun, ShardId, ValidatorId, VerifiedItem};
 use rand_chacha::ChaCha20Rng;
 
-use super::repairs::split_repair;
+use super::repairs::{split_at_limit, split_repair};
 use crate::commit_time::CommitTime;
 use crate::config::Config;
 use crate::message::BundlePurpose;
@@ -24,6 +24,9 @@ const MAX_HELD_BUNDLES_PER_SENDER: usize = 64;
 const MAX_HELD_BYTES_PER_SENDER: usize = 2 << 20;
 /// The bundle bytes in one vertex. The rest of the vertex is left to client requests.
 const MAX_PROPOSED_BYTES: usize = 1 << 20;
+/// The segment bytes of repairs in one vertex. It doubles while vertices use it up, since a large vertex on a full link
+/// misses its round, and the next validator then repeats it.
+const INITIAL_REPAIR_BYTES: usize = 16 << 10;
 
 /// How long a sender is ignored after an invalid bundle.
 const INVALID_BUNDLE_PENALTY_S: u64 = 10;
@@ -51,8 +54,9 @@ struct HeldBundle {
     size_bytes: usize,
     purpose: BundlePurpose,
     deadline: Deadline,
-    /// What `deadline` becomes once a peer has proposed the segments.
-    execution_deadline: Deadline,
+    /// The time of `deadline` once a peer has proposed the segments. It is `None` after that, so that a faulty author can
+    /// postpone a bundle only once.
+    execution_time: Option<Micros>,
 }
 
 fn get_sequences(bundle: &Bundle) -> Range<u64> {
@@ -111,6 +115,8 @@ pub(crate) struct InboundRelay {
     proposals: Vec<Proposals>,
     /// The own vertices that could carry bundles.
     vertex_count: u64,
+    /// The segment bytes of repairs that the next vertex may have.
+    repair_limit_bytes: usize,
 }
 
 impl InboundRelay {
@@ -126,6 +132,7 @@ impl InboundRelay {
             invalid_bundles: RateLimiters::new(1, 0),
             proposals,
             vertex_count: 0,
+            repair_limit_bytes: INITIAL_REPAIR_BYTES,
         }
     }
 
@@ -215,7 +222,8 @@ impl InboundRelay {
             self.create_deadline(now, 0, 0)
         };
         let held = self.held.entry(from).or_default();
-        held.push_back(HeldBundle { bundle, size_bytes, purpose, deadline, execution_deadline });
+        let execution_time = Some(execution_deadline.time);
+        held.push_back(HeldBundle { bundle, size_bytes, purpose, deadline, execution_time });
         while held.len() > MAX_HELD_BUNDLES_PER_SENDER
             || held.iter().map(|held| held.size_bytes).sum::<usize>() > MAX_HELD_BYTES_PER_SENDER
         {
@@ -232,11 +240,18 @@ impl InboundRelay {
             return;
         };
         let progress = executor.get_channel_progress(source);
-        proposals.by_anyone.extend(get_needed_sequences(bundle, &progress));
+        let proposed = get_needed_sequences(bundle, &progress);
+        proposals.by_anyone.extend(proposed.clone());
         let senders = self.held.iter_mut().filter(|(sender, _)| sender.shard == source);
         for held in senders.flat_map(|(_, held)| held) {
-            if proposals.contains(&held.bundle, held.purpose, &progress) {
-                held.deadline = held.execution_deadline;
+            let needed = get_needed_sequences(&held.bundle, &progress);
+            if needed.start.max(proposed.start) < needed.end.min(proposed.end)
+                && proposals.contains(&held.bundle, held.purpose, &progress)
+                && let Some(time) = held.execution_time.take()
+            {
+                // The vertices count from this proposal, which may come long after the bundle on a full link.
+                held.deadline =
+                    Deadline { time, vertex_count: self.vertex_count + EXECUTION_TIMEOUT_VERTICES };
             }
         }
     }
@@ -296,6 +311,7 @@ impl InboundRelay {
         self.vertex_count += 1;
         let mut size_bytes = self.verified_bytes;
         let mut items = Vec::from(self.take_verified_bundles());
+        let (mut repair_bytes, mut remainders) = (self.repair_limit_bytes, Vec::new());
         while size_bytes < MAX_PROPOSED_BYTES {
             // Repairs of one channel overlap, so each is trimmed only after the previous one has claimed its segments.
             let mut repaired_shards = BTreeSet::new();
@@ -317,7 +333,15 @@ impl InboundRelay {
                     BundlePurpose::Repair => split_repair(bundle, &executor.list_early_ranges(sender.shard)),
                     _ => vec![*bundle],
                 };
-                for piece in pieces {
+                for mut piece in pieces {
+                    if purpose == BundlePurpose::Repair {
+                        let remainder = split_at_limit(&mut piece, &mut repair_bytes);
+                        let is_deferred = remainder.is_some() && piece.run.segments.is_empty();
+                        remainders.extend(remainder.map(|remainder| (sender, remainder)));
+                        if is_deferred {
+                            continue;
+                        }
+                    }
                     size_bytes += borsh::object_length(&piece).unwrap_or(0);
                     senders.push(sender);
                     bundles.push(Item::Bundle(Box::new(piece)));
@@ -333,6 +357,16 @@ impl InboundRelay {
             }
         }
         self.held.retain(|_, held| !held.is_empty());
+        self.repair_limit_bytes = match remainders.is_empty() {
+            true => INITIAL_REPAIR_BYTES,
+            false => MAX_PROPOSED_BYTES.min(2 * self.repair_limit_bytes),
+        };
+        for (sender, bundle) in remainders {
+            if self.is_acceptable(sender, &bundle, executor, now) {
+                let size_bytes = borsh::object_length(&bundle).unwrap_or(0);
+                self.hold_bundle(sender, (bundle, size_bytes), BundlePurpose::Repair, executor, now);
+            }
+        }
         items
     }
 
