@@ -36,16 +36,14 @@ pub(super) fn split_repair(mut bundle: Box<Bundle>, stored_ranges: &[Range<u64>]
 
 /// Keeps the segments of `bundle` that start within `limit_bytes`, subtracts their size from it, and returns the others.
 pub(super) fn split_at_limit(bundle: &mut Bundle, limit_bytes: &mut usize) -> Option<Box<Bundle>> {
-    let mut kept_end = bundle.run.first_sequence;
-    for segment in &bundle.run.segments {
+    for (sequence, segment) in (bundle.run.first_sequence..).zip(&bundle.run.segments) {
         if *limit_bytes == 0 {
             let mut remainder = Box::new(bundle.clone());
-            remainder.run.retain_segments(kept_end..u64::MAX);
-            bundle.run.retain_segments(0..kept_end);
+            remainder.run.retain_segments(sequence..u64::MAX);
+            bundle.run.retain_segments(0..sequence);
             return Some(remainder);
         }
         *limit_bytes = limit_bytes.saturating_sub(segment.len());
-        kept_end += 1;
     }
     None
 }
