@@ -11,3 +11,5 @@
 **Cost.** Such a block waits until every shard answers.
 
 **Test.** `activation_from_a_gap_waits_for_an_older_block_with_a_skipped_hop`.
+
+Superseded in part by [an index without gaps](index-without-gaps.md).

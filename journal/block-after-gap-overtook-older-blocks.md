@@ -16,3 +16,5 @@ Holdings and past balances [do not depend on that order](gap-changed-holdings-an
 
 **Tests.** `block_after_a_gap_waits_for_an_older_block_with_a_skipped_hop` and `block_after_a_gap_waits_for_an_older_block_that_is_not_fetched`.
 `block_after_a_gap_waits_for_an_older_block_whose_clock_is_ahead` is expected to fail.
+
+Superseded in part by [an index without gaps](index-without-gaps.md).

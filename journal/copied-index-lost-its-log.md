@@ -13,3 +13,5 @@ All databases of older releases have the version 0, which matches no log. So an 
 **Cost.** One more page of 16 KiB in the log per commit. The first start after an upgrade fails if another process keeps a transaction open for the whole write timeout.
 
 **Tests.** `file_with_a_new_inode_keeps_only_a_log_that_continues_it` and `copy_of_a_file_that_was_just_upgraded_keeps_its_log`.
+
+Superseded in part by [an index without gaps](index-without-gaps.md).

@@ -19,3 +19,5 @@ Each page of a later event takes a second query and a read of the ledger. Every 
 An arrival reads its ticket's history if the departure precedes the indexer's start or the migration's page.
 
 **Tests.** Those in `gap_answers.rs`, and the gateway's `answers_that_a_gap_may_have_changed_are_refused`.
+
+Superseded in part by [an index without gaps](index-without-gaps.md).

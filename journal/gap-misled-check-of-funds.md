@@ -12,3 +12,5 @@ An older validator cannot decode that query, so before protocol 4 an index with 
 
 **Tests.** `premium_leaves_the_face_prices_of_skipped_sales`, `premium_needs_no_funds_for_skipped_refunds`,
 `premium_leaves_the_face_prices_of_an_event_with_only_skipped_sales`, `premium_after_a_gap_is_withheld_until_protocol_4` and `next_event_skips_other_rows_and_counts_recalls_in_transit`.
+
+Superseded in part by [an index without gaps](index-without-gaps.md).

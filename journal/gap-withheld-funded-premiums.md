@@ -19,3 +19,5 @@ It names only events whose premiums count; at first it also named those with ano
 
 **Tests.** `premium_is_paid_if_funds_cover_the_resale_caps_of_skipped_sales`, `premium_leaves_the_face_prices_of_skipped_sales` and `recalls_unblock_a_premium_after_a_high_resale_cap`.
 `high_resale_cap_before_a_gap_does_not_block_a_funded_premium` is expected to fail.
+
+Superseded in part by [an index without gaps](index-without-gaps.md).

@@ -37,3 +37,5 @@ down delays only blocks that depend on blocks of it that the indexer has not fet
 A missing block stops the indexer. Without an override, though, no index could ever be started on a network older than
 the validators' retention. `--skip-gaps` is that override, and is off because it makes statements incomplete. A receipt
 then stops waiting [once no shard can provide its emitting entry](refund-paid-reordered-resale.md).
+
+Superseded in part by [an index without gaps](index-without-gaps.md).

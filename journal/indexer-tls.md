@@ -27,3 +27,5 @@ is also the one that reads the dates and the key usage, so an expired certificat
   self-signed certificate. It now follows libpq.
 - `require` still verifies the chain and the name, unlike in libpq. Releases have documented that, and relaxing it would
   silently remove the protection from those who rely on it.
+- Only the URL was read, so `PGSSLMODE=verify-full` still sent the password without TLS. `verify-ca` without `sslrootcert` trusted the system's roots for any name.
+  Parameters are now collected in libpq's order, and a restriction that the driver lacks is an error. `require` in the variable has libpq's meaning, since no release promised another.

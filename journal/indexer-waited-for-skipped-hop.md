@@ -10,3 +10,5 @@ It then releases one hop. Raising the time limit to that of the shard that is ah
 **Cost.** Such a hop waits until the other shards have caught up or wait too, and about 2 s more per page of blocks.
 
 **Test.** `skipped_hop_whose_id_is_later_than_its_gap_stops_no_shard`.
+
+Superseded in part by [an index without gaps](index-without-gaps.md).

@@ -9,3 +9,5 @@
 **Cost.** The holdings and listings of an event from before a gap are `unavailable` even if none of its tickets was on the gap's shard.
 
 **Test.** `count_of_tracked_seats_reads_no_sale_of_the_event`.
+
+Superseded in part by [an index without gaps](index-without-gaps.md).

@@ -12,3 +12,5 @@
 Indexing nothing until the checkpoint succeeds would let any SQL client stop the index.
 
 **Tests.** `checkpoint_of_a_start_is_retried_after_an_open_transaction`. `transaction_stays_open_from_the_start_of_an_indexer_until_it_is_killed` is expected to fail.
+
+Superseded in part by [an index without gaps](index-without-gaps.md).

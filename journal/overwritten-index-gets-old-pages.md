@@ -19,3 +19,5 @@ Another program's open transaction also keeps a stopping indexer from emptying t
 **Tests.** `backup_overwrites_the_file_while_another_connection_is_open`, `indexer_stops_when_its_file_is_overwritten`, `file_that_is_overwritten_after_a_crash_does_not_get_the_former_log` and
 `reader_does_not_write_the_log_of_a_killed_indexer_to_the_file`. `query_before_the_indexer_notices_an_overwritten_file_reads_the_backup` and
 `backup_overwrites_the_file_while_another_program_has_a_transaction` are expected to fail.
+
+Superseded in part by [an index without gaps](index-without-gaps.md).

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `record_of_a_read_only_database_stays_writable`.
+
+Superseded in part by [an index without gaps](index-without-gaps.md).

@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `index_with_a_gap_refunds_only_later_events`.
+
+Superseded in part by [an index without gaps](index-without-gaps.md).

@@ -11,3 +11,5 @@ epoch change, it also suffices that no seat reached the gap's shard until after 
 shard with a gap sent nothing towards the issuer's shard in that span. Without an epoch change or such a chain, it refuses while a ticket is in transit.
 
 **Tests.** `gap_with_an_earlier_time_than_the_issue_hides_a_delivery` and `gap_after_a_move_is_harmless_only_if_a_receipt_orders_it_before_the_issue`.
+
+Superseded in part by [an index without gaps](index-without-gaps.md).

@@ -11,3 +11,5 @@ an index with a gap in which a ticket of the event arrives before it leaves.
 **Cost.** A block with a skipped hop waits up to 2 s, and for every shard to answer. The indexer keeps up to 262,144 hops that may have ended in a gap.
 
 **Tests.** `indexed_hops_stay_in_order_right_after_a_gap` and `history_with_a_delivery_before_its_sale_is_incomplete`.
+
+Superseded in part by [an index without gaps](index-without-gaps.md).

@@ -9,3 +9,5 @@
 **Cost.** A start waits up to 1 s for open transactions, and otherwise [retries the checkpoint later](open-query-prevented-start-checkpoint.md).
 
 **Test.** `backup_from_the_last_stop_does_not_get_the_log_of_a_killed_indexer`.
+
+Superseded in part by [an index without gaps](index-without-gaps.md).

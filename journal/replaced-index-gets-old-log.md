@@ -10,3 +10,5 @@ still the recorded one while the database is not. A copy of all files has other 
 **Cost.** One more file, and a few system calls per query. A write into the same inode cannot be told from a checkpoint, so it still needs a stopped indexer.
 
 **Test.** `replacement_does_not_get_the_log_of_the_former_file` and `copy_of_all_files_keeps_its_log`.
+
+Superseded in part by [an index without gaps](index-without-gaps.md).

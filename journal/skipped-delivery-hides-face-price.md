@@ -11,3 +11,5 @@ Reading only the accounts that the index names for the event still left 10,603 u
 **Cost.** One read per account and pass. With 20,000 accounts, the whole refund took 1.4 s. Larger ledgers have not been measured.
 
 **Tests.** `listed_ticket_with_a_skipped_delivery_is_refunded` and `ticket_without_an_indexed_entry_is_refunded`.
+
+Superseded in part by [an index without gaps](index-without-gaps.md).

@@ -22,3 +22,5 @@ and the holdings of their event are [refused](gap-changed-holdings-and-balances.
 **Tests.** `hop_waits_for_an_emitting_entry_beyond_the_fetched_page`, `block_with_a_skipped_hop_waits_for_its_other_hops` and
 `later_hops_stay_in_order_after_more_receipts_ended_in_a_gap_than_the_indexer_keeps`. `hop_waits_for_an_emitting_entry_beyond_the_lookahead_limit` is expected to fail.
 `stop_indexer_after_gap` relied on a release while a block was withheld, and now reaches the same state with empty blocks.
+
+Superseded in part by [an index without gaps](index-without-gaps.md).

@@ -12,3 +12,5 @@
 and indexing without the stopped shard would reorder the feed. The gap is listed, and the archive has its blocks.
 
 **Tests.** `blocks_after_a_gap_are_fetched_while_another_shard_is_stopped`. `blocks_beyond_the_lookahead_limit_are_fetched_while_another_shard_is_stopped` is expected to fail.
+
+Superseded in part by [an index without gaps](index-without-gaps.md).

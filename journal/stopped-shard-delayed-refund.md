@@ -9,3 +9,5 @@
 **Cost.** Up to 4,096 reads are in flight.
 
 **Test.** `all_buckets_are_read_and_no_key_starts_after_a_timeout`.
+
+Superseded in part by [an index without gaps](index-without-gaps.md).

@@ -10,3 +10,5 @@ The command needed that block, since only the index showed recalls in transit, a
 **Cost.** Such a run scans all accounts, and takes one `--timeout` for the index and one for the stopped shard. Under `resale_price` it still needs every shard, since any may have a resale.
 
 **Tests.** `refund_needs_no_shard_without_the_issuer_or_a_holder`, `scan_that_times_out_on_one_shard_refunds_the_holders_on_the_other` and `ledger_does_not_replace_the_index_while_a_recall_is_in_transit`.
+
+Superseded in part by [an index without gaps](index-without-gaps.md).

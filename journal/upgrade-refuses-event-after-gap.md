@@ -10,3 +10,5 @@ After the upgrade, its holdings and listings were permanently `unavailable`.
 **Workaround.** Fill a new database from the archive.
 
 **Test.** `event_that_is_issued_after_an_older_indexer_has_caught_up_is_tracked` is expected to fail.
+
+Superseded in part by [an index without gaps](index-without-gaps.md).

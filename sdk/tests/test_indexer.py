@@ -5,6 +5,7 @@ import dataclasses
 import itertools
 import shutil
 import subprocess
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -142,3 +143,16 @@ def test_indexer_exits_with_74_on_a_full_disk(localnet: Localnet, tmp_path: Path
         command = ["sh", "-c", f'trap "" XFSZ; ulimit -f {limit}; exec "$@"', "sh", EXECUTABLE, "indexer", *options]
         result = subprocess.run(command, capture_output=True, text=True, timeout=TEST_TIMEOUT_S)
         assert result.returncode == 74, result.stderr
+
+
+def test_adjacent_periods_up_to_the_present_have_every_payment(localnet: Localnet) -> None:
+    [wallet], ledger, since_ms = localnet.open_wallets(1, 100), localnet.ledger, 0
+    for balance in range(100, 600, 100):
+        until_ms = time.time_ns() // 1_000_000
+        entries = ledger.list_statement(wallet.account, since_ms=since_ms, until_ms=until_ms)
+        assert [(entry.counterparty, entry.amount) for entry in entries if entry.balance_change] == [
+            (localnet.treasury.account, 100)
+        ]
+        assert ledger.get_past_balance(wallet.account, until_ms) == balance
+        localnet.settle_operations(localnet.treasury, [mojave.Transfer(wallet.account, 100)])
+        since_ms = until_ms + 1

@@ -79,11 +79,11 @@ def test_database_of_0_1_0_survives_a_kill_during_its_migration(postgres: Postgr
                 return httpx.get(f"{gateway.url}/v1/changes", params=query, timeout=TEST_TIMEOUT_S).json()["items"]
 
             assert list_changes(limit=6) == feed["items"]
-            expected = list_changes(cursor=feed["next_cursor"])
-            assert [entry["sequence"] for entry in expected] == list(range(6, 13))
-            next(entry for entry in expected if entry["kind"] == "order")["rejection"] = "unknown_event"
             with start_server("indexer", *options):
-                wait_until(lambda: list_changes(cursor=feed["next_cursor"]) == expected)
+                wait_until(lambda: run_query(postgres.url, "SELECT count(*) FROM returns") == "1")
+                entries = list_changes(cursor=feed["next_cursor"])
+            assert [entry["sequence"] for entry in entries] == list(range(6, 13))
+            assert [entry["kind"] for entry in entries if entry["event"]] == ["purchase", "order", "return"]
 
 
 def test_listings_are_cheapest_first_and_follow_a_resale(localnet: Localnet, postgres: Postgres) -> None:
@@ -101,21 +101,11 @@ def test_listings_are_cheapest_first_and_follow_a_resale(localnet: Localnet, pos
             ledger.submit(ledger.sign(signer, operation))
         wait_until(lambda: mojave.Holding(2, buyer.account, "held", 10, 88) in ledger.list_holdings(event, page_size=1))
         listings = list(ledger.list_listings(event, page_size=1))
-        [resale] = [entry for entry in ledger.list_statement(seller.account, until_ms=2**52) if entry.sale]
+        [resale] = [entry for entry in ledger.list_statement(seller.account) if entry.sale]
         assert resale.sale and resale.sale.gross == 88
         assert ledger.get_past_balance(seller.account, resale.ledger_time_ms - 1) == 960
         assert ledger.read_changes(about=event).items[0].kind == "issue_tickets"
     assert listings == [mojave.Listing(seat, seller.account, 90 - seat) for seat in (3, 1, 0)]
-
-    # As the release with protocol 3 leaves the database after a purchase from oneself.
-    purchase = mojave.Purchase(buyer.account, event, mojave.NamedSeats([2]), 99)
-    localnet.settle_operations(buyer, [mojave.ListTicket(mojave.TicketId(event, 2), 99)])
-    localnet.settle_operations(buyer, [purchase])
-    with start_server("indexer", *options) as indexer, mojave.Ledger(indexer.url, localnet.ledger.network) as ledger:
-        wait_until(lambda: any(entry.kind == "order" for entry in ledger.list_statement(buyer.account)))
-    run_query(postgres.url, "UPDATE tickets SET resale_price = 99; DELETE FROM books_progress WHERE id > 0")
-    with start_server("indexer", *options) as indexer, mojave.Ledger(indexer.url, localnet.ledger.network) as ledger:
-        wait_until(lambda: mojave.Holding(2, buyer.account, "held", 10, 88) in ledger.list_holdings(event))
 
 
 def list_server_options(localnet: Localnet, url: str) -> list[object]:
@@ -133,7 +123,7 @@ def test_role_that_cannot_read_sale_amounts_gets_an_error(localnet: Localnet, po
         tables = "progress, entries, posting_pages, feed_digests, returns"
         run_query(postgres.url, f"CREATE ROLE reader LOGIN; GRANT SELECT ON {tables} TO reader")
         result = localnet.run_command(*arguments, check=False)
-        assert result.returncode != 0 and "permission denied for table sale_parts" in result.stderr
+        assert result.returncode != 0 and "permission denied for table entry_facts" in result.stderr
         run_query(postgres.url, "GRANT SELECT ON ALL TABLES IN SCHEMA public TO reader")
         [sale] = [row.split(",") for row in localnet.run_command(*arguments).stdout.split() if ",order," in row]
         assert sale[8] == "10"
@@ -227,7 +217,7 @@ def test_abandoned_query_sends_no_further_statement(localnet: Localnet, postgres
         wait_until(lambda: run_query(postgres.url, sql) == "0")
 
 
-def test_period_takes_few_statements_also_before_the_backfill(localnet: Localnet, postgres: Postgres) -> None:
+def test_period_takes_few_statements(localnet: Localnet, postgres: Postgres) -> None:
     [wallet] = localnet.open_wallets(1, 1)
     for _ in range(10):
         localnet.settle_operations(wallet, [mojave.Transfer(wallet.account, 1)] * 500)
@@ -237,6 +227,7 @@ def test_period_takes_few_statements_also_before_the_backfill(localnet: Localnet
         wait_until(lambda: run_query(postgres.url, sql) == "10002")
         wait_until(lambda: get_statement_result(indexer, wallet.account) == 100)
         times_ms = [entry.ledger_time_ms for entry in ledger.list_statement(wallet.account, page_size=1000)]
+        assert ledger.get_past_balance(wallet.account, times_ms[0]) == 1
     run_query(postgres.url, "ALTER ROLE mojave SET log_statement = 'all'")
     query: dict[str, Any] = {"since_ms": times_ms[-1], "until_ms": times_ms[-1500], "timeout_ms": 100000}
     with start_server("gateway", *options, "--max-index-lag-s", 1000) as gateway:
@@ -250,6 +241,29 @@ def test_period_takes_few_statements_also_before_the_backfill(localnet: Localnet
 
         first_count, cursor = count_statements()
         later_count, _ = count_statements(cursor=cursor)
-        run_query(postgres.url, "DELETE FROM progress WHERE id = 1")
-        unexamined_count, _ = count_statements()
-    assert first_count <= 25 and later_count <= 12 and unexamined_count <= 30
+    assert first_count <= 25 and later_count <= 12
+
+
+def test_closed_idle_connections_are_opened_again(localnet: Localnet, postgres: Postgres) -> None:
+    [wallet] = localnet.open_wallets(1, 1)
+    with start_server("indexer", *list_server_options(localnet, postgres.url)) as indexer:
+        wait_until(lambda: get_statement_result(indexer, wallet.account) == 2)
+        run_query(postgres.url, "ALTER SYSTEM SET idle_session_timeout = '2s'")
+        run_query(postgres.url, "SELECT pg_reload_conf()")
+        for entry_count in (4, 6):
+            localnet.settle_operations(wallet, [mojave.Transfer(wallet.account, 1)])
+            wait_until(lambda count=entry_count: get_statement_result(indexer, wallet.account) == count)
+            sql = "SELECT count(*) FROM pg_stat_activity WHERE state = 'idle'"
+            wait_until(lambda sql=sql: run_query(postgres.url, sql) == "0")
+            assert get_statement_result(indexer, wallet.account) == entry_count
+
+
+def test_tables_of_an_application_are_not_used(localnet: Localnet, postgres: Postgres) -> None:
+    [wallet] = localnet.open_wallets(1, 1)
+    run_query(postgres.url, "CREATE TABLE tickets AS SELECT 1 AS id; CREATE SCHEMA ledger")
+    result = localnet.run_command("indexer", "--database", postgres.url, "--listen", "no-port", check=False)
+    assert '"tickets" already exists' in result.stderr and "search_path" in result.stderr
+    url = postgres.url + ("&" if "?" in postgres.url else "?") + "options=-csearch_path%3Dledger,public"
+    with start_server("indexer", *list_server_options(localnet, url)) as indexer:
+        wait_until(lambda: get_statement_result(indexer, wallet.account) == 2)
+    assert run_query(postgres.url, "SELECT count(*) FROM pg_tables WHERE schemaname = 'public'") == "1"

@@ -103,3 +103,42 @@ def test_tls_parameters_of_libpq_are_applied(
     client = f"{other}&sslcert={directory}/mojave.crt&sslkey={directory}"
     assert [connect("localhost", f"{client}/{name}") for name in ("mojave.key", "mojave.der")] == ["", ""]
     assert "cannot use sslkey=" in connect("localhost", f"{client}/other.key")
+
+
+def test_variables_and_default_files_are_applied_as_by_psql(
+    localnet: Localnet, postgres: Postgres, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def check_connection(host: str, is_expected: bool, **variables: str) -> None:
+        with monkeypatch.context() as context:
+            for name, value in variables.items():
+                context.setenv(name, value)
+            url = build_url(postgres, host, "application_name=x")
+            error, is_accepted = connect_indexer(localnet, url), run_query(url, "SELECT 1") == "1"
+            assert (error == "", is_accepted) == (is_expected, is_expected), (host, variables, error)
+
+    for name, issuer in [("root", ""), ("other", ""), ("server", "root")]:
+        postgres.create_certificate(name, name, issuer, LOCALHOST, *([] if issuer else [AUTHORITY]))
+    directory = postgres.directory
+    root, other = (f"{directory}/{name}.crt" for name in ("root", "other"))
+    monkeypatch.setenv("HOME", str(directory))
+    check_connection("localhost", False, PGSSLMODE="verify-full", PGSSLROOTCERT=root)
+    check_connection("localhost", False, PGREQUIRESSL="1")
+    restart_server(postgres, "server")
+    check_connection("127.0.0.1", True, PGSSLMODE="require")
+    check_connection("127.0.0.1", False, PGSSLMODE="require", PGSSLROOTCERT=other)
+    check_connection("127.0.0.1", False, PGSSLMODE="verify-ca", SSL_CERT_FILE=root)
+    check_connection("127.0.0.1", False, PGSSLMODE="verify-full", PGSSLROOTCERT=root)
+    check_connection("localhost", False, PGCHANNELBINDING="require")
+    (directory / ".postgresql").mkdir()
+    (directory / ".postgresql/root.crt").symlink_to(root)
+    check_connection("127.0.0.1", True, PGSSLMODE="verify-ca")
+    check_connection("localhost", True, PGSSLMODE="verify-full")
+
+    (directory / "authority.cnf").write_text("[ca]\ndefault_ca=root\n[root]\ndatabase=revoked\ndefault_md=sha256\n")
+    postgres.run_command("touch", "revoked")
+    authority = ["openssl", "ca", "-config", "authority.cnf", "-cert", "root.crt", "-keyfile", "root.key"]
+    postgres.run_command(*authority, "-gencrl", "-crldays", "2", "-out", "empty.crl")
+    postgres.run_command(*authority, "-revoke", "server.crt")
+    postgres.run_command(*authority, "-gencrl", "-crldays", "2", "-out", "server.crl")
+    check_connection("localhost", True, PGSSLMODE="verify-full", PGSSLCRL=f"{directory}/empty.crl")
+    check_connection("localhost", False, PGSSLMODE="verify-full", PGSSLCRL=f"{directory}/server.crl")

@@ -147,10 +147,7 @@ def check_statements(history: History) -> None:
         require_equal(entry.sequence, history.feed[0].sequence + index, ("the sequence of", entry))
         rejection = hops[get_key(entry)][-1].rejection if is_failed_hop(entry) else entry.rejection
         sale = compute_sale(entry, hops[get_key(entry)], royalties.get(get_key(entry), 0))
-        # Only a page that ends before the delivery may have been read before that was indexed.
-        page_end = history.feed_page_ends[index]
-        if entry.sale or not any(hop.kind == "delivery" and hop.sequence > page_end for hop in hops[get_key(entry)]):
-            require_equal(entry.sale, sale, ("the amounts of", entry))
+        require_equal(entry.sale, sale, ("the amounts of", entry))
         require_equal(history.final_feed[index].sale, sale, ("the final amounts of", entry))
         entries[entry.account].append(replace(entry, rejection=rejection, sale=sale))
     for name, account in history.accounts.items():

@@ -259,6 +259,12 @@ impl Client {
         )
     }
 
+    /// Asks `shard` for a block, unless its ledger time has reached `min_time_ms` or its clocks have not. Nothing answers or
+    /// resends it, and the block may have an earlier time.
+    pub fn request_tick(&self, shard: ShardId, min_time_ms: u64) {
+        self.connection.request_tick(shard, min_time_ms);
+    }
+
     pub fn get_validator_status(&self, validator: ValidatorId) -> Pending<ValidatorStatus> {
         let extract_status = extract_result!(ValidatorStatus);
         let extract =

@@ -10,7 +10,7 @@ use mojave_network::{
     read_wall_clock,
 };
 use mojave_types::{
-    CLOCK_WIRE_VERSION, ClientMessage, CredentialError, Lane, Micros, Network, ShardId, ValidatorId, encode,
+    CLOCK_WIRE_VERSION, ClientMessage, CredentialError, Lane, Micros, Network, ShardId, TICK_WIRE_VERSION, ValidatorId, encode,
 };
 
 use crate::credential_file::load_environment_credential;
@@ -83,6 +83,18 @@ impl Driver {
         self.endpoint.enable_datagrams();
         for validator in self.core.network().validators() {
             self.endpoint.connect(validator, Lane::Data);
+        }
+    }
+
+    /// Sends [`ClientMessage::RequestTick`] to each connected validator of `shard` that can decode it, and dials the others.
+    pub fn request_tick(&mut self, shard: ShardId, min_time_ms: u64) {
+        let frame = encode(&ClientMessage::RequestTick { min_time_ms });
+        for validator in self.core.network().validators().filter(|validator| validator.shard == shard) {
+            self.endpoint.connect(validator, Lane::Data);
+            let peer = Peer::Validator(validator);
+            if self.endpoint.get_wire_version(peer, Lane::Data) >= Some(TICK_WIRE_VERSION) {
+                self.endpoint.send(peer, Lane::Data, &frame);
+            }
         }
     }
 

@@ -28,6 +28,7 @@ pub struct CallState {
 enum Command {
     Start { state: Arc<CallState>, start: Starter, handler: Handler, needs_deadline: bool },
     Cancel(Arc<CallState>),
+    RequestTick { shard: ShardId, min_time_ms: u64 },
 }
 
 #[derive(Default)]
@@ -87,6 +88,10 @@ impl Connection {
 
     pub fn get_invalid_reply_counts(&self) -> BTreeMap<ValidatorId, u64> {
         lock(&self.inbox).invalid_reply_counts.clone()
+    }
+
+    pub fn request_tick(&self, shard: ShardId, min_time_ms: u64) {
+        self.push(Command::RequestTick { shard, min_time_ms });
     }
 
     fn push(&self, command: Command) {
@@ -261,6 +266,7 @@ impl Worker {
                     Err(error) => handler(Err(error)),
                 }
             }
+            Command::RequestTick { shard, min_time_ms } => self.driver.request_tick(shard, min_time_ms),
             Command::Cancel(state) => {
                 if let Some(id) = state.id.load(Ordering::Relaxed).checked_sub(1) {
                     self.finish(CallId(id), None);

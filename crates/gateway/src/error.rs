@@ -232,9 +232,10 @@ impl From<IndexError> for ApiError {
     fn from(error: IndexError) -> Self {
         match error {
             IndexError::ForeignCursor => Self::new(Code::ForeignCursor, error),
-            IndexError::BooksBehind { .. } | IndexError::SkippedBalance { .. } => {
-                Self::new(Code::Unavailable, error)
-            }
+            IndexError::BooksBehind { .. }
+            | IndexError::OpenPeriod(_)
+            | IndexError::SkippedBlocks(_)
+            | IndexError::MissingFacts { .. } => Self::new(Code::Unavailable, error),
             IndexError::BrokenChain { .. } => Self::new(Code::BrokenChain, error),
             _ => {
                 tracing::warn!(%error, "an index query failed");

@@ -119,7 +119,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         parents: network.shards().map(|_| Mutex::new(network.id)).collect(),
         last_height: Height(block_count + 1),
     });
-    let mut indexer = Indexer::start(logs, writer, FollowerOptions::default());
+    let mut indexer = Indexer::start(logs, writer);
 
     let mut previous = (Instant::now(), 0);
     for quarter in 1..=4 {

@@ -85,7 +85,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     let reader = IndexReader::open(location, &network)?;
     // The validators have no addresses, so every block comes from the archive.
     let source = ArchivedSource::new(archive, Client::connect(network, ClientConfig::default(), None)?);
-    let mut indexer = Indexer::start(Arc::new(source), writer, FollowerOptions::default());
+    let mut indexer = Indexer::start(Arc::new(source), writer);
     while reader.get_status()?.end_cursor.sequence < 2 * transfer_count {
         indexer.require_running()?;
         std::thread::sleep(Duration::from_millis(20));

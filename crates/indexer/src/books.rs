@@ -1,94 +1,26 @@
-//! What is derived from table `entries`: table `tickets`, table `sale_parts` and the postings of events, issues and cancellations.
+//! What is derived from table `entries`: holdings, seat prices, the facts of entries, and the postings of events and buckets.
 //!
-//! They have their own position in the feed, so a database that an older indexer has filled catches up by the same code.
+//! A migration applies the entries of an older release again from the first, by the same code as new ones.
 
-use mojave_types::{Entry, EventId, Operation, ReceiptBody, Status, Step};
+use mojave_types::{Entry, EventId, Network, Operation, Status, Step};
 
-use crate::database::{Connection, Parameter};
+use crate::database::Connection;
+use crate::entry_facts::{DerivedFacts, find_event, insert_facts};
+use crate::holdings::{ChangedHoldings, record_freezes};
+use crate::open_requests::OpenRequests;
 use crate::postings::{Posting, PostingKey};
 use crate::progress::Progress;
-use crate::{IndexError, holdings, resale_prices, sale_amounts};
+use crate::sale_amounts::SeatPrices;
+use crate::shard_changes::ShardChanges;
+use crate::{IndexError, IndexedEntry};
 
-/// Returns the event that `entry` names or carries seats of.
-fn find_event(entry: &Entry) -> Option<EventId> {
-    use {Operation::*, ReceiptBody::*};
-    match &entry.step {
-        Step::Request { operation, .. } => match operation {
-            Purchase { event, .. } | HoldSeats { event, .. } | ReleaseSeats { event, .. } => Some(*event),
-            ListTicket { ticket, .. }
-            | RepriceListing { ticket, .. }
-            | CancelListing { ticket }
-            | TransferTicket { ticket, .. }
-            | RedeemTicket { ticket }
-            | RefundTicket { ticket }
-            | RecallTicket { ticket, .. } => Some(ticket.event),
-            ScanTicket { token, .. } => Some(token.permit.ticket.event),
-            IssueTickets { event_number, .. }
-            | CancelEvent { event_number }
-            | SetSaleRules { event_number, .. }
-            | AdmitAccounts { event_number, .. }
-            | UpdateSeats { event_number, .. }
-            | SetRows { event_number, .. }
-            | ReleaseEscrow { event_number } => {
-                Some(EventId { issuer: entry.account, number: *event_number })
-            }
-            FreezeAccount
-            | UnfreezeAccount
-            | OpenAccount { .. }
-            | Transfer { .. }
-            | Payout { .. }
-            | RotateKey { .. }
-            | HoldFunds { .. }
-            | CaptureFunds { .. } => None,
-        },
-        Step::Receipt(body) => match body {
-            Ticket { event, .. }
-            | Order { event, .. }
-            | Delivery { event, .. }
-            | RefundClaim { event, .. }
-            | ReturnTicket { event, .. }
-            | Cancellation { event }
-            | SeatHold { event, .. }
-            | SeatRelease { event, .. }
-            | Recalled { event, .. }
-            | RecallReturn { event, .. } => Some(*event),
-            Scan { ticket, .. } | Recall { ticket, .. } => Some(ticket.event),
-            Open { .. }
-            | Credit { .. }
-            | Refund { .. }
-            | Return { .. }
-            | Royalty { .. }
-            | Fee { .. }
-            | Capture { .. }
-            | Captured { .. } => None,
-        },
-        Step::Replay => None,
-    }
-}
+/// A snapshot of the open requests follows this many entries for each of them, so its cost per entry is constant.
+const ENTRIES_PER_SNAPSHOT_ROW: u64 = 64;
 
-/// Returns the event that `entry` cancels. Both hops count, since a gap may hide either.
-/// A first hop that is `Settled` is of protocol 1, whose cancellations stop no resale.
-fn find_cancelled_event(entry: &Entry) -> Option<EventId> {
-    let is_cancellation = matches!(
-        (&entry.step, entry.status),
-        (Step::Request { operation: Operation::CancelEvent { .. }, .. }, Status::Saved)
-            | (Step::Receipt(ReceiptBody::Cancellation { .. }), _)
-    );
-    find_event(entry).filter(|_| is_cancellation)
-}
-
-/// Returns the event to which `entry` adds seats, and their number.
-pub(crate) fn find_issue(entry: &Entry) -> Option<(EventId, u32)> {
-    let Step::Request { operation: Operation::IssueTickets { range, .. }, .. } = &entry.step else {
-        return None;
-    };
-    Some((find_event(entry).filter(|_| entry.status == Status::Settled)?, range.seat_count))
-}
-
-/// Returns the key of `entry` if it is an issue or a cancellation. The release with protocol 3 wrote no such posting.
-pub(crate) fn find_lifecycle_key(entry: &Entry) -> Option<PostingKey> {
-    let issue_key = find_issue(entry).map(|(event, _)| PostingKey::for_issue(event));
-    issue_key.or_else(|| find_cancelled_event(entry).map(PostingKey::for_cancellation))
+/// A cancellation whose first hop is `Settled` is of protocol 1, and stops no resale.
+fn is_cancellation(entry: &Entry) -> bool {
+    matches!(entry.step, Step::Request { operation: Operation::CancelEvent { .. }, .. })
+        && entry.status == Status::Saved
 }
 
 pub(crate) fn has_cancellation(
@@ -100,39 +32,56 @@ pub(crate) fn has_cancellation(
     Ok(!progress.postings.find_sequences(connection, key, progress.cut.entry_count, 1)?.is_empty())
 }
 
-/// Returns the number of entries that the books reflect.
-pub(crate) fn load_applied_count(connection: &mut Connection) -> Result<u64, IndexError> {
-    let sql = "SELECT entry_count FROM books_progress WHERE id = 0";
-    Ok(connection.query_rows(sql, &[], |row| row.get_unsigned(0))?.first().copied().unwrap_or(0))
+pub(crate) struct Books {
+    genesis_prices: SeatPrices,
+    shard_changes: ShardChanges,
 }
 
-pub(crate) fn require_current_books(
-    connection: &mut Connection,
-    progress: &Progress,
-) -> Result<(), IndexError> {
-    let (applied_count, entry_count) = (load_applied_count(connection)?, progress.cut.entry_count);
-    if applied_count < entry_count {
-        Err(IndexError::BooksBehind { applied_count, entry_count })
-    } else {
-        Ok(())
+impl Books {
+    pub fn load(connection: &mut Connection, network: &Network) -> Result<Self, IndexError> {
+        Ok(Self {
+            genesis_prices: SeatPrices::from_genesis(network),
+            shard_changes: ShardChanges::load(connection)?,
+        })
     }
-}
 
-/// Applies `entries`, which start at `first_sequence`. Returns their postings, which the caller must insert.
-pub(crate) fn apply_entries<'a>(
-    connection: &mut Connection,
-    first_sequence: u64,
-    entries: impl Iterator<Item = &'a Entry> + Clone,
-) -> Result<Vec<Posting>, IndexError> {
-    holdings::apply_entries(connection, entries.clone())?;
-    sale_amounts::insert_sale_parts(connection, (first_sequence..).zip(entries.clone()))?;
-    let entry_count = first_sequence + entries.clone().count() as u64;
-    let sql = "INSERT INTO books_progress VALUES (0, $1) ON CONFLICT (id) DO UPDATE SET entry_count = $1";
-    connection.execute_statement(sql, &[Parameter::from_unsigned(entry_count)])?;
-    resale_prices::mark_corrected(connection, first_sequence..entry_count)?;
-    let build_postings = |(sequence, entry)| {
-        let keys = [find_event(entry).map(PostingKey::for_event), find_lifecycle_key(entry)];
-        keys.into_iter().flatten().map(move |key| key.build_posting(sequence))
-    };
-    Ok((first_sequence..).zip(entries).flat_map(build_postings).collect())
+    /// Applies the next `entries`, which `requests` already reflects. Returns their postings, which the caller must insert.
+    pub fn apply_entries(
+        &mut self,
+        connection: &mut Connection,
+        Progress { books: progress, .. }: &mut Progress,
+        entries: &[IndexedEntry],
+        requests: &mut OpenRequests,
+    ) -> Result<Vec<Posting>, IndexError> {
+        let mut postings = self.shard_changes.examine_entries(connection, entries)?;
+        let mut facts = std::mem::take(&mut requests.derived_facts);
+        for (sequence, facts) in &facts {
+            postings
+                .extend(facts.get_event().map(|event| PostingKey::for_event(event).build_posting(*sequence)));
+        }
+        let mut holdings = ChangedHoldings::take_rows(connection, entries)?;
+        let mut prices = SeatPrices::load_rows(connection, &self.genesis_prices, entries)?;
+        for indexed @ IndexedEntry { sequence, entry, .. } in entries {
+            let Some(event) = find_event(entry) else { continue };
+            holdings.apply_entry(entry);
+            prices.apply_entry(event, indexed);
+            let amounts = prices.compute_sale_amounts(indexed, &holdings, &progress.gap_spans);
+            facts.extend(amounts.map(|amounts| (*sequence, DerivedFacts::Sale(amounts))));
+            postings.push(PostingKey::for_event(event).build_posting(*sequence));
+            postings.extend(
+                is_cancellation(entry).then(|| PostingKey::for_cancellation(event).build_posting(*sequence)),
+            );
+        }
+        holdings.insert_rows(connection)?;
+        prices.save_changed_rows(connection)?;
+        record_freezes(connection, entries)?;
+        insert_facts(connection, &facts)?;
+        progress.applied_count += entries.len() as u64;
+        let snapshot_interval = ENTRIES_PER_SNAPSHOT_ROW * requests.count_requests().max(1);
+        if progress.applied_count - progress.snapshot_entry_count >= snapshot_interval {
+            requests.save_snapshot(connection)?;
+            progress.snapshot_entry_count = progress.applied_count;
+        }
+        Ok(postings)
+    }
 }

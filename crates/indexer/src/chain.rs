@@ -46,12 +46,8 @@ impl FeedChain {
     }
 
     /// The first entry of `blocks` has `first_sequence`. Each block must continue its shard's chain.
-    pub fn append_blocks(
-        &mut self,
-        connection: &mut Connection,
-        first_sequence: u64,
-        blocks: &[CertifiedBlock],
-    ) -> Result<(), IndexError> {
+    /// Returns the rows of table `feed_digests`.
+    pub fn append_blocks(&mut self, first_sequence: u64, blocks: &[CertifiedBlock]) -> Vec<(u64, Digest)> {
         let mut end_sequence = first_sequence;
         let mut digests = Vec::new();
         for block in blocks {
@@ -65,10 +61,7 @@ impl FeedChain {
                 digests.push((end_sequence, self.digest));
             }
         }
-        let rows = (digests.iter()).map(|(end_sequence, digest)| {
-            [Parameter::from_unsigned(*end_sequence), Parameter::Bytes(&digest.0)]
-        });
-        connection.insert_rows("feed_digests", rows)
+        digests
     }
 
     /// `sequence` must be at most the number of entries.
@@ -91,4 +84,13 @@ impl FeedChain {
         }
         Ok(Cursor { index_id, sequence, history_digest: std::array::from_fn(|index| digest.0[index]) })
     }
+}
+
+pub(crate) fn insert_digests(
+    connection: &mut Connection,
+    digests: &[(u64, Digest)],
+) -> Result<(), IndexError> {
+    let rows = (digests.iter())
+        .map(|(end_sequence, digest)| [Parameter::from_unsigned(*end_sequence), Parameter::Bytes(&digest.0)]);
+    connection.insert_rows("feed_digests", rows)
 }

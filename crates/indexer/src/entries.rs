@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
-use mojave_types::{BlockHeader, Entry, Height, RejectCode, ShardId, decode, encode_into};
+use mojave_types::{Entry, Height, RejectCode, ShardId, decode, encode_into};
 
+use crate::IndexError;
 use crate::database::{Connection, Parameter, Row, run_in_chunks};
-use crate::{IndexError, SaleAmounts};
+use crate::entry_facts::DerivedFacts;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct IndexedEntry {
@@ -15,10 +16,9 @@ pub struct IndexedEntry {
     pub height: Height,
     pub ledger_time_ms: u64,
     pub entry: Entry,
-    /// Why this hop returned its receipt to the sender. It is known once that return is indexed.
+    /// Why this hop returned its receipt to the sender, once that return is indexed. No feed has it.
     pub return_code: Option<RejectCode>,
-    /// The amounts of a successful order. They are known once its delivery is indexed.
-    pub sale: Option<SaleAmounts>,
+    pub(crate) facts: Option<DerivedFacts>,
 }
 
 fn convert_row(row: Row<'_>) -> Result<IndexedEntry, IndexError> {
@@ -29,28 +29,27 @@ fn convert_row(row: Row<'_>) -> Result<IndexedEntry, IndexError> {
         ledger_time_ms: row.get_unsigned(3)?,
         entry: decode(row.get_bytes(4)?)?,
         return_code: None,
-        sale: None,
+        facts: None,
     })
 }
 
-/// Each item has the entry's sequence number.
-pub(crate) fn insert_entries<'a>(
+pub(crate) fn insert_entries(
     connection: &mut Connection,
-    entries: impl Iterator<Item = (u64, (&'a BlockHeader, &'a Entry))> + Clone,
+    entries: &[IndexedEntry],
 ) -> Result<(), IndexError> {
     let mut encoded = Vec::new();
     let mut ranges = Vec::new();
-    for (_, (_, entry)) in entries.clone() {
+    for indexed in entries {
         let start = encoded.len();
-        encode_into(entry, &mut encoded);
+        encode_into(&indexed.entry, &mut encoded);
         ranges.push(start..encoded.len());
     }
-    let rows = entries.zip(ranges).map(|((sequence, (header, entry)), range)| {
+    let rows = entries.iter().zip(ranges).map(|(indexed @ IndexedEntry { entry, .. }, range)| {
         [
-            Parameter::from_unsigned(sequence),
-            Parameter::Integer(header.shard.0.into()),
-            Parameter::from_unsigned(header.height.0),
-            Parameter::from_unsigned(header.ledger_time_ms),
+            Parameter::from_unsigned(indexed.sequence),
+            Parameter::Integer(indexed.shard.0.into()),
+            Parameter::from_unsigned(indexed.height.0),
+            Parameter::from_unsigned(indexed.ledger_time_ms),
             Parameter::Bytes(&entry.account.0),
             Parameter::Integer(entry.balance_change),
             Parameter::Bytes(&encoded[range]),

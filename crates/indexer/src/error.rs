@@ -6,9 +6,11 @@ use std::path::Path;
 
 use mojave_client::ClientError;
 use mojave_crypto::Digest;
-use mojave_types::{AccountId, Height, ShardId};
+use mojave_types::{Height, ShardId};
 use rusqlite::ErrorCode;
 use tokio_postgres::error::SqlState;
+
+use crate::{Gap, GapSpan, OpenPeriod};
 
 /// The `errno` of a failed device, which has no `io::ErrorKind`.
 const EIO: i32 = 5;
@@ -29,22 +31,27 @@ pub enum IndexError {
     #[error("the database indexes network {actual}, but genesis is that of network {expected}")]
     WrongNetwork { expected: Digest, actual: Digest },
     #[error(
-        "listings, holdings, sale amounts and event feeds reflect {applied_count} of {entry_count} entries so far; retry once the indexer has caught up"
+        "the database is from an older release, and an upgraded indexer has migrated {applied_count} of \
+         {entry_count} entries so far"
     )]
     BooksBehind { applied_count: u64, entry_count: u64 },
+    #[error(transparent)]
+    OpenPeriod(OpenPeriod),
     #[error(
-        "the index has skipped blocks that may decide the balance of account {account} at time_ms {time_ms}"
+        "the answer may depend on {0}, which this index has skipped; fill a new database from the archive"
     )]
-    SkippedBalance { account: AccountId, time_ms: u64 },
+    SkippedBlocks(GapSpan),
+    #[error("the index lacks an earlier entry that has the price, event or counterparty of entry {sequence}")]
+    MissingFacts { sequence: u64 },
     #[error("another indexer writes to this database")]
     ConcurrentWriter,
     #[error("the cursor is from another database, or from entries that a restore of this one has replaced")]
     ForeignCursor,
     #[error(
-        "gap in the log: the validators of shard {shard} no longer have block {height}; restore a newer copy of \
-         the database, or pass --skip-gaps to continue with incomplete history"
+        "gap in the log: the index needs {0}, which the validators no longer have; pass an --archive that has them, or \
+         restore a newer copy of the database"
     )]
-    Gap { shard: ShardId, height: Height },
+    MissingBlocks(Gap),
     #[error(
         "broken chain: indexed block {height} of shard {shard} is not in the ledger, whose validators were probably \
          restored from a backup; use an empty database, or a copy that is older than that backup"
@@ -79,6 +86,9 @@ impl From<tokio_postgres::Error> for IndexError {
         let message = error.source().map_or_else(|| error.to_string(), |cause| format!("{error}: {cause}"));
         match error.code() {
             Some(&SqlState::DISK_FULL) => Self::Io { message, source: io::ErrorKind::StorageFull.into() },
+            Some(&SqlState::DUPLICATE_TABLE) => Self::Database(format!(
+                "{message}; create a schema for the index, and add options=-csearch_path%3DSCHEMA to the URL"
+            )),
             Some(&SqlState::IO_ERROR) => Self::Io { message, source: io::Error::from_raw_os_error(EIO) },
             _ => Self::Database(message),
         }

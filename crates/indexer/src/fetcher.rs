@@ -7,8 +7,8 @@ use mojave_client::{Client, ClientError};
 use mojave_crypto::Digest;
 use mojave_types::{Answer, BlockHeader, CertifiedBlock, Height, Query, ShardId};
 
-use crate::IndexError;
 use crate::sequencer::PreparedBlock;
+use crate::{Gap, IndexError};
 
 /// Provides verified blocks.
 pub trait BlockSource: Send + Sync + 'static {
@@ -62,13 +62,12 @@ pub(crate) type Page = Result<Vec<PreparedBlock>, IndexError>;
 pub(crate) struct ShardFetcher {
     source: Arc<dyn BlockSource>,
     shard: ShardId,
-    skips_gaps: bool,
     tip: Mutex<ChainTip>,
 }
 
 impl ShardFetcher {
-    pub fn new(source: Arc<dyn BlockSource>, shard: ShardId, skips_gaps: bool, tip: ChainTip) -> Self {
-        Self { source, shard, skips_gaps, tip: Mutex::new(tip) }
+    pub fn new(source: Arc<dyn BlockSource>, shard: ShardId, tip: ChainTip) -> Self {
+        Self { source, shard, tip: Mutex::new(tip) }
     }
 
     fn lock_tip(&self) -> MutexGuard<'_, ChainTip> {
@@ -76,14 +75,13 @@ impl ShardFetcher {
     }
 
     /// Detects a ledger that was restored to an earlier height, from which no next block would arrive for long.
-    /// Returns the shard's newest height, if a quorum answers.
-    pub fn check_ledger(&self) -> Result<Option<Height>, IndexError> {
+    pub fn check_ledger(&self) -> Result<(), IndexError> {
         let tip = *self.lock_tip();
         match self.source.fetch_newest_header(self.shard) {
             Some(header) if header.height < tip.height || tip.is_contradicted_by(&header) => {
                 Err(IndexError::BrokenChain { shard: self.shard, height: tip.height })
             }
-            header => Ok(header.map(|header| header.height)),
+            _ => Ok(()),
         }
     }
 
@@ -128,15 +126,10 @@ impl ShardFetcher {
                     height += 1;
                     continue;
                 }
-                Err(ClientError::BlocksUnavailable { next_height: Some(next_height), .. })
-                    if self.skips_gaps && next_height > height =>
-                {
-                    tracing::warn!(%shard, %height, %next_height, "skipping blocks that no validator has");
-                    height = next_height;
-                    continue;
-                }
-                Err(ClientError::BlocksUnavailable { .. }) => {
-                    drop(sender.send(Err(IndexError::Gap { shard, height })));
+                Err(ClientError::BlocksUnavailable { next_height, .. }) => {
+                    let last_height = next_height.map_or(height, |next| next.saturating_sub(1).max(height));
+                    let gap = Gap { shard, first_height: height, last_height };
+                    drop(sender.send(Err(IndexError::MissingBlocks(gap))));
                     return Ok(());
                 }
                 Err(error) => return Err(IndexError::Source(error)),

@@ -2,15 +2,14 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::mpsc::{Sender, channel, sync_channel};
+use std::sync::mpsc::{Receiver, Sender, channel, sync_channel};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use mojave_types::{CertifiedBlock, ShardId};
 
-use crate::fetcher::{BlockSource, ShardFetcher};
+use crate::fetcher::{BlockSource, Page, ShardFetcher};
 use crate::sequencer::Sequencer;
-use crate::shard_feed::{ShardFeed, is_deadlocked};
 use crate::{IndexError, IndexWriter};
 
 /// The most fetched pages of one shard that wait for the sequencer.
@@ -23,14 +22,6 @@ const LEDGER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a stop waits for the current commit. One that is abandoned is applied wholly or not at all.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, Debug, Default)]
-pub struct FollowerOptions {
-    /// Continue after blocks that no validator has, and list them in the status. It is off because statements
-    /// then lack entries; turn it on to start a new index on a network that is older than its block retention
-    /// (`journal/indexer-order.md`).
-    pub skip_gaps: bool,
-}
-
 /// A running indexer. Dropping it stops it.
 pub struct Indexer {
     should_stop: Arc<AtomicBool>,
@@ -38,13 +29,10 @@ pub struct Indexer {
 }
 
 impl Indexer {
-    pub fn start(source: Arc<dyn BlockSource>, writer: IndexWriter, options: FollowerOptions) -> Self {
+    pub fn start(source: Arc<dyn BlockSource>, writer: IndexWriter) -> Self {
         let should_stop = Arc::new(AtomicBool::new(false));
         let flag = should_stop.clone();
-        Self {
-            should_stop,
-            thread: Some(std::thread::spawn(move || follow_logs(source, writer, options, &flag))),
-        }
+        Self { should_stop, thread: Some(std::thread::spawn(move || follow_logs(source, writer, &flag))) }
     }
 
     /// Returns the error that stopped the indexer, once.
@@ -65,46 +53,36 @@ impl Drop for Indexer {
     }
 }
 
-/// Both threads end after the returned feed is dropped. Each sends at most one error.
-fn start_fetcher(shard: ShardId, fetcher: ShardFetcher, error_sender: Sender<IndexError>) -> ShardFeed {
-    let (sample_sender, sample_receiver) = sync_channel(1);
+/// Both threads end after the returned receiver is dropped. Each sends at most one error.
+fn start_fetcher(fetcher: ShardFetcher, error_sender: Sender<IndexError>) -> Receiver<Page> {
     let (page_sender, page_receiver) = sync_channel(MAX_QUEUED_PAGES);
     let fetcher = Arc::new(fetcher);
     let (weak_fetcher, check_error_sender) = (Arc::downgrade(&fetcher), error_sender.clone());
     std::thread::spawn(move || fetcher.fetch_pages(&page_sender).or_else(|error| error_sender.send(error)));
     std::thread::spawn(move || {
-        while let Some((started_at, result)) =
-            weak_fetcher.upgrade().map(|fetcher| (Instant::now(), fetcher.check_ledger()))
-        {
-            match result {
-                Ok(Some(height)) => _ = sample_sender.try_send((started_at, height)),
-                Ok(None) => {}
-                Err(error) => return drop(check_error_sender.send(error)),
+        while let Some(result) = weak_fetcher.upgrade().map(|fetcher| fetcher.check_ledger()) {
+            if let Err(error) = result {
+                return drop(check_error_sender.send(error));
             }
             std::thread::sleep(LEDGER_CHECK_INTERVAL);
         }
     });
-    ShardFeed::new(shard, page_receiver, sample_receiver)
+    page_receiver
 }
 
 /// Indexes until `should_stop` is set or an error occurs. A fetcher ends when its current fetch returns.
 fn follow_logs(
     source: Arc<dyn BlockSource>,
     mut writer: IndexWriter,
-    options: FollowerOptions,
     should_stop: &AtomicBool,
 ) -> Result<(), IndexError> {
     let mut sequencer = writer.restore_sequencer()?;
-    let mut feeds = Vec::new();
     let (error_sender, error_receiver) = channel();
-    // A gap would hide a chain that is known to be broken.
-    let skips_gaps = options.skip_gaps && !writer.has_lost_block();
-    for (shard, tip) in (0..).map(ShardId).zip(writer.list_chain_tips()) {
-        let fetcher = ShardFetcher::new(source.clone(), shard, skips_gaps, tip);
-        feeds.push(start_fetcher(shard, fetcher, error_sender.clone()));
-    }
-    // `gap_found_at` is `None` once the bounds of the first `gap_count` gaps are recorded.
-    let (mut gap_count, mut gap_found_at) = (0, None);
+    let page_receivers: Vec<_> = ((0..).map(ShardId).zip(writer.list_chain_tips()))
+        .map(|(shard, tip)| {
+            start_fetcher(ShardFetcher::new(source.clone(), shard, tip), error_sender.clone())
+        })
+        .collect();
     while !should_stop.load(Ordering::Relaxed) {
         if let Ok(error) = error_receiver.try_recv() {
             if let IndexError::BrokenChain { shard, height } = error {
@@ -113,32 +91,16 @@ fn follow_logs(
             return Err(error);
         }
         writer.require_same_file()?;
-        writer.retry_checkpoint()?;
+        if writer.migrate_page(&mut sequencer)? {
+            continue;
+        }
         let started_at = Instant::now();
         let mut blocks = Vec::new();
-        let result = collect_blocks(&mut sequencer, &mut feeds, &mut blocks);
+        let result = collect_blocks(&mut sequencer, &page_receivers, &mut blocks);
         if !blocks.is_empty() {
-            writer.commit_blocks(&blocks, sequencer.get_cut())?;
+            writer.commit_blocks(blocks, &mut sequencer)?;
         }
-        if sequencer.count_gaps() > gap_count {
-            (gap_count, gap_found_at) = (sequencer.count_gaps(), Some(Instant::now()));
-        }
-        if let Some(time) = gap_found_at
-            && writer.count_gaps() == gap_count
-            && let Some(heights) = feeds
-                .iter_mut()
-                .map(|feed| feed.find_height_bound(&sequencer, time))
-                .collect::<Option<Vec<_>>>()
-        {
-            writer.record_gap_bounds(gap_count, &heights)?;
-            gap_found_at = None;
-        }
-        if result? < MAX_ENTRIES_PER_COMMIT
-            && !writer.backfill_returns()?
-            && !writer.backfill_books()?
-            && !writer.backfill_resale_prices()?
-            && !writer.backfill_shard_changes()?
-        {
+        if result? < MAX_ENTRIES_PER_COMMIT {
             std::thread::sleep(COMMIT_INTERVAL.saturating_sub(started_at.elapsed()));
         }
     }
@@ -148,18 +110,19 @@ fn follow_logs(
 /// Moves the blocks that are ready to `blocks`, and returns their size in entries.
 fn collect_blocks(
     sequencer: &mut Sequencer,
-    feeds: &mut [ShardFeed],
+    page_receivers: &[Receiver<Page>],
     blocks: &mut Vec<CertifiedBlock>,
 ) -> Result<usize, IndexError> {
     let mut entry_count = 0;
     while entry_count < MAX_ENTRIES_PER_COMMIT {
-        feeds.iter_mut().try_for_each(|feed| feed.push_page(sequencer))?;
-        let Some(block) = sequencer.pop_block() else {
-            if is_deadlocked(feeds, sequencer) && sequencer.release_skipped_hops() {
-                continue;
+        for (shard, receiver) in (0..).map(ShardId).zip(page_receivers) {
+            if sequencer.needs_blocks(shard)
+                && let Ok(page) = receiver.try_recv()
+            {
+                sequencer.push_blocks(shard, page?);
             }
-            break;
-        };
+        }
+        let Some(block) = sequencer.pop_block() else { break };
         entry_count += block.entries.len().max(1);
         blocks.push(block);
     }

@@ -6,10 +6,10 @@ use mojave_types::{
     AccountId, Amount, Entry, EventId, Operation, ReceiptBody, Status, Step, TicketId, decode,
 };
 
-use crate::IndexError;
 use crate::database::{Connection, Parameter, Row, run_in_chunks};
 use crate::postings::list_entry_tickets;
 use crate::returns::has_emitted_return;
+use crate::{IndexError, IndexedEntry};
 
 /// Its discriminant is stored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -62,7 +62,7 @@ fn convert_row(row: &Row<'_>) -> Result<Holding, IndexError> {
 }
 
 /// Returns the state in which `entry` leaves the tickets that it names, if it changes them.
-pub(crate) fn find_new_state(entry: &Entry) -> Option<HoldingState> {
+fn find_new_state(entry: &Entry) -> Option<HoldingState> {
     use {HoldingState as State, Operation::*, ReceiptBody::*};
     let is_settled = entry.status == Status::Settled;
     match &entry.step {
@@ -150,81 +150,84 @@ impl Holding {
     }
 }
 
-pub(crate) fn apply_entries<'a>(
-    connection: &mut Connection,
-    entries: impl Iterator<Item = &'a Entry>,
-) -> Result<(), IndexError> {
-    let mut changes: BTreeMap<TicketId, Vec<_>> = BTreeMap::new();
-    for entry in entries {
-        let Some(state) = find_new_state(entry) else { continue };
-        list_entry_tickets(entry)
-            .into_iter()
-            .for_each(|ticket| changes.entry(ticket).or_default().push((entry, state)));
-    }
-    if changes.is_empty() { Ok(()) } else { rewrite_rows(connection, &changes) }
-}
+/// The rows that one commit changes. They are absent from the table until [`Self::insert_rows`].
+pub(crate) struct ChangedHoldings(BTreeMap<TicketId, Holding>);
 
-/// `history` has all entries about `ticket`, oldest first.
-pub(crate) fn recompute_resale_price<'a>(
-    connection: &mut Connection,
-    ticket: TicketId,
-    history: impl Iterator<Item = &'a Entry>,
-) -> Result<(), IndexError> {
-    let mut holding = Holding::create_unsold(ticket);
-    for (entry, state) in history.filter_map(|entry| Some((entry, find_new_state(entry)?))) {
-        holding.apply_entry(entry, state);
+impl ChangedHoldings {
+    /// Removes the rows of the tickets that `entries` change.
+    pub fn take_rows(connection: &mut Connection, entries: &[IndexedEntry]) -> Result<Self, IndexError> {
+        let changes =
+            entries.iter().map(|indexed| &indexed.entry).filter(|entry| find_new_state(entry).is_some());
+        let keys: Vec<_> = changes.flat_map(list_entry_tickets).map(encode_ticket_key).collect();
+        let sql = connection.select_dialect(
+            "DELETE FROM tickets WHERE ticket IN (SELECT unhex(value) FROM json_each($1)) \
+             RETURNING seat, holder, state, face_price, listed_price, resale_price, issuer, event_number",
+            "DELETE FROM tickets WHERE ticket = ANY($1) \
+             RETURNING seat, holder, state, face_price, listed_price, resale_price, issuer, event_number",
+        );
+        let mut rows = BTreeMap::new();
+        run_in_chunks(keys.len(), |range| {
+            rows.extend(connection.query_rows(sql, &[Parameter::ByteStrings(&keys[range])], |row| {
+                let event =
+                    EventId { issuer: decode(row.get_bytes(6)?)?, number: row.get_unsigned(7)? as u32 };
+                convert_row(&row).map(|holding| (TicketId { event, seat: holding.seat }, holding))
+            })?);
+            Ok(())
+        })?;
+        Ok(Self(rows))
     }
-    let parameters =
-        [Parameter::from_unsigned(holding.resale_price), Parameter::Bytes(&encode_ticket_key(ticket))];
-    connection
-        .execute_statement("UPDATE tickets SET resale_price = $1 WHERE ticket = $2", &parameters)
-        .map(drop)
-}
 
-fn rewrite_rows(
-    connection: &mut Connection,
-    changes: &BTreeMap<TicketId, Vec<(&Entry, HoldingState)>>,
-) -> Result<(), IndexError> {
-    let keys: Vec<_> = changes.keys().copied().map(encode_ticket_key).collect();
-    let sql = connection.select_dialect(
-        "DELETE FROM tickets WHERE ticket IN (SELECT unhex(value) FROM json_each($1)) \
-         RETURNING seat, holder, state, face_price, listed_price, resale_price, ticket",
-        "DELETE FROM tickets WHERE ticket = ANY($1) \
-         RETURNING seat, holder, state, face_price, listed_price, resale_price, ticket",
-    );
-    let mut old_rows = BTreeMap::new();
-    run_in_chunks(keys.len(), |range| {
-        old_rows.extend(connection.query_rows(sql, &[Parameter::ByteStrings(&keys[range])], |row| {
-            Ok((row.get_bytes(6)?.to_vec(), convert_row(&row)?))
-        })?);
-        Ok(())
-    })?;
-    let build_row = |((ticket, entries), key): ((&TicketId, &Vec<_>), &Vec<u8>)| {
-        let TicketId { event, seat } = *ticket;
-        let mut holding = old_rows.get(key).copied().unwrap_or(Holding::create_unsold(*ticket));
-        for &(entry, state) in entries {
-            holding.apply_entry(entry, state);
+    pub fn apply_entry(&mut self, entry: &Entry) {
+        let Some(state) = find_new_state(entry) else { return };
+        for ticket in list_entry_tickets(entry) {
+            self.0.entry(ticket).or_insert(Holding::create_unsold(ticket)).apply_entry(entry, state);
         }
-        let is_listed = holding.state == HoldingState::Listed;
-        (holding, if is_listed { encode_listing_key(event, holding.listed_price, seat) } else { Vec::new() })
-    };
-    let new_rows: Vec<_> = changes.iter().zip(&keys).map(build_row).collect();
-    let rows = changes.keys().zip(&keys).zip(&new_rows).map(|((ticket, key), (holding, listing_key))| {
-        [
-            Parameter::Bytes(key),
-            Parameter::Bytes(&ticket.event.issuer.0),
-            Parameter::Integer(ticket.event.number.into()),
-            Parameter::Integer(holding.seat.into()),
-            Parameter::Bytes(&holding.holder.0),
-            Parameter::Integer(holding.state as i64),
-            Parameter::from_unsigned(holding.face_price),
-            Parameter::from_unsigned(holding.listed_price),
-            Parameter::from_unsigned(holding.resale_price),
-            Parameter::Bytes(listing_key),
-        ]
-    });
-    connection.insert_rows("tickets", rows)?;
-    Ok(())
+    }
+
+    pub fn get_listed_price(&self, ticket: TicketId) -> Option<Amount> {
+        Some(self.0.get(&ticket)?.listed_price)
+    }
+
+    pub fn insert_rows(self, connection: &mut Connection) -> Result<(), IndexError> {
+        let encode_keys = |(ticket, holding): (&TicketId, &Holding)| {
+            let listing_key = (holding.state == HoldingState::Listed)
+                .then(|| encode_listing_key(ticket.event, holding.listed_price, ticket.seat));
+            (encode_ticket_key(*ticket), listing_key.unwrap_or_default())
+        };
+        let keys: Vec<_> = self.0.iter().map(encode_keys).collect();
+        let rows = self.0.iter().zip(&keys).map(|((ticket, holding), (key, listing_key))| {
+            [
+                Parameter::Bytes(key),
+                Parameter::Bytes(&ticket.event.issuer.0),
+                Parameter::Integer(ticket.event.number.into()),
+                Parameter::Integer(holding.seat.into()),
+                Parameter::Bytes(&holding.holder.0),
+                Parameter::Integer(holding.state as i64),
+                Parameter::from_unsigned(holding.face_price),
+                Parameter::from_unsigned(holding.listed_price),
+                Parameter::from_unsigned(holding.resale_price),
+                Parameter::Bytes(listing_key),
+            ]
+        });
+        connection.insert_rows("tickets", rows)
+    }
+}
+
+/// Updates table `frozen_accounts`, whose accounts cannot sell their listings.
+pub(crate) fn record_freezes(
+    connection: &mut Connection,
+    entries: &[IndexedEntry],
+) -> Result<(), IndexError> {
+    let states = BTreeMap::from_iter(entries.iter().filter_map(|IndexedEntry { entry, .. }| {
+        let Step::Request { operation, .. } = &entry.step else { return None };
+        let is_change = matches!(operation, Operation::FreezeAccount | Operation::UnfreezeAccount);
+        (is_change && entry.status == Status::Settled)
+            .then(|| (entry.account, *operation == Operation::FreezeAccount))
+    }));
+    let accounts: Vec<_> = states.keys().map(|account| account.0.to_vec()).collect();
+    connection.delete_rows("frozen_accounts", "account", &accounts)?;
+    let frozen = states.iter().filter(|(_, is_frozen)| **is_frozen);
+    connection.insert_rows("frozen_accounts", frozen.map(|(account, _)| [Parameter::Bytes(&account.0)]))
 }
 
 /// Runs `sql`, which selects the keys above `$1` and below `$2`.
@@ -285,7 +288,8 @@ pub(crate) fn read_listings(
     limit: usize,
 ) -> Result<Vec<Holding>, IndexError> {
     let sql = "SELECT seat, holder, state, face_price, listed_price, resale_price FROM tickets \
-               WHERE state = 1 AND listing > $1 AND listing < $2 ORDER BY listing LIMIT $3";
+               WHERE state = 1 AND listing > $1 AND listing < $2 \
+               AND NOT EXISTS (SELECT 1 FROM frozen_accounts WHERE account = holder) ORDER BY listing LIMIT $3";
     read_page(
         connection,
         sql,

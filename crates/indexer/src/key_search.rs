@@ -9,14 +9,11 @@ use crate::database::Connection;
 use crate::entries::{IndexedEntry, find_last_until, read_listed_entries};
 use crate::postings::PostingKey;
 use crate::progress::Progress;
-use crate::shard_changes::load_examined_count;
 
 /// The most entries that a scan reads at a time.
 const SCAN_PAGE_SIZE: usize = 1000;
 /// The most entries whose times one step of a search compares.
 const PROBE_COUNT: usize = 128;
-/// The most pages of postings that one step of a scan by time reads. Each step takes 8 times as many as the last.
-const MAX_SCAN_PAGE_COUNT: usize = 512;
 
 pub(crate) struct KeySearch<'a> {
     pub connection: &'a mut Connection,
@@ -66,10 +63,8 @@ impl KeySearch<'_> {
         start: u64,
         known: &[IndexedEntry],
     ) -> Result<u64, IndexError> {
-        let mut end = load_examined_count(self.connection)?.max(start);
-        if let Some(last) = self.scan_times(end..self.progress.cut.entry_count, until_ms)? {
-            return Ok(last + 1);
-        }
+        self.progress.require_current_books()?;
+        let mut end = self.progress.cut.entry_count;
         let (progress, key) = (self.progress, PostingKey::for_bucket(bucket));
         let mut bucket_search = KeySearch { connection: self.connection, progress, key };
         for change in bucket_search.read_selected(start..end, usize::MAX, |_| true)? {
@@ -83,27 +78,6 @@ impl KeySearch<'_> {
             end = end.min(change.sequence);
         }
         Ok(self.search_times(start..end, until_ms, known)?.map_or(start, |last| last + 1))
-    }
-
-    /// Returns the last entry up to `until_ms` in a range that has few postings.
-    fn compare_times(&mut self, range: Range<u64>, until_ms: u64) -> Result<Option<u64>, IndexError> {
-        let sequences = self.progress.postings.list_sequences(self.connection, self.key, range)?;
-        find_last_until(self.connection, &sequences, until_ms)
-    }
-
-    /// Returns the last entry up to `until_ms` in a range whose times may be in any order.
-    fn scan_times(&mut self, mut range: Range<u64>, until_ms: u64) -> Result<Option<u64>, IndexError> {
-        let mut samples = self.progress.postings.list_page_ends(self.connection, self.key, range.clone())?;
-        let mut page_count = 8;
-        while !range.is_empty() {
-            samples.truncate(samples.len().saturating_sub(page_count));
-            let step_start = samples.last().copied().unwrap_or(range.start);
-            if let Some(last) = self.compare_times(step_start..range.end, until_ms)? {
-                return Ok(Some(last));
-            }
-            (range.end, page_count) = (step_start, MAX_SCAN_PAGE_COUNT.min(page_count * 8));
-        }
-        Ok(None)
     }
 
     /// Returns the last entry up to `until_ms` in a range whose entries are of one shard, so that their times ascend.
@@ -128,7 +102,8 @@ impl KeySearch<'_> {
             range.end = probes.into_iter().find(|probe| Some(*probe) > last).unwrap_or(range.end);
             samples.retain(|sample| Some(*sample) > last && *sample < range.end);
         }
-        self.compare_times(range, until_ms)
+        let sequences = self.progress.postings.list_sequences(self.connection, self.key, range)?;
+        find_last_until(self.connection, &sequences, until_ms)
     }
 
     /// Returns up to `limit` of the first entries from `start`, oldest first, and the sequence number that follows them.

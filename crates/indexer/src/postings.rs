@@ -59,15 +59,6 @@ impl PostingKey {
         Self::new(5, &hash_value("mojave/event:", &event).0)
     }
 
-    pub fn for_issue(event: EventId) -> Self {
-        Self::new(6, &hash_value("mojave/event:", &event).0)
-    }
-
-    /// The key of the entries in which a ticket of `event` arrives although no earlier entry shows its departure.
-    pub fn for_unmatched_arrival(event: EventId) -> Self {
-        Self::new(7, &hash_value("mojave/event:", &event).0)
-    }
-
     pub fn build_posting(self, sequence: u64) -> Posting {
         let mut posting = [0; POSTING_BYTES];
         posting[..KEY_BYTES].copy_from_slice(&self.0);
@@ -240,6 +231,8 @@ impl Merge {
         }
         postings.retain(|posting| *posting <= boundary);
         postings.sort();
+        // A migration repeats postings.
+        postings.dedup();
         for input in &self.inputs {
             connection.execute_statement(
                 "DELETE FROM posting_pages WHERE run = $1 AND last_posting > $2 AND last_posting <= $3",
@@ -290,6 +283,7 @@ impl PostingIndex {
             return Ok(());
         }
         postings.sort_unstable();
+        postings.dedup();
         let run = self.create_run(postings.len() as u64);
         run.write_pages(connection, &postings)?;
         self.runs.push(run);

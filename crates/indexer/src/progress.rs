@@ -9,10 +9,11 @@ use mojave_types::{BlockHeader, Epoch, Height, MoveId, Network, ShardId, decode,
 use crate::IndexError;
 use crate::chain::{Cursor, FeedChain};
 use crate::database::{Connection, Parameter};
+use crate::gaps::{Gap, GapSpans};
 use crate::postings::PostingIndex;
 
-/// Version 1, of release 0.1.0, ends after `Progress::postings` and lacks the tables `feed_digests` and `returns`.
-const INDEX_VERSION: u16 = 2;
+/// Version 1, of release 0.1.0, ends after `Progress::postings`, and version 2 before `Progress::books`.
+const INDEX_VERSION: u16 = 3;
 
 /// The newest indexed block of one shard.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -22,39 +23,37 @@ pub struct ShardProgress {
     pub ledger_time_ms: u64,
 }
 
-/// Blocks that the operator chose to skip because no validator had them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Gap {
-    pub shard: ShardId,
-    pub first_height: Height,
-    pub last_height: Height,
-}
-
 /// The sequencer's durable state.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct LogCut {
     /// The number of indexed entries, and so the sequence number of the next one.
     pub entry_count: u64,
-    /// No earlier entry emitted a receipt that is still in flight.
+    /// No earlier entry emitted a reply that is still in transit.
     pub oldest_open_sequence: u64,
     pub shards: Vec<ShardProgress>,
     /// The source and the epoch of each move that is switched and not yet activated.
     pub switched_moves: BTreeMap<MoveId, (ShardId, Epoch)>,
+    /// The blocks that an older release has skipped.
     pub gaps: Vec<Gap>,
     /// A request whose id has an earlier time may have had hops in a gap.
     pub ordered_from_ms: u64,
 }
 
 impl LogCut {
-    /// Returns whether a bucket may have changed its shard. A gap can hide every entry that would show it.
-    pub fn may_have_moves(&self) -> bool {
-        self.shards.len() > 1 && self.shards.iter().any(|shard| shard.epoch > Epoch(0))
-    }
-
     /// Returns whether the height of `shard` is that of a skipped block. Its time and hash are then those of an older one.
     pub fn ends_in_gap(&self, shard: ShardId) -> bool {
         self.gaps.iter().any(|gap| gap.shard == shard && gap.last_height == self.shards[shard.index()].height)
     }
+}
+
+/// The state of what is derived from table `entries`. A migration resets it.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct BooksProgress {
+    /// The number of entries that the books reflect.
+    pub applied_count: u64,
+    /// The number of entries that table `open_requests` reflects.
+    pub snapshot_entry_count: u64,
+    pub gap_spans: GapSpans,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -66,34 +65,32 @@ pub(crate) struct Progress {
     pub cut: LogCut,
     pub postings: PostingIndex,
     pub chain: FeedChain,
-    /// The entries below this sequence number are not yet in table `returns`.
+    /// The entries below this sequence number enter table `returns` only with the migration.
     pub backfill_end_sequence: u64,
+    pub books: BooksProgress,
 }
 
+/// The fields of [`Progress`] that every version has.
+type CommonFields = (u16, Digest, u32, LogCut, PostingIndex);
+
 impl Progress {
-    /// Continues after the entries of `cut`, which have no chain and no returns.
-    fn new(
-        format_version: u16,
-        network_id: Digest,
-        index_id: u32,
-        cut: LogCut,
-        postings: PostingIndex,
-    ) -> Self {
+    /// Continues after the entries of the cut, which have no chain, no returns and no books.
+    fn new((format_version, network_id, index_id, cut, postings): CommonFields) -> Self {
         let hashes = cut.shards.iter().map(|shard| (shard.height == Height(0)).then_some(network_id));
         let chain = FeedChain::new(hashes.collect(), cut.entry_count, hash_value("mojave/feed-start:", &cut));
-        Self {
-            format_version,
-            network_id,
-            index_id,
-            backfill_end_sequence: cut.entry_count,
-            cut,
-            postings,
-            chain,
-        }
+        let books =
+            BooksProgress { applied_count: 0, snapshot_entry_count: 0, gap_spans: GapSpans::new(&cut) };
+        let backfill_end_sequence = cut.entry_count;
+        Self { format_version, network_id, index_id, cut, postings, chain, backfill_end_sequence, books }
     }
 
-    pub fn is_migrated(&self) -> bool {
-        self.format_version == INDEX_VERSION
+    pub fn require_current_books(&self) -> Result<(), IndexError> {
+        let (applied_count, entry_count) = (self.books.applied_count, self.cut.entry_count);
+        if applied_count < entry_count {
+            Err(IndexError::BooksBehind { applied_count, entry_count })
+        } else {
+            Ok(())
+        }
     }
 
     /// Creates or migrates the database in one transaction, and returns what [`Self::load`] does.
@@ -103,13 +100,13 @@ impl Progress {
     ) -> Result<(u64, Self), IndexError> {
         let cut =
             LogCut { shards: vec![ShardProgress::default(); network.shard_count()], ..LogCut::default() };
-        let initial = Self::new(INDEX_VERSION, network.id, rand::random(), cut, PostingIndex::default());
+        let initial = Self::new((INDEX_VERSION, network.id, rand::random(), cut, PostingIndex::default()));
         connection.write_atomically(|connection| {
             connection.create_tables()?;
             let sql = "INSERT INTO progress VALUES (0, 0, $1) ON CONFLICT DO NOTHING";
             connection.execute_statement(sql, &[Parameter::Bytes(&encode(&initial))])?;
             let (mut revision, mut progress) = Self::load(connection, network)?;
-            if !progress.is_migrated() {
+            if progress.format_version < INDEX_VERSION {
                 Self::lock_revision(connection, revision)?;
                 revision += 1;
                 progress.format_version = INDEX_VERSION;
@@ -121,9 +118,10 @@ impl Progress {
 
     fn decode_state(bytes: &[u8]) -> Result<Self, IndexError> {
         match decode(bytes.get(..2).unwrap_or_default())? {
-            1 => {
-                let (version, network_id, index_id, cut, postings) = decode(bytes)?;
-                Ok(Self::new(version, network_id, index_id, cut, postings))
+            1 => Ok(Self::new(decode(bytes)?)),
+            2 => {
+                let (fields, chain, backfill_end_sequence) = decode(bytes)?;
+                Ok(Self { chain, backfill_end_sequence, ..Self::new(fields) })
             }
             INDEX_VERSION => Ok(decode(bytes)?),
             version => Err(IndexError::WrongFormat(version)),

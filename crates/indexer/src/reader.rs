@@ -5,19 +5,18 @@ use std::time::Duration;
 
 use mojave_types::{AccountId, Amount, EventId, Network, TicketId};
 
-use crate::books::{has_cancellation, require_current_books};
+use crate::books::has_cancellation;
 use crate::chain::Cursor;
 use crate::database::Connection;
 use crate::entries::{IndexedEntry, read_entry_range};
-use crate::event_gaps::{count_tracked_seats, has_complete_history};
+use crate::entry_facts::attach_facts;
 use crate::holdings::{Holding, read_holdings, read_listings, read_sold_events};
 use crate::key_search::KeySearch;
 use crate::past_balances::find_balance;
 use crate::postings::{PostingKey, is_in_ticket_history};
 use crate::progress::{LogCut, Progress};
-use crate::resale_prices::require_correct_prices;
 use crate::returns::{attach_return_codes, remove_returned_recalls};
-use crate::sale_amounts::attach_sale_amounts;
+use crate::watermark::{require_final_codes, require_watermark};
 use crate::{DatabaseLocation, Gap, IndexError, ShardProgress};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
@@ -32,7 +31,7 @@ pub struct TimeRange {
 #[derive(Clone, Copy, Debug)]
 pub enum FeedFilter {
     Account(AccountId),
-    /// The entries that name the event or carry its seats.
+    /// Every hop of the requests that name the event or one of its tickets.
     Event(EventId),
 }
 
@@ -49,8 +48,6 @@ pub struct EntryPage {
 pub struct HoldingPage {
     pub holdings: Vec<Holding>,
     pub has_more: bool,
-    /// Whether the index has skipped blocks. The page is then valid only as [`IndexReader::count_tracked_seats`] says.
-    pub has_gaps: bool,
     /// How far the index had come when the page was read, by shard.
     pub shards: Vec<ShardProgress>,
 }
@@ -118,8 +115,6 @@ impl IndexReader {
             }
             action(connection, progress)
         });
-        // A file that was replaced during the query may have been read with the log of the other.
-        let result = connection.require_same_file().and(result);
         if matches!(result, Err(IndexError::Database(_) | IndexError::Io { .. })) {
             // After a restart of the server, the other connections are closed too.
             lock_pool().clear();
@@ -138,23 +133,6 @@ impl IndexReader {
         })
     }
 
-    /// Returns whether no gap can have an entry about a ticket of `event`, which has `seat_count` seats in the ledger.
-    pub fn has_complete_history(&self, event: EventId, seat_count: u64) -> Result<bool, IndexError> {
-        self.read_snapshot(|connection, progress| {
-            require_current_books(connection, &progress)?;
-            has_complete_history(connection, &progress, event, seat_count)
-        })
-    }
-
-    /// In an index with gaps, the holdings and listings of `event` that were read before the call are correct only if the
-    /// result equals the number of its seats in the ledger after the call.
-    pub fn count_tracked_seats(&self, event: EventId) -> Result<u64, IndexError> {
-        self.read_snapshot(|connection, progress| {
-            require_correct_prices(connection, &progress)?;
-            count_tracked_seats(connection, &progress, event)
-        })
-    }
-
     /// Lists the entries of all shards from `cursor`, or from the start, oldest first.
     pub fn list_changes(&self, cursor: Option<Cursor>, limit: usize) -> Result<EntryPage, IndexError> {
         self.read_snapshot(|connection, progress| {
@@ -162,7 +140,8 @@ impl IndexReader {
                 cursor.map_or(Ok(0), |cursor| progress.resolve_cursor(connection, cursor))?;
             let sequence = first_sequence.saturating_add(limit as u64).min(progress.cut.entry_count);
             let entries = read_entry_range(connection, first_sequence..sequence)?;
-            self.build_page(connection, progress, entries, Some(sequence))
+            progress.books.gap_spans.require_sequences(first_sequence..sequence)?;
+            build_page(connection, progress, entries, Some(sequence))
         })
     }
 
@@ -177,13 +156,14 @@ impl IndexReader {
             let key = match filter {
                 FeedFilter::Account(account) => PostingKey::for_account(account),
                 FeedFilter::Event(event) => {
-                    require_current_books(connection, &progress).map(|()| PostingKey::for_event(event))?
+                    progress.require_current_books().map(|()| PostingKey::for_event(event))?
                 }
             };
             let start = cursor.map_or(Ok(0), |cursor| progress.resolve_cursor(connection, cursor))?;
             let (entries, end) =
                 KeySearch { connection, progress: &progress, key }.read_oldest(start, limit)?;
-            self.build_page(connection, progress, entries, Some(end))
+            progress.books.gap_spans.require_sequences(start..end)?;
+            build_page(connection, progress, entries, Some(end))
         })
     }
 
@@ -197,7 +177,8 @@ impl IndexReader {
         self.list_statement(account, TimeRange::default(), cursor, limit)
     }
 
-    /// Lists the entries on `account` in `range`, newest first.
+    /// Lists the entries on `account` in `range`, newest first. It fails with [`IndexError::OpenPeriod`] while entries
+    /// up to an end of `range` can still be added or changed.
     pub fn list_statement(
         &self,
         account: AccountId,
@@ -207,6 +188,10 @@ impl IndexReader {
     ) -> Result<EntryPage, IndexError> {
         self.read_snapshot(|connection, progress| {
             let end = progress.resolve_end_cursor(connection, cursor)?;
+            let before_ms = range.since_ms.and_then(|since_ms| since_ms.checked_sub(1));
+            if let Some(time_ms) = range.until_ms.or(before_ms) {
+                require_watermark(&progress, time_ms)?;
+            }
             let mut search =
                 KeySearch { connection, progress: &progress, key: PostingKey::for_account(account) };
             let (bucket, read_count) = (account.bucket(), limit.saturating_add(1));
@@ -218,22 +203,25 @@ impl IndexReader {
                 let boundary = search.find_time_boundary(bucket, until_ms, 0, &entries)?;
                 entries = search.read_selected(0..end.min(boundary), read_count, |_| true)?;
             }
-            let before_ms = range.since_ms.and_then(|since_ms| since_ms.checked_sub(1));
             if let (Some(before_ms), Some(oldest)) = (before_ms, entries.last()) {
                 let start = search.find_time_boundary(bucket, before_ms, oldest.sequence, &entries)?;
                 entries.retain(|indexed| indexed.sequence >= start);
             }
-            self.build_history_page(connection, progress, entries, limit)
+            let oldest_ms = entries.get(limit).map(|next| next.ledger_time_ms).or(range.since_ms);
+            progress.books.gap_spans.require_times(oldest_ms, range.until_ms)?;
+            let cut = progress.cut.clone();
+            let page = build_history_page(connection, progress, entries, limit)?;
+            if let Some(until_ms) = range.until_ms {
+                require_final_codes(&cut, &page.entries, until_ms)?;
+            }
+            Ok(page)
         })
     }
 
     /// Returns the balance of `account` after its entries up to `time_ms`, or `None` if no indexed entry shows it and it is
     /// the current one in the ledger.
     pub fn find_balance(&self, account: AccountId, time_ms: u64) -> Result<Option<Amount>, IndexError> {
-        let max_id_lead_ms = self.network.genesis.parameters.max_id_lead_ms;
-        self.read_snapshot(|connection, progress| {
-            find_balance(connection, &progress, account, time_ms, max_id_lead_ms)
-        })
+        self.read_snapshot(|connection, progress| find_balance(connection, &progress, account, time_ms))
     }
 
     /// Lists the entries about `ticket`, newest first.
@@ -253,10 +241,12 @@ impl IndexReader {
             while end > 0 && entries.len() <= limit {
                 let mut older = search.read_selected(0..end, limit.saturating_add(1), is_selected)?;
                 end = older.get(limit).map_or(0, |oldest| oldest.sequence);
-                remove_returned_recalls(search.connection, &mut older)?;
+                remove_returned_recalls(search.connection, &progress, &mut older)?;
                 entries.append(&mut older);
             }
-            self.build_history_page(connection, progress, entries, limit)
+            let oldest_sequence = entries.get(limit).map_or(0, |next| next.sequence);
+            progress.books.gap_spans.require_sequences(oldest_sequence..u64::MAX)?;
+            build_history_page(connection, progress, entries, limit)
         })
     }
 
@@ -267,8 +257,7 @@ impl IndexReader {
         after_seat: Option<u32>,
         limit: usize,
     ) -> Result<HoldingPage, IndexError> {
-        self.read_holding_page(limit, |connection, progress, limit| {
-            require_correct_prices(connection, progress)?;
+        self.read_holding_page(limit, |connection, _, limit| {
             read_holdings(connection, event, after_seat, limit)
         })
     }
@@ -276,7 +265,7 @@ impl IndexReader {
     /// Lists the events of `issuer` that have ever sold a ticket, in ascending order.
     pub fn list_sold_events(&self, issuer: AccountId) -> Result<Vec<EventId>, IndexError> {
         self.read_snapshot(|connection, progress| {
-            require_current_books(connection, &progress)?;
+            require_all_entries(&progress)?;
             read_sold_events(connection, issuer)
         })
     }
@@ -290,7 +279,6 @@ impl IndexReader {
         limit: usize,
     ) -> Result<HoldingPage, IndexError> {
         self.read_holding_page(limit, |connection, progress, limit| {
-            require_correct_prices(connection, progress)?;
             if has_cancellation(connection, progress, event)? {
                 return Ok(Vec::new());
             }
@@ -304,46 +292,42 @@ impl IndexReader {
         read: impl FnOnce(&mut Connection, &Progress, usize) -> Result<Vec<Holding>, IndexError>,
     ) -> Result<HoldingPage, IndexError> {
         self.read_snapshot(|connection, progress| {
-            require_current_books(connection, &progress)?;
+            require_all_entries(&progress)?;
             let mut holdings = read(connection, &progress, limit.saturating_add(1))?;
             let has_more = holdings.len() > limit;
             holdings.truncate(limit);
-            Ok(HoldingPage {
-                holdings,
-                has_more,
-                has_gaps: !progress.cut.gaps.is_empty(),
-                shards: progress.cut.shards,
-            })
+            Ok(HoldingPage { holdings, has_more, shards: progress.cut.shards })
         })
     }
+}
 
-    /// `entries` has more than `limit` items unless the page is the last.
-    fn build_history_page(
-        &self,
-        connection: &mut Connection,
-        progress: Progress,
-        mut entries: Vec<IndexedEntry>,
-        limit: usize,
-    ) -> Result<EntryPage, IndexError> {
-        let has_more = entries.len() > limit;
-        entries.truncate(limit);
-        let next_sequence = entries.last().filter(|_| has_more).map(|last| last.sequence);
-        self.build_page(connection, progress, entries, next_sequence)
-    }
+fn require_all_entries(progress: &Progress) -> Result<(), IndexError> {
+    progress.books.gap_spans.require_times(None, None)?;
+    progress.require_current_books()
+}
 
-    fn build_page(
-        &self,
-        connection: &mut Connection,
-        progress: Progress,
-        mut entries: Vec<IndexedEntry>,
-        next_sequence: Option<u64>,
-    ) -> Result<EntryPage, IndexError> {
-        if progress.is_migrated() {
-            attach_return_codes(connection, &mut entries)?;
-        }
-        attach_sale_amounts(connection, &progress, &mut entries, self.network.genesis.parameters.fee_bps)?;
-        let next_cursor =
-            next_sequence.map(|sequence| progress.build_cursor(connection, sequence)).transpose()?;
-        Ok(EntryPage { entries, next_cursor, shards: progress.cut.shards })
-    }
+/// `entries` has more than `limit` items unless the page is the last.
+fn build_history_page(
+    connection: &mut Connection,
+    progress: Progress,
+    mut entries: Vec<IndexedEntry>,
+    limit: usize,
+) -> Result<EntryPage, IndexError> {
+    let has_more = entries.len() > limit;
+    entries.truncate(limit);
+    attach_return_codes(connection, &progress, &mut entries)?;
+    let next_sequence = entries.last().filter(|_| has_more).map(|last| last.sequence);
+    build_page(connection, progress, entries, next_sequence)
+}
+
+fn build_page(
+    connection: &mut Connection,
+    progress: Progress,
+    mut entries: Vec<IndexedEntry>,
+    next_sequence: Option<u64>,
+) -> Result<EntryPage, IndexError> {
+    attach_facts(connection, &progress, &mut entries)?;
+    let next_cursor =
+        next_sequence.map(|sequence| progress.build_cursor(connection, sequence)).transpose()?;
+    Ok(EntryPage { entries, next_cursor, shards: progress.cut.shards })
 }

@@ -9,9 +9,10 @@ use mojave_types::{Entry, Operation, ReceiptBody, RejectCode, Status, Step, deco
 use crate::IndexError;
 use crate::database::{Connection, Parameter};
 use crate::entries::IndexedEntry;
+use crate::progress::Progress;
 
 /// The id comes first because it starts with a time, which keeps insertions near the end of the table.
-pub(crate) fn encode_request_key(entry: &Entry) -> Vec<u8> {
+fn encode_request_key(entry: &Entry) -> Vec<u8> {
     [entry.key.id.0, entry.key.account.0].concat()
 }
 
@@ -50,13 +51,12 @@ impl IndexedEntry {
     }
 }
 
-/// Records the returns among `entries`, each of which has its sequence number.
-pub(crate) fn insert_returns<'a>(
+pub(crate) fn insert_returns(
     connection: &mut Connection,
-    entries: impl Iterator<Item = (u64, &'a Entry)>,
+    entries: &[IndexedEntry],
 ) -> Result<(), IndexError> {
-    let returns = entries.filter_map(|(sequence, entry)| match &entry.step {
-        Step::Receipt(body) => Some((encode_request_key(entry), sequence, encode(&body.get_return_code()?))),
+    let returns = entries.iter().filter_map(|IndexedEntry { sequence, entry, .. }| match &entry.step {
+        Step::Receipt(body) => Some((encode_request_key(entry), *sequence, encode(&body.get_return_code()?))),
         Step::Request { .. } | Step::Replay => None,
     });
     let returns: Vec<_> = returns.collect();
@@ -67,10 +67,15 @@ pub(crate) fn insert_returns<'a>(
 }
 
 /// Sets the `return_code` of each of `entries` whose request has one.
-fn set_return_codes(connection: &mut Connection, entries: Vec<&mut IndexedEntry>) -> Result<(), IndexError> {
+fn set_return_codes(
+    connection: &mut Connection,
+    progress: &Progress,
+    entries: Vec<&mut IndexedEntry>,
+) -> Result<(), IndexError> {
     if entries.is_empty() {
         return Ok(());
     }
+    progress.require_current_books()?;
     let requests: Vec<_> = entries.iter().map(|indexed| encode_request_key(&indexed.entry)).collect();
     let sql = connection.select_dialect(
         "SELECT request, code FROM returns WHERE request IN (SELECT unhex(value) FROM json_each($1))",
@@ -88,22 +93,24 @@ fn set_return_codes(connection: &mut Connection, entries: Vec<&mut IndexedEntry>
 
 pub(crate) fn attach_return_codes(
     connection: &mut Connection,
+    progress: &Progress,
     entries: &mut [IndexedEntry],
 ) -> Result<(), IndexError> {
     let candidates = entries.iter_mut().filter(|indexed| has_emitted_return(&indexed.entry) != Some(false));
-    set_return_codes(connection, candidates.collect())
+    set_return_codes(connection, progress, candidates.collect())
 }
 
 /// Removes the first hop of each recall that has returned. It is `Saved`, and only the return shows the rejection.
 /// No `return_code` of `entries` may be set.
 pub(crate) fn remove_returned_recalls(
     connection: &mut Connection,
+    progress: &Progress,
     entries: &mut Vec<IndexedEntry>,
 ) -> Result<(), IndexError> {
     let recalls = entries.iter_mut().filter(|indexed| {
         matches!(indexed.entry.step, Step::Request { operation: Operation::RecallTicket { .. }, .. })
     });
-    set_return_codes(connection, recalls.collect())?;
+    set_return_codes(connection, progress, recalls.collect())?;
     entries.retain(|indexed| indexed.return_code.is_none());
     Ok(())
 }

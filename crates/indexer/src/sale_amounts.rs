@@ -1,101 +1,163 @@
 //! The gross, the fee and the royalty of a sale.
 //!
-//! The seller's entry has only the payment and the proceeds. Table `sale_parts` finds the change of its delivery and
-//! its royalty by request.
+//! The seller's entry has only the payment and the proceeds. The prices come from earlier entries: table `seat_prices` has
+//! each event's terms after its issues and price changes, and table `tickets` has the listings.
 
-use foldhash::HashMap;
-use mojave_types::{Amount, BASIS_POINTS, Entry, ReceiptBody, Step};
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::{HashMap, HashSet};
+use mojave_types::{
+    Amount, BASIS_POINTS, Entry, EventId, Network, Operation, ReceiptBody, SeatRange, Status, Step, TicketId,
+    decode, encode,
+};
 
-use crate::IndexError;
-use crate::books::require_current_books;
-use crate::database::{Connection, Parameter};
-use crate::entries::IndexedEntry;
-use crate::progress::Progress;
-use crate::returns::encode_request_key;
-
-const CHANGE_PART: u64 = 0;
-const ROYALTY_PART: u64 = 1;
+use crate::database::{Connection, Parameter, run_in_chunks};
+use crate::entry_facts::find_event;
+use crate::gaps::GapSpans;
+use crate::holdings::ChangedHoldings;
+use crate::{IndexError, IndexedEntry};
 
 /// The seller's proceeds are `gross - fee - royalty`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SaleAmounts {
     pub gross: Amount,
     pub fee: Amount,
     pub royalty: Amount,
 }
 
-/// Each item has the entry's sequence number.
-pub(crate) fn insert_sale_parts<'a>(
-    connection: &mut Connection,
-    entries: impl Iterator<Item = (u64, &'a Entry)>,
-) -> Result<(), IndexError> {
-    let parts = entries.filter_map(|(sequence, entry)| {
-        let (part, amount) = match entry.step {
-            Step::Receipt(ReceiptBody::Delivery { change, .. }) => (CHANGE_PART, change),
-            Step::Receipt(ReceiptBody::Royalty { amount }) => (ROYALTY_PART, amount),
-            _ => return None,
-        };
-        Some((encode_request_key(entry), [sequence, part, amount].map(Parameter::from_unsigned)))
-    });
-    let parts: Vec<_> = parts.collect();
-    let rows = parts
-        .iter()
-        .map(|(request, [sequence, part, amount])| [Parameter::Bytes(request), *sequence, *part, *amount]);
-    connection.insert_rows("sale_parts", rows)
+/// Returns the event of which `entry` sells seats.
+pub(crate) fn find_sold_event(entry: &Entry) -> Option<EventId> {
+    let Step::Receipt(ReceiptBody::Order { event, .. }) = entry.step else { return None };
+    (!entry.seats.is_empty()).then_some(event)
 }
 
-/// Returns the payment of the sale that `entry` makes, and whether that is a resale.
-fn find_sale(entry: &Entry) -> Option<(Amount, bool)> {
-    let Step::Receipt(ReceiptBody::Order { event, payment, .. }) = entry.step else { return None };
-    (!entry.seats.is_empty()).then_some((payment, entry.account != event.issuer))
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+struct SaleTerms {
+    face_price: Amount,
+    royalty_bps: u16,
+    /// The sequence number of the seats' issue, or 0 for those of genesis.
+    issue_sequence: u64,
 }
 
-fn compute_amounts(
-    entry: &Entry,
-    change: Amount,
-    indexed_royalty: Option<Amount>,
-    fee_bps: u16,
-) -> Option<SaleAmounts> {
-    let (payment, is_resale) = find_sale(entry)?;
-    let (gross, proceeds) = (payment.checked_sub(change)?, Amount::try_from(entry.balance_change).ok()?);
-    let deductions = gross.checked_sub(proceeds)?;
-    let full_fee = (u128::from(gross) * u128::from(fee_bps) / u128::from(BASIS_POINTS)) as Amount;
-    let royalty = match indexed_royalty {
-        Some(royalty) => royalty,
-        None if !is_resale => 0,
-        // A royalty that leaves no proceeds may have reduced the fee, so only its own entry shows it.
-        None if proceeds == 0 && deductions > full_fee => return None,
-        None => deductions.checked_sub(full_fee)?,
-    };
-    Some(SaleAmounts { gross, fee: deductions.checked_sub(royalty)?, royalty })
-}
+/// The terms of an event's issued seats, in ascending and disjoint ranges of seats.
+type EventTerms = Vec<(std::ops::Range<u64>, SaleTerms)>;
 
-pub(crate) fn attach_sale_amounts(
-    connection: &mut Connection,
-    progress: &Progress,
-    entries: &mut [IndexedEntry],
-    fee_bps: u16,
-) -> Result<(), IndexError> {
-    let sales: Vec<_> = entries.iter_mut().filter(|indexed| find_sale(&indexed.entry).is_some()).collect();
-    if sales.is_empty() || !connection.has_table("sale_parts")? {
-        return Ok(());
-    }
-    let requests: Vec<_> = sales.iter().map(|indexed| encode_request_key(&indexed.entry)).collect();
-    let sql = connection.select_dialect(
-        "SELECT request, part, amount FROM sale_parts WHERE request IN (SELECT unhex(value) FROM json_each($1))",
-        "SELECT request, part, amount FROM sale_parts WHERE request = ANY($1)",
+fn insert_range(ranges: &mut EventTerms, range: SeatRange, issue_sequence: u64) {
+    let (start, face_price, royalty_bps) =
+        (u64::from(range.first_seat), range.terms.face_price, range.terms.royalty_bps);
+    ranges.insert(
+        ranges.partition_point(|(seats, _)| seats.start < start),
+        (start..start + u64::from(range.seat_count), SaleTerms { face_price, royalty_bps, issue_sequence }),
     );
-    let rows = connection.query_rows(sql, &[Parameter::ByteStrings(&requests)], |row| {
-        Ok(((row.get_bytes(0)?.to_vec(), row.get_unsigned(1)?), row.get_unsigned(2)?))
-    })?;
-    let amounts: HashMap<_, _> = rows.into_iter().collect();
-    let mut is_complete = true;
-    for (indexed, request) in sales.into_iter().zip(requests) {
-        let [change, royalty] =
-            [CHANGE_PART, ROYALTY_PART].map(|part| amounts.get(&(request.clone(), part)).copied());
-        indexed.sale = change.and_then(|change| compute_amounts(&indexed.entry, change, royalty, fee_bps));
-        is_complete &= indexed.sale.is_some();
+}
+
+fn set_face_price(ranges: &mut EventTerms, changed_seats: [u64; 2], face_price: Amount) {
+    for (seats, terms) in std::mem::take(ranges) {
+        let [start, end] = changed_seats.map(|seat| seat.clamp(seats.start, seats.end));
+        let parts = [
+            (seats.start..start, terms),
+            (start..end, SaleTerms { face_price, ..terms }),
+            (end..seats.end, terms),
+        ];
+        for (seats, terms) in parts.into_iter().filter(|(seats, _)| !seats.is_empty()) {
+            match ranges.last_mut() {
+                Some(last) if (last.0.end, last.1) == (seats.start, terms) => last.0.end = seats.end,
+                _ => ranges.push((seats, terms)),
+            }
+        }
     }
-    // The missing parts must be those of receipts that are not indexed yet.
-    if is_complete { Ok(()) } else { require_current_books(connection, progress) }
+}
+
+#[derive(Default)]
+pub(crate) struct SeatPrices {
+    events: HashMap<EventId, EventTerms>,
+    changed_events: HashSet<EventId>,
+}
+
+impl SeatPrices {
+    pub fn from_genesis(network: &Network) -> Self {
+        let mut prices = Self::default();
+        let Some(population) = &network.genesis.population else { return prices };
+        let indexes = 0..population.promoter_accounts.len();
+        for (event, range) in indexes.filter_map(|index| population.get_promoter_event(index)) {
+            insert_range(prices.events.entry(event).or_default(), range, 0);
+        }
+        prices
+    }
+
+    /// Reads the events that `entries` name. One without a row has its terms in `genesis_prices`.
+    pub fn load_rows(
+        connection: &mut Connection,
+        genesis_prices: &Self,
+        entries: &[IndexedEntry],
+    ) -> Result<Self, IndexError> {
+        let mut events = HashMap::default();
+        for event in entries.iter().filter_map(|indexed| find_event(&indexed.entry)) {
+            events
+                .entry(event)
+                .or_insert_with(|| genesis_prices.events.get(&event).cloned().unwrap_or_default());
+        }
+        let keys: Vec<_> = events.keys().map(encode).collect();
+        let sql = connection.select_dialect(
+            "SELECT event, terms FROM seat_prices WHERE event IN (SELECT unhex(value) FROM json_each($1))",
+            "SELECT event, terms FROM seat_prices WHERE event = ANY($1)",
+        );
+        run_in_chunks(keys.len(), |range| {
+            events.extend(connection.query_rows(sql, &[Parameter::ByteStrings(&keys[range])], |row| {
+                Ok((decode::<EventId>(row.get_bytes(0)?)?, decode(row.get_bytes(1)?)?))
+            })?);
+            Ok(())
+        })?;
+        Ok(Self { events, ..Self::default() })
+    }
+
+    pub fn save_changed_rows(self, connection: &mut Connection) -> Result<(), IndexError> {
+        let (keys, values): (Vec<_>, Vec<_>) =
+            self.changed_events.iter().map(|event| (encode(event), encode(&self.events[event]))).unzip();
+        connection.delete_rows("seat_prices", "event", &keys)?;
+        let rows =
+            keys.iter().zip(&values).map(|(key, value)| [Parameter::Bytes(key), Parameter::Bytes(value)]);
+        connection.insert_rows("seat_prices", rows)
+    }
+
+    /// `event` is the one that the entry names.
+    pub fn apply_entry(&mut self, event: EventId, IndexedEntry { sequence, entry, .. }: &IndexedEntry) {
+        let (Step::Request { operation, .. }, Status::Settled) = (&entry.step, entry.status) else { return };
+        let ranges = self.events.entry(event).or_default();
+        match *operation {
+            Operation::IssueTickets { range, .. } => insert_range(ranges, range, *sequence),
+            Operation::UpdateSeats { seats, face_price: Some(face_price), .. } => {
+                let start = u64::from(seats.first_seat);
+                set_face_price(ranges, [start, start + u64::from(seats.seat_count)], face_price);
+            }
+            _ => return,
+        }
+        self.changed_events.insert(event);
+    }
+
+    /// Returns `None` unless the entry is a sale, and the index has all entries since the issue of its seats.
+    pub fn compute_sale_amounts(
+        &self,
+        IndexedEntry { sequence, entry, .. }: &IndexedEntry,
+        holdings: &ChangedHoldings,
+        gap_spans: &GapSpans,
+    ) -> Option<SaleAmounts> {
+        let event = find_sold_event(entry)?;
+        let ranges = self.events.get(&event)?;
+        let (mut gross, mut royalty): (Amount, Amount) = (0, 0);
+        for &seat in &entry.seats {
+            let index = ranges.partition_point(|(seats, _)| seats.end <= seat.into());
+            let (_, terms) = ranges.get(index).filter(|(seats, _)| seats.start <= seat.into())?;
+            gap_spans.require_sequences(terms.issue_sequence..*sequence).ok()?;
+            if entry.account == event.issuer {
+                gross = gross.checked_add(terms.face_price)?;
+            } else {
+                let price = holdings.get_listed_price(TicketId { event, seat })?;
+                gross = gross.checked_add(price)?;
+                royalty +=
+                    (u128::from(price) * u128::from(terms.royalty_bps) / u128::from(BASIS_POINTS)) as Amount;
+            }
+        }
+        let fee = gross.checked_sub(royalty)?.checked_sub(entry.balance_change.try_into().ok()?)?;
+        Some(SaleAmounts { gross, fee, royalty })
+    }
 }

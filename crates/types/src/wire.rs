@@ -64,10 +64,16 @@ pub enum ClientMessage {
     ReportClock {
         time_ms: u64,
     },
+    /// Asks for a block, if `min_time_ms` is above the ledger time and the validator's clock has reached it. It has no reply.
+    RequestTick {
+        min_time_ms: u64,
+    },
 }
 
 /// The first wire version in which clients and peers report their clocks.
 pub const CLOCK_WIRE_VERSION: u16 = 4;
+/// The first wire version with [`ClientMessage::RequestTick`].
+pub const TICK_WIRE_VERSION: u16 = 4;
 
 /// The largest sum of `Query::get_weight` in one `ClientMessage::Read`.
 pub const MAX_READ_WEIGHT: usize = 256;

@@ -70,6 +70,7 @@ export interface PageOptions {
 /** Both ledger times are included. */
 export interface StatementOptions extends PageOptions {
   sinceMs?: number;
+  /** With it the result is final: the call waits until no shard can add an entry up to then, or fails. */
   untilMs?: number;
 }
 
@@ -286,7 +287,7 @@ export class Ledger {
     return this.#listItems(["accounts", account, "statement"], pageSize, { since_ms: sinceMs, until_ms: untilMs });
   }
 
-  /** Returns the balance after the account's entries up to that ledger time. */
+  /** Returns the balance after the account's entries up to that ledger time, once no shard can add one. */
   async getPastBalance(account: AccountId, timeMs: number): Promise<Amount> {
     const path = buildPath(["accounts", account, "balance"]);
     return (await this.#getJson<{ balance: Amount }>(path, { time_ms: timeMs })).balance;

@@ -121,6 +121,8 @@ export interface Entry {
   status: Status;
   rejection: RejectCode | null;
   counterparty: AccountId | null;
+  event: EventId | null;
+  amount: Amount | null;
   balance_change: bigint;
   balance: Amount;
   tickets: TicketId[];

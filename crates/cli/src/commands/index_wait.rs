@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
 use mojave_client::Client;
-use mojave_indexer::IndexReader;
+use mojave_indexer::{IndexError, IndexReader};
 use mojave_types::{Height, ShardId};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -28,4 +28,19 @@ pub fn wait_for_block(client: &Client, index: &IndexReader, shard: ShardId, heig
         "the index lacks block {height} of shard {shard} after {timeout:?}; check the indexer, and that every shard answers"
     );
     Ok(())
+}
+
+/// Repeats `query` while its answer can still change or the indexer migrates the database, up to the client's timeout.
+pub fn wait_for_answer<T>(client: &Client, query: impl Fn() -> Result<T, IndexError>) -> Result<T> {
+    let (started_at, timeout) = (Instant::now(), Duration::from_micros(client.get_timeout()));
+    loop {
+        match (query(), timeout.saturating_sub(started_at.elapsed())) {
+            (Err(IndexError::OpenPeriod(period)), max_wait) if period.measure_remaining_time() < max_wait => {
+                period.request_ticks(client)
+            }
+            (Err(IndexError::BooksBehind { .. }), max_wait) if !max_wait.is_zero() => {}
+            (result, _) => return Ok(result?),
+        }
+        std::thread::sleep(POLL_INTERVAL);
+    }
 }

@@ -1,16 +1,17 @@
 //! `mojave indexer`.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use mojave_archive::{Archive, ArchiveLocation};
 use mojave_client::Client;
 use mojave_gateway::Role;
-use mojave_indexer::{ArchivedSource, DatabaseLocation, FollowerOptions, IndexWriter, Indexer};
+use mojave_indexer::{ArchivedSource, DatabaseLocation, IndexWriter, Indexer, create_backup, restore_backup};
 
 use super::gateway::ServerArguments;
 use crate::session::{load_network, locate_network};
+use crate::standard_output::print_progress;
 
 pub const DEFAULT_DATABASE_NAME: &str = "index.sqlite";
 
@@ -18,7 +19,10 @@ pub const DEFAULT_DATABASE_NAME: &str = "index.sqlite";
 ///
 /// It serves the whole API of `mojave gateway`. A restart continues where the database ends.
 #[derive(clap::Args)]
+#[command(args_conflicts_with_subcommands = true)]
 pub struct Arguments {
+    #[command(subcommand)]
+    command: Option<Command>,
     #[command(flatten)]
     server: ServerArguments,
     /// The address to listen on; port 0 selects a free one
@@ -29,9 +33,25 @@ pub struct Arguments {
     /// Read old blocks straight from this archive, a directory or s3://BUCKET/PREFIX, instead of through validators
     #[arg(long, value_name = "DIR|URL", env = "MOJAVE_ARCHIVE")]
     archive: Option<ArchiveLocation>,
-    /// Continue after blocks that no validator has any more; statements will lack their entries
-    #[arg(long)]
-    skip_gaps: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Copy a SQLite index to a new file, also while its indexer runs
+    Backup(BackupArguments),
+    /// Replace or create a SQLite index from a backup. Stop its indexer first; gateways may keep running
+    Restore(BackupArguments),
+}
+
+#[derive(clap::Args)]
+struct BackupArguments {
+    /// The backup
+    file: PathBuf,
+    /// The network directory, of which only genesis.json is read
+    #[arg(long, value_name = "DIR", env = "MOJAVE_NETWORK", default_value = "mojave-network")]
+    network: PathBuf,
+    #[command(flatten)]
+    database: DatabaseArgument,
 }
 
 #[derive(clap::Args)]
@@ -55,23 +75,41 @@ pub fn start_indexer(
     client: Client,
     archive: Option<Archive>,
     database: &DatabaseLocation,
-    options: FollowerOptions,
 ) -> Result<Indexer> {
     let writer =
         IndexWriter::open(database, client.network()).with_context(|| format!("cannot open {database}"))?;
     Ok(match archive {
-        Some(archive) => Indexer::start(Arc::new(ArchivedSource::new(archive, client)), writer, options),
-        None => Indexer::start(Arc::new(client), writer, options),
+        Some(archive) => Indexer::start(Arc::new(ArchivedSource::new(archive, client)), writer),
+        None => Indexer::start(Arc::new(client), writer),
     })
 }
 
+fn run_command(command: &Command) -> Result<()> {
+    let (Command::Backup(arguments) | Command::Restore(arguments)) = command;
+    let (database, file) = (arguments.database.locate_database(&arguments.network)?, &arguments.file);
+    let network = load_network(&arguments.network)?;
+    let (result, direction) = match command {
+        Command::Backup(_) => {
+            (create_backup(&database, &network, file), format!("{database} to {}", file.display()))
+        }
+        Command::Restore(_) => {
+            (restore_backup(&database, &network, file), format!("{} to {database}", file.display()))
+        }
+    };
+    let entry_count = result.with_context(|| format!("cannot copy {direction}"))?;
+    print_progress(format!("copied {entry_count} entries from {direction}"));
+    Ok(())
+}
+
 pub fn run(arguments: Arguments) -> Result<()> {
+    if let Some(command) = &arguments.command {
+        return run_command(command);
+    }
     let database = arguments.database.locate_database(&arguments.server.network)?;
-    let options = FollowerOptions { skip_gaps: arguments.skip_gaps };
     let network = load_network(&arguments.server.network)?;
     let client = Client::connect(network.clone(), arguments.server.build_client_config(&network)?, None)?;
     let archive = arguments.archive.map(|location| Archive::open(&location, network.clone())).transpose()?;
-    let mut indexer = start_indexer(client, archive, &database, options)?;
+    let mut indexer = start_indexer(client, archive, &database)?;
     arguments.server.serve_api(Role::Indexer, network, arguments.listen, Some(database), || {
         Ok(indexer.require_running()?)
     })

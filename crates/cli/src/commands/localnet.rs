@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use mojave_gateway::{Gateway, GatewayConfig};
-use mojave_indexer::{DatabaseLocation, FollowerOptions};
+use mojave_indexer::{DatabaseLocation, IndexError};
 use mojave_network::LinkEmulation;
 use mojave_node::{Behavior, FaultCommand};
 use mojave_testbed::{Console, LaunchOptions, LocalNetwork, NetworkDirectory, NetworkSpec};
@@ -133,15 +133,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     set_behavior(&mut local, network.validators(), arguments.byzantine)?;
     let database = DatabaseLocation::Sqlite(local.directory.get_root().join(DEFAULT_DATABASE_NAME));
     let database = (!arguments.no_indexer).then_some(database);
-    // An earlier run may have had no indexer. The index's status lists any gap.
-    let start = |database| {
-        start_indexer(
-            local.connect_client()?,
-            Some(local.open_archive()?),
-            database,
-            FollowerOptions { skip_gaps: true },
-        )
-    };
+    let start = |database| start_indexer(local.connect_client()?, Some(local.open_archive()?), database);
     let mut indexer = database.as_ref().map(start).transpose()?;
     let gateway = start_local_gateway(&local, &arguments.listen, database)?;
     terminal.clear();
@@ -154,7 +146,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
     while !terminal.interrupt.is_set() {
         let restarted = local.restart_exited(terminal.get_console())?;
         set_behavior(&mut local, restarted, arguments.byzantine)?;
-        indexer.iter_mut().try_for_each(|indexer| indexer.require_running())?;
+        match indexer.iter_mut().try_for_each(|indexer| indexer.require_running()) {
+            // A release without an archive may have deleted them, and its network must still run.
+            Err(error @ IndexError::MissingBlocks(_)) => {
+                terminal.get_console().progress.show_warning(&format!("history is unavailable: {error}"))
+            }
+            result => result?,
+        }
         std::thread::sleep(WATCH_INTERVAL);
     }
     Ok(())

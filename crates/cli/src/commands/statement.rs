@@ -3,23 +3,31 @@
 use std::io::{BufWriter, Write};
 
 use anyhow::{Context, Result, ensure};
+use chrono::{DateTime, NaiveDate};
 use mojave_indexer::{Cursor, EntryPage, IndexReader, IndexedEntry, TimeRange, list_entry_tickets};
 use mojave_types::{Answer, MAX_PAGE_SIZE, Query, Status, Step};
 use serde_json::{Value, json};
 
-use super::index_wait::wait_for_block;
+use super::index_wait::{wait_for_answer, wait_for_block};
 use super::indexer::DatabaseArgument;
 use crate::session::NetworkArguments;
 use crate::standard_output::ignore_closed_pipe;
 
-const HEADER: &str =
-    "ledger_time_ms,sender,request_id,kind,status,rejection,balance_change,balance,gross,fee,royalty,tickets";
+const HEADER: &str = "ledger_time_ms,sender,request_id,kind,status,rejection,balance_change,balance,gross,fee,royalty,tickets,counterparty,event,amount,price";
 
 /// Print an account's entries from the index as CSV or JSON, newest first
+///
+/// With an end, the statement is final: the command waits until no shard can add an entry up to that time, or fails.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// An account id or one of its keys
     account: String,
+    /// The first day in UTC, as 2027-01-31, or the earliest time, as 2027-01-31T09:00:00+01:00
+    #[arg(long, value_name = "DATE", conflicts_with = "since_ms", value_parser = |text: &str| parse_time_ms(text, "00:00:00"))]
+    since: Option<u64>,
+    /// The last day in UTC, or the latest time
+    #[arg(long, value_name = "DATE", conflicts_with = "until_ms", value_parser = |text: &str| parse_time_ms(text, "23:59:59.999"))]
+    until: Option<u64>,
     /// The earliest ledger time, in milliseconds since the Unix epoch
     #[arg(long, value_name = "TIME")]
     since_ms: Option<u64>,
@@ -30,6 +38,16 @@ pub struct Arguments {
     database: DatabaseArgument,
     #[command(flatten)]
     network: NetworkArguments,
+}
+
+/// A date without a time has `default_time` in UTC.
+fn parse_time_ms(text: &str, default_time: &str) -> Result<u64> {
+    let text =
+        if text.parse::<NaiveDate>().is_ok() { format!("{text}T{default_time}Z") } else { text.to_owned() };
+    let time = DateTime::parse_from_rfc3339(&text).context(
+        "expected a date such as 2027-01-31, or a time with an offset such as 2027-01-31T09:00:00Z",
+    )?;
+    time.timestamp_millis().try_into().context("the time is before 1970")
 }
 
 /// Returns the name of a serialized variant, or nothing for null.
@@ -55,12 +73,17 @@ fn build_row(indexed: &IndexedEntry) -> Value {
     let tickets = list_entry_tickets(entry).into_iter();
     let tickets: Vec<_> =
         tickets.map(|id| format!("{}/{}/{}", id.event.issuer, id.event.number, id.seat)).collect();
+    let sale = indexed.get_sale_amounts();
     json!({
         "ledger_time_ms": indexed.ledger_time_ms, "sender": entry.key.account, "request_id": entry.key.id,
         "kind": get_variant_name(kind), "status": status, "rejection": rejection,
         "balance_change": entry.balance_change.to_string(), "balance": entry.balance.to_string(),
-        "gross": indexed.sale.map(|sale| sale.gross.to_string()), "fee": indexed.sale.map(|sale| sale.fee.to_string()),
-        "royalty": indexed.sale.map(|sale| sale.royalty.to_string()), "tickets": tickets,
+        "gross": sale.map(|sale| sale.gross.to_string()), "fee": sale.map(|sale| sale.fee.to_string()),
+        "royalty": sale.map(|sale| sale.royalty.to_string()), "tickets": tickets,
+        "counterparty": indexed.get_counterparty(),
+        "event": indexed.get_event().map(|event| format!("{}/{}", event.issuer, event.number)),
+        "amount": indexed.get_requested_amount().map(|amount| amount.to_string()),
+        "price": indexed.get_listed_price().map(|price| price.to_string()),
     })
 }
 
@@ -79,11 +102,11 @@ fn write_rows(
     prints_json: bool,
     mut read_page: impl FnMut(Option<Cursor>) -> Result<EntryPage>,
 ) -> Result<()> {
+    // A statement that is refused prints no header.
+    let (mut page, mut separator) = (read_page(None)?, "");
     let mut output = BufWriter::new(std::io::stdout().lock());
     write!(output, "{}", if prints_json { "[" } else { HEADER })?;
-    let (mut cursor, mut separator) = (None, "");
     loop {
-        let page = read_page(cursor)?;
         for row in page.entries.iter().map(build_row) {
             if prints_json {
                 write!(output, "{}\n{row}", std::mem::replace(&mut separator, ","))?;
@@ -92,15 +115,19 @@ fn write_rows(
                 write!(output, "\n{}", cells.join(","))?;
             }
         }
-        cursor = page.next_cursor;
-        if cursor.is_none() {
+        if page.next_cursor.is_none() {
             writeln!(output, "{}", if prints_json { "\n]" } else { "" })?;
             return Ok(output.flush()?);
         }
+        page = read_page(page.next_cursor)?;
     }
 }
 
-pub fn run(Arguments { account, since_ms, until_ms, database, network }: Arguments) -> Result<()> {
+pub fn run(
+    Arguments { account, since, until, since_ms, until_ms, database, network }: Arguments,
+) -> Result<()> {
+    let range = TimeRange { since_ms: since.or(since_ms), until_ms: until.or(until_ms) };
+    ensure!(until.is_none() || since <= until, "--since is after --until");
     let location = database.locate_database(&network.network)?;
     let session = network.connect()?;
     let account = session.names.resolve_account(&account)?;
@@ -109,8 +136,27 @@ pub fn run(Arguments { account, since_ms, until_ms, database, network }: Argumen
     let read = session.client.read(Query::Account(account)).wait()?;
     ensure!(read.answer != Answer::Account(None), "account {account} does not exist");
     wait_for_block(&session.client, &index, read.shard, read.height)?;
-    let range = TimeRange { since_ms, until_ms };
-    let read_page = |cursor| Ok(index.list_statement(account, range, cursor, MAX_PAGE_SIZE.into())?);
+    let read_page = |cursor| {
+        wait_for_answer(&session.client, || {
+            index.list_statement(account, range, cursor, MAX_PAGE_SIZE.into())
+        })
+    };
     write_rows(session.options.prints_json(), read_page)
         .or_else(|error| Ok(ignore_closed_pipe(Err(error.downcast()?))?))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn date_or_time_with_an_offset_is_parsed() {
+        assert_eq!(parse_time_ms("1970-01-02", "23:59:59.999").unwrap(), 2 * 86_400_000 - 1);
+        assert_eq!(parse_time_ms("1970-01-02T01:00:00.5+01:00", "00:00:00").unwrap(), 86_400_500);
+        for text in
+            ["2027-01-31T09:00:00", "01/02/2027", "27-01-02", "2027-02-30", "1969-12-31", "1700000000000"]
+        {
+            assert!(parse_time_ms(text, "00:00:00").is_err(), "{text}");
+        }
+    }
 }

@@ -1,12 +1,11 @@
 //! The commands of a managed sale, on a network with one lying validator per committee.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use mojave_client::{Client, ClientConfig, ClientError, KeyFile};
-use mojave_indexer::{BlockSource, DatabaseLocation, FollowerOptions, IndexWriter, Indexer};
+use mojave_indexer::{BlockSource, DatabaseLocation, IndexWriter, Indexer};
 use mojave_types::{
     BlockHeader, CertifiedBlock, EventId, Height, Operation, ProtocolVersion, ReceiptBody, RejectCode,
     SeatChoice, ShardId, Step, TicketId,
@@ -112,7 +111,7 @@ fn check_statement(shell: &Shell) {
         csv.lines().map(|line| line.split(',').map(str::to_owned).collect()).collect()
     };
     let rows = list_rows(&[]);
-    assert!(rows.iter().all(|row| row.len() == 12), "{rows:?}");
+    assert!(rows.iter().all(|row| row.len() == 16), "{rows:?}");
     let resale = rows.iter().find(|row| row[3] == "order").unwrap();
     let [proceeds, gross, fee, royalty] = [6, 8, 9, 10].map(|column| resale[column].parse::<u64>().unwrap());
     assert_eq!((gross, proceeds + fee + royalty), (250, 250));
@@ -125,6 +124,10 @@ fn check_statement(shell: &Shell) {
     let entry = &entries[rows.iter().position(|row| row == resale).unwrap() - 1];
     assert_eq!([&entry["kind"], &entry["gross"], &entry["tickets"][0]], ["order", "250", &resale[11]]);
     assert_eq!(shell.run("statement alice --until-ms 1"), serde_json::json!([]));
+    assert_eq!(shell.run("statement alice --since 2020-01-01"), entries);
+    assert_eq!(shell.run("statement alice --until 2020-01-01"), json!([]));
+    shell.expect_error("statement alice --until 2999-01-01", "in the future");
+    assert_eq!(entry["counterparty"], shell.run("account show bob")["account"]);
 }
 
 #[test]
@@ -498,254 +501,19 @@ fn id_clock_follows_an_account_that_has_left_a_silent_shard() {
     assert!(client.id_clock().get_id_time_ms(account, 0) > 0, "the ledger time of the new owner is unknown");
 }
 
-/// A source whose validators have deleted the blocks at `missing_heights`.
-struct PrunedSource {
-    client: Client,
-    missing_heights: Range<Height>,
-}
-
-impl BlockSource for PrunedSource {
-    fn fetch_blocks(&self, shard: ShardId, first_height: Height) -> Result<Vec<CertifiedBlock>, ClientError> {
-        if self.missing_heights.contains(&first_height) {
-            let next_height = Some(self.missing_heights.end);
-            return Err(ClientError::BlocksUnavailable { shard, height: first_height, next_height });
-        }
-        let mut blocks = self.client.fetch_blocks(shard, first_height)?;
-        blocks.truncate(1);
-        Ok(blocks)
-    }
-
-    fn fetch_newest_header(&self, shard: ShardId) -> Option<BlockHeader> {
-        self.client.fetch_newest_header(shard)
-    }
-}
-
-#[test]
-fn index_with_a_gap_refunds_only_later_events() {
-    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
-    let shell = Shell(directory.path());
-    let _localnet = Background::start_localnet(shell.0, &["--shards", "1", "--no-planner", "--no-indexer"]);
-    let network = mojave_node::load_network(shell.0.join("mojave-network/genesis.json")).unwrap();
-    let client = Client::connect(network.clone(), ClientConfig::default(), None).unwrap();
-    let read_next_height = || client.fetch_newest_header(ShardId(0)).unwrap().height + 1;
-    let sell_ticket = |event: u32| {
-        shell.run(&format!("ticket issue --from treasury --event {event} --count 1 --price 100"));
-        shell.run(&format!("ticket set-rules --from treasury --event {event} --refund-policy resale-price"));
-        shell.run(&format!("ticket buy treasury/{event} --from alice --max-total 100"));
-    };
-    for name in ["alice", "bob"] {
-        shell.run(&format!("account open {name}"));
-        shell.run(&format!("transfer --from treasury --to {name} --amount 1000"));
-    }
-    sell_ticket(1);
-    shell.run("ticket list treasury/1/1 --from alice --price 900");
-    let first_missing_height = read_next_height();
-    shell.run("ticket reprice treasury/1/1 --from alice --price 200");
-    sell_ticket(3);
-    let missing_heights = first_missing_height..read_next_height();
-    shell.run("ticket buy treasury/1 --from bob --seller alice --seats 1 --max-total 200");
-    sell_ticket(2);
-    shell.run("ticket issue --from treasury --event 3 --first-seat 100 --count 1 --price 100");
-
-    let location = DatabaseLocation::Sqlite(shell.0.join("mojave-network/index.sqlite"));
-    let (source, writer) =
-        (PrunedSource { client, missing_heights }, IndexWriter::open(&location, &network).unwrap());
-    let _indexer = Indexer::start(Arc::new(source), writer, FollowerOptions { skip_gaps: true });
-    (1..=3).for_each(|event| _ = shell.run(&format!("ticket cancel-event --from treasury --event {event}")));
-    for event in [1, 3] {
-        let command = format!("ticket refund-event --from treasury --event {event} --timeout 10");
-        shell.expect_error(&command, "the index has skipped blocks");
-    }
-    shell.run("ticket refund-event --from treasury --event 2");
-    assert_eq!(["alice", "bob"].map(|name| shell.get_balance(name)), [1000, 800]);
-}
-
-fn assert_listed_ticket_is_refunded(is_delivery_skipped: bool, ticket_count: u64) {
-    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
-    let shell = Shell(directory.path());
-    let _localnet = Background::start_localnet(shell.0, &["--shards", "1", "--no-planner", "--no-indexer"]);
-    let network = mojave_node::load_network(shell.0.join("mojave-network/genesis.json")).unwrap();
-    let client = Client::connect(network.clone(), ClientConfig::default(), None).unwrap();
-    let read_next_height = || client.fetch_newest_header(ShardId(0)).unwrap().height + 1;
-    shell.run("account open alice");
-    shell.run("transfer --from treasury --to alice --amount 100");
-    let price = 100 / ticket_count;
-    shell.run(&format!("ticket issue --from treasury --event 1 --count {ticket_count} --price {price}"));
-    let first_height = read_next_height();
-    shell.run(&format!("ticket buy treasury/1 --from alice --count {ticket_count} --max-total 100"));
-    let missing_heights = first_height..if is_delivery_skipped { read_next_height() } else { first_height };
-    shell.run("ticket list treasury/1/1 --from alice --price 150");
-    shell.run("ticket cancel-event --from treasury --event 1");
-
-    let location = DatabaseLocation::Sqlite(shell.0.join("mojave-network/index.sqlite"));
-    let (source, writer) =
-        (PrunedSource { client, missing_heights }, IndexWriter::open(&location, &network).unwrap());
-    let _indexer = Indexer::start(Arc::new(source), writer, FollowerOptions { skip_gaps: true });
-    let refund = "ticket refund-event --from treasury --event 1 --timeout 10";
-    let output = create_command(shell.0, &split_words(refund)).output().unwrap();
-    let error = String::from_utf8_lossy(&output.stderr);
-    assert!(!error.contains(&RejectCode::InvalidArgument.to_string()), "the recall is rejected: {error}");
-    assert_eq!(shell.get_balance("alice"), 100, "{error}");
-}
-
 #[test]
 fn listed_ticket_is_refunded() {
-    assert_listed_ticket_is_refunded(false, 1);
-}
-
-#[test]
-fn listed_ticket_with_a_skipped_delivery_is_refunded() {
-    assert_listed_ticket_is_refunded(true, 1);
-}
-
-#[test]
-fn ticket_without_an_indexed_entry_is_refunded() {
-    assert_listed_ticket_is_refunded(true, 2);
-}
-
-fn fund_promoter(shell: &Shell, balance: u64) {
-    let amount = balance - shell.get_balance("promoter");
-    shell.run(&format!("transfer --from treasury --to promoter --amount {amount}"));
-}
-
-/// Event 1 sells 5 tickets at 100. The gap starts after `indexed_sale_count` sales, and with `is_refund_skipped` it has
-/// all refunds. The ticket of event 2 has a face price of 100 and a premium of 500.
-/// With `resale_cap`, event 1 has the policy `resale_price`, so the index cannot refund it.
-fn cancel_events_around_a_gap(
-    shell: &Shell,
-    indexed_sale_count: u32,
-    is_refund_skipped: bool,
-    resale_cap: Option<u64>,
-) -> (Indexer, Background) {
-    let localnet = Background::start_localnet(shell.0, &["--shards", "1", "--no-planner", "--no-indexer"]);
-    let network = mojave_node::load_network(shell.0.join("mojave-network/genesis.json")).unwrap();
-    let client = Client::connect(network.clone(), ClientConfig::default(), None).unwrap();
-    let read_next_height = || client.fetch_newest_header(ShardId(0)).unwrap().height + 1;
-    for (name, amount) in [("promoter", 0), ("alice", 1000), ("bob", 1000), ("carol", 1000)] {
-        shell.run(&format!("account open {name}"));
-        shell.run(&format!("transfer --from treasury --to {name} --amount {amount}"));
-    }
-    let buy_ticket = |_| _ = shell.run("ticket buy promoter/1 --from carol --max-total 100");
-    let issue = "ticket issue --from promoter --event 1 --count 5 --price 100";
-    if let Some(resale_cap) = resale_cap {
-        shell.run(&format!("{issue} --resale-cap {resale_cap}"));
-        shell.run("ticket set-rules --from promoter --event 1 --refund-policy resale-price");
-    } else {
-        shell.run(issue);
-    }
-    (0..indexed_sale_count).for_each(buy_ticket);
-    let first_missing_height = read_next_height();
-    (indexed_sale_count..5).for_each(buy_ticket);
-    shell.run("ticket cancel-event --from promoter --event 1");
-    if is_refund_skipped {
-        fund_promoter(shell, 500);
-        (1..=5).for_each(|seat| _ = shell.run(&format!("ticket refund promoter/1/{seat} --from carol")));
-    }
-    let missing_heights = first_missing_height..read_next_height();
-    shell.run("ticket issue --from promoter --event 2 --count 1 --price 100");
-    shell.run("ticket set-rules --from promoter --event 2 --refund-policy resale-price");
-    shell.run("ticket buy promoter/2 --from alice --max-total 100");
-    shell.run("ticket list promoter/2/1 --from alice --price 600");
-    shell.run("ticket buy promoter/2 --from bob --seller alice --seats 1 --max-total 600");
-    shell.run("ticket cancel-event --from promoter --event 2");
-
-    let location = DatabaseLocation::Sqlite(shell.0.join("mojave-network/index.sqlite"));
-    let (source, writer) =
-        (PrunedSource { client, missing_heights }, IndexWriter::open(&location, &network).unwrap());
-    (Indexer::start(Arc::new(source), writer, FollowerOptions { skip_gaps: true }), localnet)
-}
-
-fn assert_premium_leaves_face_prices_after_a_gap(
-    indexed_sale_count: u32,
-    is_refund_skipped: bool,
-    resale_cap: Option<u64>,
-) {
     let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
     let shell = Shell(directory.path());
-    let _services = cancel_events_around_a_gap(&shell, indexed_sale_count, is_refund_skipped, resale_cap);
-    let needed_amount = 600 + 5 * resale_cap.unwrap_or(100);
-    fund_promoter(&shell, if is_refund_skipped { 600 } else { needed_amount - 1 });
-    let refunds = [1, 2].map(|event| format!("ticket refund-event --from promoter --event {event}"));
-    if !is_refund_skipped {
-        let output = create_command(shell.0, &split_words(&refunds[1])).output().unwrap();
-        assert_eq!(shell.get_balance("bob"), 400, "the premium has used the face prices of event 1");
-        let error = String::from_utf8_lossy(&output.stderr);
-        assert!(error.contains(&format!("an available balance of {needed_amount},")), "{error}");
-        assert_eq!(error.contains("may hide resales of the events [1]"), resale_cap.is_some(), "{error}");
-        fund_promoter(&shell, needed_amount);
-    }
-    shell.run(&refunds[1]);
-    assert_eq!(shell.get_balance("bob"), 1000);
-    if resale_cap.is_none() {
-        shell.run(&refunds[0]);
-        assert_eq!(["carol", "promoter"].map(|name| shell.get_balance(name)), [1000, 0]);
-    }
-}
-
-#[test]
-fn premium_is_paid_if_funds_cover_the_resale_caps_of_skipped_sales() {
-    assert_premium_leaves_face_prices_after_a_gap(1, false, Some(300));
-}
-
-#[test]
-fn premium_leaves_the_face_prices_of_skipped_sales() {
-    assert_premium_leaves_face_prices_after_a_gap(1, false, None);
-}
-
-#[test]
-fn premium_needs_no_funds_for_skipped_refunds() {
-    assert_premium_leaves_face_prices_after_a_gap(5, true, None);
-}
-
-#[test]
-fn premium_leaves_the_face_prices_of_an_event_with_only_skipped_sales() {
-    assert_premium_leaves_face_prices_after_a_gap(0, false, None);
-}
-
-#[test]
-fn premium_after_a_gap_is_withheld_until_protocol_4() {
-    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
-    let shell = Shell(directory.path());
-    create_network_from_spec(shell.0, |spec| spec.hosts.protocol_version = Some(ProtocolVersion::V3));
-    let _services = cancel_events_around_a_gap(&shell, 0, false, None);
-    fund_promoter(&shell, 1099);
-    let refund = "ticket refund-event --from promoter --event 2";
-    shell.expect_error(refund, "Activate protocol 4");
-    assert_eq!(shell.get_balance("bob"), 400);
-    shell.run("protocol activate 4");
-    fund_promoter(&shell, 1100);
-    shell.run(refund);
-    assert_eq!(["bob", "promoter"].map(|name| shell.get_balance(name)), [1000, 500]);
-}
-
-/// The promoter has exactly what it owes, since no ticket of event 1 was resold.
-fn assert_premium_is_paid_despite_a_high_resale_cap(apply_remedy: impl FnOnce(&Shell, &str)) {
-    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
-    let shell = Shell(directory.path());
-    let _services = cancel_events_around_a_gap(&shell, 1, false, Some(1_000_000_000));
-    fund_promoter(&shell, 1100);
-    let refund = "ticket refund-event --from promoter --event 2 --max-refund 600";
-    apply_remedy(&shell, refund);
-    let output = create_command(shell.0, &split_words(refund)).output().unwrap();
-    assert_eq!(shell.get_balance("bob"), 1000, "{}", String::from_utf8_lossy(&output.stderr));
-}
-
-/// The bug is open: `journal/gap-withheld-funded-premiums.md`.
-#[test]
-#[should_panic(expected = "needed an available balance of 5000000600, but it was 1100")]
-fn high_resale_cap_before_a_gap_does_not_block_a_funded_premium() {
-    assert_premium_is_paid_despite_a_high_resale_cap(|_, _| {});
-}
-
-#[test]
-fn recalls_unblock_a_premium_after_a_high_resale_cap() {
-    assert_premium_is_paid_despite_a_high_resale_cap(|shell, refund| {
-        shell.expect_error(refund, "may hide resales of the events [1]");
-        for seat in 1..=5 {
-            shell
-                .run(&format!("ticket recall promoter/1/{seat} --from promoter --holder carol --refund 100"));
-        }
-    });
+    let _localnet = Background::start_localnet(shell.0, &["--shards", "1", "--no-planner"]);
+    shell.run("account open alice");
+    shell.run("transfer --from treasury --to alice --amount 100");
+    shell.run("ticket issue --from treasury --event 1 --count 1 --price 100");
+    shell.run("ticket buy treasury/1 --from alice --count 1 --max-total 100");
+    shell.run("ticket list treasury/1/1 --from alice --price 150");
+    shell.run("ticket cancel-event --from treasury --event 1");
+    shell.run("ticket refund-event --from treasury --event 1");
+    assert_eq!(shell.get_balance("alice"), 100);
 }
 
 /// Returns the promoter, which holds seat 1 on shard 0, and the holder of seat 2 on shard 1. The indexer is stopped.
@@ -763,53 +531,18 @@ fn cancel_unindexed_event(shell: &Shell) -> (Background, [String; 2]) {
 }
 
 #[test]
-fn ledger_does_not_replace_the_index_while_a_recall_is_in_transit() {
+fn refund_needs_a_current_index() {
     let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
     let shell = Shell(directory.path());
-    let (localnet, [promoter, fan]) = cancel_unindexed_event(&shell);
-    let _paused_shard = PausedShard::pause_validators(&localnet, 1);
-    let expected_balance = shell.get_balance(&promoter) - 100;
-    let recall = format!("ticket recall {promoter}/1/1 --from {promoter} --holder {fan} --refund 100");
-    let _recall = Background::start(shell.0, &split_words(&recall));
-    wait_until("the recall is saved", || shell.get_balance(&promoter) == expected_balance);
-    let refund = format!("ticket refund-event --from {promoter} --event 1 --timeout 10");
-    shell.expect_error(&refund, "2 tickets are not refunded, and recalls in transit are unknown");
-}
-
-#[test]
-fn scan_that_times_out_on_one_shard_refunds_the_holders_on_the_other() {
-    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
-    let shell = Shell(directory.path());
-    let (localnet, [promoter, fan]) = cancel_unindexed_event(&shell);
+    let (_localnet, [promoter, fan]) = cancel_unindexed_event(&shell);
     let (initial_balance, refund) =
         (shell.get_balance(&promoter), format!("ticket refund-event --from {promoter} --event 1"));
-    let paused_shard = PausedShard::pause_validators(&localnet, 1);
-    let expected = "1 tickets are not refunded; the failed recalls are {\"cannot read accounts";
+    let expected = "2 tickets are not refunded, and recalls in transit are unknown";
     shell.expect_error(&format!("{refund} --timeout 10"), expected);
-    assert_eq!(shell.get_balance(&promoter), initial_balance);
-    drop(paused_shard);
+    assert_eq!([&promoter, &fan].map(|name| shell.get_balance(name)), [initial_balance, 900]);
     let _indexer = start_filtered_indexer(&shell, "mojave-network/index.sqlite", |_| false);
-    assert_eq!(shell.run(&refund)["refunded_count"], 1);
+    assert_eq!(shell.run(&refund)["refunded_count"], 2);
     assert_eq!([&promoter, &fan].map(|name| shell.get_balance(name)), [initial_balance - 100, 1000]);
-}
-
-#[test]
-fn refund_needs_no_shard_without_the_issuer_or_a_holder() {
-    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
-    let shell = Shell(directory.path());
-    let localnet = Background::start_localnet(shell.0, &["--shards", "2", "--no-planner", "--no-indexer"]);
-    let [promoter, payer] = [0, 1].map(|shard| open_account_on_shard(&shell, shard));
-    shell.run(&format!("transfer --from treasury --to {payer} --amount 1000"));
-    shell.run(&format!("transfer --from {payer} --to {promoter} --amount 1000"));
-    shell.run(&format!("ticket issue --from {promoter} --event 1 --count 1 --price 100"));
-    shell.run(&format!("ticket buy {promoter}/1 --from {promoter} --max-total 100"));
-    shell.run(&format!("ticket cancel-event --from {promoter} --event 1"));
-    let paused_shard = PausedShard::pause_validators(&localnet, 1);
-    let _indexer = start_filtered_indexer(&shell, "mojave-network/index.sqlite", |_| false);
-    let refund = format!("ticket refund-event --from {promoter} --event 1 --timeout 10");
-    let output = create_command(shell.0, &split_words(&refund)).output().unwrap();
-    drop(paused_shard);
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
 
 /// A source without the entries whose step `is_omitted` selects.
@@ -836,7 +569,7 @@ fn start_filtered_indexer(shell: &Shell, database: &str, is_omitted: fn(&Step) -
     let network = mojave_node::load_network(shell.0.join("mojave-network/genesis.json")).unwrap();
     let client = Client::connect(network.clone(), ClientConfig::default(), None).unwrap();
     let writer = IndexWriter::open(&DatabaseLocation::Sqlite(shell.0.join(database)), &network).unwrap();
-    Indexer::start(Arc::new(FilteredSource { client, is_omitted }), writer, FollowerOptions::default())
+    Indexer::start(Arc::new(FilteredSource { client, is_omitted }), writer)
 }
 
 /// Its index shows failed recalls and claims in transit.

@@ -1,9 +1,12 @@
 //! Past balances, the time range of a statement, and the change feeds of one account or event.
 
+use std::time::Duration;
+
 use axum::{Extension, Json};
-use mojave_indexer::{FeedFilter, IndexReader};
+use mojave_indexer::{FeedFilter, IndexError, IndexReader};
 use mojave_types::{self as types, Answer};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
 use super::history::{EntryPage, EntryPageQuery, wait_for_changes};
@@ -16,12 +19,43 @@ use crate::overview::Freshness;
 use crate::services::{ApiResult, INDEX_POLL_INTERVAL, State};
 use crate::text::{AccountId, Decimal, LedgerTimeMs};
 
+/// It is below a call's default timeout, so that the caller gets the reason.
+const MAX_WATERMARK_WAIT: Duration = Duration::from_secs(5);
+
+/// Repeats `query` while its answer can still change, and asks idle shards for the blocks that make it final.
+pub async fn wait_for_watermark<T: Send + 'static>(
+    services: &State,
+    caller: CallerId,
+    query: impl Fn(&IndexReader) -> Result<T, IndexError> + Copy + Send + 'static,
+) -> Result<T, ApiError> {
+    let run_query = || async move {
+        let result = services.query_index(move |index| match query(index) {
+            Err(IndexError::OpenPeriod(period)) if period.measure_remaining_time() < MAX_WATERMARK_WAIT => {
+                Ok(Err(period))
+            }
+            result => result.map(Ok),
+        });
+        Ok::<_, ApiError>(result.await?.inspect_err(|period| period.request_ticks(&services.client)))
+    };
+    let mut result = run_query().await?;
+    if result.is_err() {
+        let light_slot = services.light_long_polls.try_acquire_slot(caller);
+        let (polls, deadline) =
+            (&services.long_polls[usize::from(light_slot.is_none())], Instant::now() + MAX_WATERMARK_WAIT);
+        result = polls
+            .repeat_query(deadline, run_query, Result::is_err, ApiError::is_unavailable)
+            .await?
+            .unwrap_or(result);
+    }
+    Ok(result.map_err(IndexError::OpenPeriod)?)
+}
+
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct TimeRangeQuery {
     /// The earliest ledger time to include.
     pub since_ms: Option<LedgerTimeMs>,
-    /// The latest ledger time to include.
+    /// The latest ledger time to include. It must have passed.
     pub until_ms: Option<LedgerTimeMs>,
 }
 
@@ -41,7 +75,7 @@ pub async fn list_account_changes(
     wait_for_changes(services, caller, Some(FeedFilter::Account(account.0)), page, wait).await
 }
 
-/// Follow the entries that name an event or carry its seats
+/// Follow every hop of the requests about an event
 ///
 /// Oldest first, each exactly once, with the cursors of `/v1/changes`.
 #[utoipa::path(get, path = "/v1/events/{issuer}/{number}/changes", tag = "history",
@@ -70,11 +104,12 @@ pub struct PastBalance {
 
 /// Read an account's balance at a past time
 ///
-/// It reflects the account's entries up to that ledger time.
+/// It reflects the account's entries up to that ledger time. The call waits until no shard can add one, or is `unavailable`.
 #[utoipa::path(get, path = "/v1/accounts/{account}/balance", tag = "history", params(("account" = AccountId, Path), BalanceQuery),
     responses((status = OK, description = "The balance", body = PastBalance), ErrorResponses))]
 pub async fn get_past_balance(
     services: State,
+    Extension(caller): Extension<CallerId>,
     Path(AccountId(id)): Path<AccountId>,
     Query(BalanceQuery { time_ms }): Query<BalanceQuery>,
 ) -> ApiResult<PastBalance> {
@@ -94,6 +129,7 @@ pub async fn get_past_balance(
         tokio::time::sleep(INDEX_POLL_INTERVAL).await;
         shards = services.query_index(IndexReader::get_status).await?.shards;
     }
-    let balance = services.query_index(move |index| index.find_balance(id, time_ms.0)).await?;
+    let balance =
+        wait_for_watermark(&services, caller, move |index| index.find_balance(id, time_ms.0)).await?;
     Ok(Json(PastBalance { balance: balance.unwrap_or(account.balance).into() }))
 }

@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use axum::{Extension, Json};
-use mojave_indexer::{Cursor, FeedFilter, IndexReader, IndexedEntry, TimeRange, list_entry_tickets};
+use mojave_indexer::{
+    Cursor, FeedFilter, IndexReader, IndexedEntry, TimeRange, compute_watermark_ms, list_entry_tickets,
+};
 use mojave_types::{Operation, ReceiptBody, Step};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
 
-use super::books::TimeRangeQuery;
+use super::books::{TimeRangeQuery, wait_for_watermark};
 use super::parameters::WaitQuery;
 use super::requests::RequestState;
 use super::tickets::{TicketId, TicketPath};
@@ -104,6 +106,13 @@ struct SaleAmounts {
     royalty: Decimal,
 }
 
+#[derive(Serialize, ToSchema)]
+struct EntryEvent {
+    issuer: AccountId,
+    #[schema(format = Int64)]
+    number: u32,
+}
+
 /// One hop of one request, on one account.
 #[derive(Serialize, ToSchema)]
 struct Entry {
@@ -119,15 +128,19 @@ struct Entry {
     kind: EntryKind,
     #[serde(flatten)]
     state: RequestState,
-    /// The other account that the operation names, or for a receipt on another account, the sender.
+    /// The other account that the request names, or on any account but the sender's, the sender.
     counterparty: Option<AccountId>,
+    /// The event of the request, on each of its hops.
+    event: Option<EntryEvent>,
+    /// The amount that a transfer, a payout, a hold of funds or a capture names, also if it was rejected.
+    amount: Option<Decimal>,
     balance_change: Decimal,
     /// After this hop.
     balance: Decimal,
     tickets: Vec<TicketId>,
     /// The asking price of `list_ticket` and `reprice_listing`.
     price: Option<Decimal>,
-    /// The amounts of a successful `order`, once its `delivery` is indexed.
+    /// The amounts of a successful `order`.
     #[serde(skip_serializing_if = "Option::is_none")]
     sale: Option<SaleAmounts>,
 }
@@ -138,17 +151,7 @@ fn convert_entry(indexed: IndexedEntry) -> Option<Entry> {
     } else {
         indexed.entry.status.into()
     };
-    let IndexedEntry { sequence, shard, height, ledger_time_ms, entry, sale, .. } = indexed;
-    let (counterparty, price) = match &entry.step {
-        Step::Request {
-            operation: Operation::ListTicket { price, .. } | Operation::RepriceListing { price, .. },
-            ..
-        } => (None, Some(*price)),
-        Step::Request { operation, .. } => (operation.get_counterparty(), None),
-        Step::Receipt(_) | Step::Replay => {
-            (Some(entry.key.account).filter(|sender| *sender != entry.account), None)
-        }
-    };
+    let IndexedEntry { sequence, shard, height, ledger_time_ms, ref entry, .. } = indexed;
     Some(Entry {
         sequence,
         shard: shard.0,
@@ -159,12 +162,16 @@ fn convert_entry(indexed: IndexedEntry) -> Option<Entry> {
         request_id: RequestId(entry.key.id),
         kind: EntryKind::from_step(&entry.step)?,
         state,
-        counterparty: counterparty.map(AccountId),
+        counterparty: indexed.get_counterparty().map(AccountId),
+        event: indexed
+            .get_event()
+            .map(|event| EntryEvent { issuer: AccountId(event.issuer), number: event.number }),
+        amount: indexed.get_requested_amount().map(Decimal::from),
         balance_change: Decimal(entry.balance_change.into()),
         balance: entry.balance.into(),
-        tickets: list_entry_tickets(&entry).into_iter().map(TicketId::from).collect(),
-        price: price.map(Decimal::from),
-        sale: sale.map(|sale| SaleAmounts {
+        tickets: list_entry_tickets(entry).into_iter().map(TicketId::from).collect(),
+        price: indexed.get_listed_price().map(Decimal::from),
+        sale: indexed.get_sale_amounts().map(|sale| SaleAmounts {
             gross: sale.gross.into(),
             fee: sale.fee.into(),
             royalty: sale.royalty.into(),
@@ -205,22 +212,27 @@ impl EntryPageQuery {
 
 /// List an account's entries
 ///
-/// Newest first. The index trails the ledger, so the newest entries may be missing.
+/// Newest first. With `until_ms` the answer is final: the call waits until no shard can add an entry up to that time, or
+/// is `unavailable`. Without it the newest entries may be missing, since the index trails the ledger.
 #[utoipa::path(get, path = "/v1/accounts/{account}/statement", tag = "history",
     params(("account" = AccountId, Path), EntryPageQuery, TimeRangeQuery),
     responses((status = OK, description = "One page", body = EntryPage), ErrorResponses))]
 pub async fn get_statement(
     services: State,
+    Extension(caller): Extension<CallerId>,
     Path(account): Path<AccountId>,
     Query(TimeRangeQuery { since_ms, until_ms }): Query<TimeRangeQuery>,
     Query(page): Query<EntryPageQuery>,
 ) -> ApiResult<EntryPage> {
     let (cursor, limit) = page.into_parts();
     let range = TimeRange { since_ms: since_ms.map(|time| time.0), until_ms: until_ms.map(|time| time.0) };
-    let read_page =
-        || services.query_index(move |index| index.list_statement(account.0, range, cursor, limit));
+    let read_page = || {
+        wait_for_watermark(&services, caller, move |index| {
+            index.list_statement(account.0, range, cursor, limit)
+        })
+    };
     let mut page = read_page().await?;
-    if services.require_account_entries(account.0, &page.shards).await? {
+    if until_ms.is_none() && services.require_account_entries(account.0, &page.shards).await? {
         page = read_page().await?;
     }
     Ok(Json(page.into()))
@@ -310,7 +322,7 @@ struct IndexedShard {
     ledger_time_ms: u64,
 }
 
-/// Blocks that are missing from the index, because it ran with `--skip-gaps`.
+/// Blocks that an older release has skipped.
 #[derive(Serialize, ToSchema)]
 struct Gap {
     shard: u16,
@@ -327,6 +339,8 @@ pub struct IndexStatus {
     /// The newest indexed block of each shard.
     shards: Vec<IndexedShard>,
     gaps: Vec<Gap>,
+    /// No shard can add an entry before this ledger time. On an idle network, a query for a later time advances it.
+    watermark_ms: u64,
     /// An upper bound of the age of the oldest block that the index lacks. It also grows while a shard has no quorum.
     lag_ms: u64,
 }
@@ -350,6 +364,7 @@ pub async fn get_index_status(services: State) -> ApiResult<IndexStatus> {
         end_cursor: OpaqueCursor(status.end_cursor),
         shards: shards.collect(),
         gaps: gaps.collect(),
+        watermark_ms: compute_watermark_ms(&status.shards),
         lag_ms: services
             .measure_index_lag(&status.shards, Duration::ZERO, LAG_REPORT_TIMEOUT)
             .await

@@ -2,12 +2,12 @@
 
 use axum::Json;
 use mojave_indexer::{self as indexer, HoldingPage};
-use mojave_types::{self as types, Amount, Answer};
+use mojave_types::Amount;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 use super::tickets::{EventId, SeatPageQuery};
-use crate::error::{ApiError, Code, ErrorResponses};
+use crate::error::ErrorResponses;
 use crate::extract::{Path, Query};
 use crate::services::{ApiResult, State};
 use crate::text::{AccountId, Decimal, OpaqueCursor, PageLimit};
@@ -38,25 +38,9 @@ pub struct ListingPage {
     next_cursor: Option<OpaqueCursor<(Amount, u32)>>,
 }
 
-/// Fails if a gap of the index may have changed a holding of `event`.
-async fn require_tracked_seats(services: &State, event: types::EventId) -> Result<(), ApiError> {
-    let tracked_count = services.query_index(move |index| index.count_tracked_seats(event)).await?;
-    let select = |answer| if let Answer::Event(event) = answer { Some(event) } else { None };
-    let state = services.client.read_with(types::Query::Event(event), select).await?;
-    let ranges = state.iter().flat_map(|state| &state.ranges);
-    if ranges.map(|range| u64::from(range.seat_count)).sum::<u64>() == tracked_count {
-        return Ok(());
-    }
-    let message = format!(
-        "the index has skipped blocks that may have changed the tickets of event {}/{}, or lacks its newest issue",
-        event.issuer, event.number
-    );
-    Err(ApiError::new(Code::Unavailable, message))
-}
-
 /// List an event's tickets for resale
 ///
-/// Cheapest first, then by seat. The index trails the ledger, so a purchase may still fail.
+/// Cheapest first, then by seat, without those of frozen sellers. The index trails the ledger, so a purchase may still fail.
 #[utoipa::path(get, path = "/v1/events/{issuer}/{number}/listings", tag = "history", params(EventId, ListingPageQuery),
     responses((status = OK, description = "One page", body = ListingPage), ErrorResponses))]
 pub async fn list_listings(
@@ -65,12 +49,9 @@ pub async fn list_listings(
     Query(page): Query<ListingPageQuery>,
 ) -> ApiResult<ListingPage> {
     let (after, limit) = (page.cursor.map(|cursor| cursor.0), page.limit.0.into());
-    let HoldingPage { holdings, has_more, has_gaps, shards } =
+    let HoldingPage { holdings, has_more, shards } =
         services.query_index(move |index| index.list_listings(id.into(), after, limit)).await?;
     services.require_current_index(&shards).await?;
-    if has_gaps {
-        require_tracked_seats(&services, id.into()).await?;
-    }
     let next_cursor =
         holdings.last().filter(|_| has_more).map(|last| OpaqueCursor((last.listed_price, last.seat)));
     let convert_holding = |holding: &indexer::Holding| Listing {
@@ -135,12 +116,9 @@ pub async fn list_holdings(
     Query(page): Query<SeatPageQuery>,
 ) -> ApiResult<HolderPage> {
     let (after_seat, limit) = (page.cursor.map(|cursor| cursor.0), page.limit.0.into());
-    let HoldingPage { holdings, has_more, has_gaps, shards } =
+    let HoldingPage { holdings, has_more, shards } =
         services.query_index(move |index| index.list_holdings(id.into(), after_seat, limit)).await?;
     services.require_current_index(&shards).await?;
-    if has_gaps {
-        require_tracked_seats(&services, id.into()).await?;
-    }
     let next_cursor = holdings.last().filter(|_| has_more).map(|last| OpaqueCursor(last.seat));
     Ok(Json(HolderPage { items: holdings.into_iter().map(convert_holding).collect(), next_cursor }))
 }

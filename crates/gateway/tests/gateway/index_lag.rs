@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use mojave_client::{ClientConfig, ClientError};
 use mojave_gateway::GatewayConfig;
-use mojave_indexer::{BlockSource, DatabaseLocation, FollowerOptions, IndexReader, IndexWriter, Indexer};
+use mojave_indexer::{BlockSource, DatabaseLocation, IndexReader, IndexWriter, Indexer};
 use mojave_types::*;
 use tempfile::TempDir;
 
@@ -56,7 +56,7 @@ pub fn start_indexed_gateway(
     let location = DatabaseLocation::Sqlite(directory.path().join("index.sqlite"));
     let header = BlockHeader { height: Height(1), parent: network.id, ledger_time_ms, ..Default::default() };
     let writer = IndexWriter::open(&location, &network).unwrap();
-    let _indexer = Indexer::start(Arc::new(SingleBlock(header)), writer, Default::default());
+    let _indexer = Indexer::start(Arc::new(SingleBlock(header)), writer);
     let index = IndexReader::open(location, &network).unwrap();
     wait_until(|| index.get_status().unwrap().shards[0].height == Height(1));
     let config = GatewayConfig { index: Some(index), ..config };
@@ -134,27 +134,21 @@ fn lag_covers_a_block_that_no_sample_has_shown() {
 }
 
 #[test]
-fn answers_that_a_gap_may_have_changed_are_refused() {
-    let ((network, state), directory) = (start_committee(), tempfile::tempdir().unwrap());
-    let location = DatabaseLocation::Sqlite(directory.path().join("index.sqlite"));
-    let source = SingleBlock(BlockHeader { height: Height(2), ledger_time_ms: 10, ..Default::default() });
-    let writer = IndexWriter::open(&location, &network).unwrap();
-    let _indexer = Indexer::start(Arc::new(source), writer, FollowerOptions { skip_gaps: true });
-    let index = IndexReader::open(location, &network).unwrap();
+fn outdated_index_serves_only_the_periods_before_its_watermark() {
+    let (network, state) = start_committee();
     state.lock().unwrap().header.height = Height(2);
-    wait_until(|| index.get_status().unwrap().shards[0].height == Height(2));
-    let config = GatewayConfig { index: Some(index), ..Default::default() };
-    let fixture = Fixture::connect(network, ClientConfig::default(), config).unwrap();
-    let paths = ["holdings", "listings"].map(|route| format!("/v1/events/{}/1/{route}", AccountId([1; 16])));
-    wait_until(|| paths.iter().all(|path| fixture.get_path(path).status == 200));
-
-    let ranges =
-        vec![SeatRange { first_seat: 0, seat_count: 1, terms: DERIVED_TICKET_TERMS, opens_at_ms: 0 }];
-    state.lock().unwrap().event = Some(Event { ranges, unsold_count: 0, is_cancelled: false });
-    for path in paths {
-        let response = fixture.get_path(&path);
-        assert_eq!(response.status, 503, "{path}");
-        assert!(response.body.to_string().contains("skipped blocks"), "{}", response.body);
+    let (fixture, _directory) = start_gateway(network, 1000, 10);
+    assert_eq!(fixture.get_path("/v1/index").body["watermark_ms"], 1000);
+    let read_period = |until_ms: u64| {
+        fixture.get_path(&format!(
+            "/v1/accounts/{}/statement?until_ms={until_ms}&timeout_ms=25000",
+            AccountId([1; 16])
+        ))
+    };
+    assert_eq!(read_period(999).status, 200);
+    for (until_ms, expected) in [(1000, "complete only before 1000"), (1 << 50, "in the future")] {
+        let response = read_period(until_ms);
+        assert!(response.status == 503 && response.body.to_string().contains(expected), "{}", response.body);
     }
 }
 
@@ -171,7 +165,7 @@ fn past_balance_waits_for_an_index_within_the_allowed_lag() {
     let indexer = std::thread::spawn(move || {
         std::thread::sleep(Duration::from_secs(5));
         let writer = IndexWriter::open(&location, &network).unwrap();
-        Indexer::start(Arc::new(SingleBlock(second)), writer, Default::default())
+        Indexer::start(Arc::new(SingleBlock(second)), writer)
     });
     let response = fixture.get_path(&format!("/v1/accounts/{}/balance?time_ms=1", AccountId([1; 16])));
     indexer.join().unwrap();
@@ -183,7 +177,7 @@ fn past_balance_is_served_if_a_read_of_the_account_takes_3_s() {
     let (network, state) = start_committee();
     state.lock().unwrap().account = Some(Account::new(7, network.genesis.accounts[0].key, None));
     state.lock().unwrap().account_delay = Duration::from_secs(3);
-    let (fixture, _directory) = start_gateway(network, 0, 600);
+    let (fixture, _directory) = start_gateway(network, 2, 600);
     let response = fixture.get_path(&format!("/v1/accounts/{}/balance?time_ms=1", AccountId([1; 16])));
     assert_eq!(response.body["balance"], "7", "{}", response.body);
 }

@@ -4,11 +4,14 @@ use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
-use percent_encoding::percent_decode_str;
 use tokio_postgres::config::{Host, SslMode};
 
+use super::libpq::{collect_parameters, take_parameter};
 use super::tls::TlsOptions;
 use crate::IndexError;
+
+/// It is below the time after which firewalls and load balancers drop an idle connection.
+const DEFAULT_KEEPALIVE_IDLE_S: &str = "60";
 
 /// A SQLite file or a PostgreSQL database. `Display` omits the password.
 #[derive(Clone)]
@@ -30,38 +33,31 @@ impl PostgresLocation {
     }
 }
 
-/// Splits `url` where the driver does: at the first `?` after the credentials, which end at the first `@`. A general URL
-/// parser would differ, since a password may contain `?`, and there may be several hosts.
-fn split_query(url: &str) -> Result<(&str, &str), IndexError> {
-    let (credentials, _) = url.split_once('@').unwrap_or_default();
-    if credentials.split_once('?').is_some_and(|(_, rest)| rest.contains('=')) {
-        return Err(IndexError::Database(
-            "the first @ of the URL is ambiguous: in a parameter, write it as %40; in a password, write ? as %3F"
-                .to_owned(),
-        ));
+/// `url` is without its scheme. The driver does not know most of libpq's TLS parameters, and gets the others.
+fn parse_postgres_url(
+    url: &str,
+    get_variable: impl Fn(&str) -> Option<String>,
+) -> Result<PostgresLocation, IndexError> {
+    let mut parameters = collect_parameters(url, get_variable)?;
+    let tls = TlsOptions::take_parameters(&mut parameters)?;
+    if take_parameter(&mut parameters, "gssencmode").is_some_and(|mode| mode == "require") {
+        return Err(IndexError::Database("gssencmode=require is not supported".to_owned()));
     }
-    let query = url[credentials.len()..].split_once('?').map(|(_, query)| query);
-    Ok(query.map_or((url, ""), |query| (&url[..url.len() - query.len() - 1], query)))
-}
-
-/// Takes out libpq's TLS parameters, most of which the driver does not know, and leaves the rest to the driver.
-fn parse_postgres_url(url: &str) -> Result<PostgresLocation, IndexError> {
-    let (base, query) = split_query(url)?;
-    let mut tls = TlsOptions::default();
-    let mut other_pairs = Vec::new();
-    for pair in query.split('&') {
-        let (name, value) = pair.split_once('=').unwrap_or_default();
-        let [name, value] = [name, value].map(|text| percent_decode_str(text).decode_utf8_lossy());
-        if !tls.try_set_parameter(&name, &value)? {
-            other_pairs.push(pair);
-        }
+    parameters.entry("keepalives_idle".to_owned()).or_insert(DEFAULT_KEEPALIVE_IDLE_S.into());
+    let password = parameters.remove("password");
+    let format_pair = |(name, value): (String, Vec<u8>)| {
+        format!("{name}='{}' ", String::from_utf8_lossy(&value).replace('\\', "\\\\").replace('\'', "\\'"))
+    };
+    let mut config: tokio_postgres::Config =
+        parameters.into_iter().map(format_pair).collect::<String>().parse()?;
+    if let Some(password) = password {
+        config.password(password);
     }
-    let mut config: tokio_postgres::Config = format!("{base}?{}", other_pairs.join("&")).parse()?;
     // As in libpq, `sslmode` does not apply to a Unix socket.
     let hosts = config.get_hosts();
     let is_local = !hosts.is_empty() && hosts.iter().all(|host| matches!(host, Host::Unix(_)));
     let has_address = !config.get_hostaddrs().is_empty();
-    config.ssl_mode(if is_local && !has_address { SslMode::Disable } else { tls.get_driver_mode() });
+    config.ssl_mode(if is_local && !has_address { SslMode::Disable } else { tls.driver_mode });
     Ok(PostgresLocation { config, tls })
 }
 
@@ -75,7 +71,9 @@ impl FromStr for DatabaseLocation {
                 Err(IndexError::Database("write the connection parameters as a postgresql:// URL".to_owned()))
             }
             None => Ok(Self::Sqlite(text.into())),
-            Some(("postgres" | "postgresql", _)) => Ok(Self::Postgres(Box::new(parse_postgres_url(text)?))),
+            Some(("postgres" | "postgresql", url)) => {
+                Ok(Self::Postgres(Box::new(parse_postgres_url(url, |name| std::env::var(name).ok())?)))
+            }
             Some((scheme, _)) => Err(IndexError::Database(format!(
                 "the database must be a file path or a postgresql:// URL, got the scheme {scheme:?}"
             ))),
@@ -111,12 +109,34 @@ mod tests {
             ("postgresql://user:ab?cd@db/ledger?sslmode=require", "ab?cd"),
             ("postgresql://user:ab@db,standby:5433/ledger?ssl%6Dode=require", "ab"),
         ] {
-            let config = parse_postgres_url(url).unwrap().config;
+            let config = parse_postgres_url(&url["postgresql://".len()..], |_| None).unwrap().config;
             assert_eq!(config.get_ssl_mode(), SslMode::Require, "{url}");
             assert_eq!(config.get_password(), Some(password.as_bytes()), "{url}");
             assert_eq!(
                 (&config.get_hosts()[0], config.get_dbname()),
                 (&Host::Tcp("db".into()), Some("ledger"))
+            );
+        }
+    }
+
+    #[test]
+    fn variables_supply_what_the_url_omits() {
+        let variables =
+            [("PGHOST", "other"), ("PGPORT", "6432"), ("PGUSER", "a'\\b"), ("PGSSLMODE", "verify-full")];
+        let get_variable = |name: &str| Some(variables.iter().find(|pair| pair.0 == name)?.1.to_owned());
+        let config = parse_postgres_url("[::1]/ledger", get_variable).unwrap().config;
+        assert_eq!((config.get_hosts(), config.get_ports()), (&[Host::Tcp("::1".into())][..], &[6432][..]));
+        assert_eq!((config.get_user(), config.get_ssl_mode()), (Some("a'\\b"), SslMode::Require));
+        let config = parse_postgres_url("a:1,[::1]:2,b?sslmode=disable", get_variable).unwrap().config;
+        assert_eq!((config.get_ports(), config.get_ssl_mode()), (&[1, 2, 5432][..], SslMode::Disable));
+    }
+
+    #[test]
+    fn variable_with_an_unsupported_restriction_is_refused() {
+        for variable in ["PGSERVICE", "PGREQUIREAUTH", "PGREQUIREPEER", "PGGSSENCMODE"] {
+            assert!(
+                parse_postgres_url("db", |name| (name == variable).then(|| "require".into())).is_err(),
+                "{variable}"
             );
         }
     }
@@ -129,7 +149,7 @@ mod tests {
             ("postgresql://user:hunter2@db?sslmode=verify", "cannot use sslmode=verify: expected"),
             ("postgresql://user:hunter2@db?sslkey=a%00b", "it contains a NUL byte"),
             ("postgresql://db/ledger?sslmode=require&password=hunter2@x", "write it as %40"),
-            ("postgresql://user:hunter2@db?sslcrl=file", "unknown option `sslcrl`"),
+            ("postgresql://user:hunter2@db?service=ledger", "unknown option `service`"),
         ] {
             let message = text.parse::<DatabaseLocation>().err().unwrap().to_string();
             assert!(message.contains(expected) && !message.contains("hunter2"), "{message}");

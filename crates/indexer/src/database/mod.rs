@@ -1,11 +1,12 @@
 //! One connection type over SQLite and PostgreSQL. Statements use `$1` parameters, integers and byte strings.
 
+mod backup;
 mod chunks;
+mod libpq;
 mod location;
 mod postgres;
 mod schema;
 mod sqlite_file;
-mod sqlite_log;
 mod tls;
 mod values;
 mod writer_lock;
@@ -13,11 +14,11 @@ mod writer_lock;
 use std::sync::Weak;
 use std::time::Duration;
 
+pub use self::backup::{create_backup, restore_backup};
 pub(crate) use self::chunks::run_in_chunks;
 pub use self::location::DatabaseLocation;
 use self::postgres::PostgresConnection;
-use self::schema::{POSTGRES_SCHEMA, SQLITE_SCHEMA};
-use self::sqlite_file::{CHECKPOINT_TIMEOUT, LOCK_SUFFIX, SqliteFile};
+use self::sqlite_file::SqliteFile;
 pub(crate) use self::values::{Parameter, Row};
 pub(crate) use self::writer_lock::WriterLock;
 use crate::IndexError;
@@ -34,15 +35,6 @@ pub(crate) struct Connection {
     pub caller: Option<Weak<()>>,
 }
 
-impl Drop for Connection {
-    fn drop(&mut self) {
-        if let Backend::Sqlite(connection, file) = &self.backend {
-            // After a failure the log stays, as after a crash.
-            _ = file.prepare_close(connection);
-        }
-    }
-}
-
 impl Connection {
     /// `timeout` limits each wait for a locked SQLite file or for PostgreSQL.
     pub fn open_locked(
@@ -52,8 +44,7 @@ impl Connection {
         let (backend, lock) = match location {
             DatabaseLocation::Sqlite(path) => {
                 let (connection, file) = SqliteFile::open_connection(path, true, timeout)?;
-                let lock = WriterLock::acquire_file(&file.build_path(LOCK_SUFFIX))?;
-                file.store_new_version(&connection, CHECKPOINT_TIMEOUT)?;
+                let lock = WriterLock::acquire_file(path)?;
                 (Backend::Sqlite(connection, file), lock)
             }
             DatabaseLocation::Postgres(location) => (
@@ -79,32 +70,7 @@ impl Connection {
     }
 
     pub fn require_same_file(&self) -> Result<(), IndexError> {
-        if let Backend::Sqlite(connection, file) = &self.backend {
-            file.require_same_contents(connection)
-        } else {
-            Ok(())
-        }
-    }
-
-    /// Call it outside a transaction.
-    pub fn retry_checkpoint(&self) -> Result<(), IndexError> {
-        match &self.backend {
-            Backend::Sqlite(connection, file) => file.retry_checkpoint(connection),
-            Backend::Postgres(_) => Ok(()),
-        }
-    }
-
-    pub fn create_tables(&mut self) -> Result<(), IndexError> {
-        self.run_script(self.select_dialect(SQLITE_SCHEMA, POSTGRES_SCHEMA))
-    }
-
-    /// Returns whether `table` exists. One of a newer release is absent until its indexer has started.
-    pub fn has_table(&mut self, table: &str) -> Result<bool, IndexError> {
-        let sql = self.select_dialect(
-            "SELECT 1 FROM sqlite_schema WHERE name = CAST($1 AS TEXT)",
-            "SELECT 1 WHERE to_regclass(convert_from($1, 'UTF8')) IS NOT NULL",
-        );
-        Ok(self.execute_statement(sql, &[Parameter::Bytes(table.as_bytes())])? > 0)
+        if let Backend::Sqlite(_, file) = &self.backend { file.require_same_file() } else { Ok(()) }
     }
 
     pub fn select_dialect(&self, sqlite: &'static str, postgres: &'static str) -> &'static str {
@@ -131,15 +97,10 @@ impl Connection {
         &mut self,
         action: impl FnOnce(&mut Self) -> Result<T, IndexError>,
     ) -> Result<T, IndexError> {
-        let value = self.run_transaction(self.select_dialect("BEGIN IMMEDIATE", "BEGIN"), |connection| {
-            if let Backend::Sqlite(connection, _) = &connection.backend {
-                sqlite_log::increment_version(connection)?;
-            }
-            let value = action(connection)?;
-            // The commit may make a checkpoint, after which the next check must not accept the file's former state.
-            connection.require_same_file().map(|()| value)
-        })?;
-        self.require_same_file().map(|()| value)
+        self.run_transaction(
+            self.select_dialect("BEGIN IMMEDIATE", "BEGIN ISOLATION LEVEL READ COMMITTED"),
+            action,
+        )
     }
 
     fn run_transaction<T>(
@@ -147,7 +108,7 @@ impl Connection {
         begin: &str,
         action: impl FnOnce(&mut Self) -> Result<T, IndexError>,
     ) -> Result<T, IndexError> {
-        match &self.backend {
+        match &mut self.backend {
             Backend::Sqlite(connection, _) => connection.execute_batch(begin)?,
             Backend::Postgres(connection) => connection.begin_transaction(begin)?,
         }
@@ -163,7 +124,7 @@ impl Connection {
     /// Runs `sql` and converts each row. Parameters must first appear in `sql` in ascending order.
     pub fn query_rows<T>(
         &mut self,
-        sql: &'static str,
+        sql: &str,
         parameters: &[Parameter<'_>],
         mut convert: impl FnMut(Row<'_>) -> Result<T, IndexError>,
     ) -> Result<Vec<T>, IndexError> {
@@ -187,10 +148,24 @@ impl Connection {
     /// Returns the number of rows of the statement's `RETURNING` clause.
     pub fn execute_statement(
         &mut self,
-        sql: &'static str,
+        sql: &str,
         parameters: &[Parameter<'_>],
     ) -> Result<usize, IndexError> {
         Ok(self.query_rows(sql, parameters, |_| Ok(()))?.len())
+    }
+
+    /// Deletes the rows of `table` whose `column` is one of `keys`.
+    pub fn delete_rows(
+        &mut self,
+        table: &'static str,
+        column: &'static str,
+        keys: &[Vec<u8>],
+    ) -> Result<(), IndexError> {
+        let condition = self.select_dialect("IN (SELECT unhex(value) FROM json_each($1))", "= ANY($1)");
+        let sql = format!("DELETE FROM {table} WHERE {column} {condition}");
+        run_in_chunks(keys.len(), |range| {
+            self.execute_statement(&sql, &[Parameter::ByteStrings(&keys[range])]).map(drop)
+        })
     }
 
     /// Appends `rows`, which have a value for every column of `table`.

@@ -17,6 +17,7 @@ pub struct PostgresConnection {
     client: Client,
     /// Drives the socket while a call blocks. It is `None` only in `drop`.
     runtime: Option<Runtime>,
+    location: Box<PostgresLocation>,
     timeout: Duration,
 }
 
@@ -39,7 +40,7 @@ impl PostgresConnection {
         let connect = location.config.connect(location.tls.build_connector()?);
         let (client, socket_task) = runtime.block_on(wait_for_server(timeout, connect))?;
         runtime.spawn(socket_task);
-        Ok(Self { client, runtime: Some(runtime), timeout })
+        Ok(Self { client, runtime: Some(runtime), location: Box::new(location.clone()), timeout })
     }
 
     fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
@@ -48,13 +49,21 @@ impl PostgresConnection {
 
     /// Every statement has a suitable index, which outdated statistics must not hide. The server's timeouts end the
     /// work and release the locks of a connection that was abandoned.
-    pub fn begin_transaction(&self, begin: &str) -> Result<(), IndexError> {
+    pub fn begin_transaction(&mut self, begin: &str) -> Result<(), IndexError> {
         let timeout_ms = self.timeout.as_millis().min(i32::MAX as u128);
-        self.run_script(&format!(
+        let script = format!(
             "{begin}; SET LOCAL enable_seqscan = off; SET LOCAL enable_bitmapscan = off; \
              SET LOCAL statement_timeout = {timeout_ms}; SET LOCAL idle_in_transaction_session_timeout = {timeout_ms}; \
-             SET LOCAL synchronous_commit = on"
-        ))
+             SET LOCAL lock_timeout = 0; SET LOCAL synchronous_commit = on"
+        );
+        let result = self.block_on(wait_for_server(self.timeout, async {
+            Ok(self.client.batch_execute(&script).await)
+        }))?;
+        // The server, a pooler or a firewall may have closed the connection while it was idle.
+        result.or_else(|_| {
+            *self = Self::open(&self.location, self.timeout)?;
+            self.run_script(&script)
+        })
     }
 
     pub fn run_script(&self, script: &str) -> Result<(), IndexError> {

@@ -7,20 +7,26 @@ use openssl::error::ErrorStack;
 use openssl::nid::Nid;
 use openssl::ssl::{ConnectConfiguration, SslConnector, SslFiletype, SslMethod, SslVerifyMode, SslVersion};
 use openssl::x509::X509Ref;
-use openssl::x509::store::X509StoreBuilder;
+use openssl::x509::store::{X509Lookup, X509StoreBuilder};
+use openssl::x509::verify::X509VerifyFlags;
 use postgres_openssl::MakeTlsConnector;
 use tokio_postgres::config::SslMode;
 
+use super::libpq::{Parameters, take_parameter};
 use crate::IndexError;
 
 /// `X509_V_ERR_IP_ADDRESS_MISMATCH`, which the `openssl` crate does not export.
 const IP_ADDRESS_MISMATCH: i32 = 64;
 
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct TlsOptions {
-    mode: Option<SslMode>,
-    accepts_any_name: bool,
+    pub driver_mode: SslMode,
+    verifies_name: bool,
+    min_version: SslVersion,
+    /// The server's certificate is verified unless it is `None`.
     root_path: Option<String>,
+    revocation_list_path: Option<String>,
+    revocation_directory: Option<String>,
     certificate_path: Option<String>,
     key_path: Option<String>,
 }
@@ -36,53 +42,76 @@ impl From<ErrorStack> for IndexError {
 }
 
 impl TlsOptions {
-    /// Returns whether `name` is a TLS parameter.
-    pub fn try_set_parameter(&mut self, name: &str, value: &str) -> Result<bool, IndexError> {
-        match (name, value) {
-            ("sslmode", "disable") => self.mode = Some(SslMode::Disable),
-            ("sslmode", "allow" | "prefer") => self.mode = Some(SslMode::Prefer),
-            ("sslmode", "require" | "verify-ca" | "verify-full") => {
-                (self.mode, self.accepts_any_name) = (Some(SslMode::Require), value == "verify-ca");
-            }
-            ("sslmode", _) => {
-                return Err(build_error(
-                    name,
-                    value,
-                    "expected disable, allow, prefer, require, verify-ca or verify-full",
-                ));
-            }
-            // The `openssl` crate panics on such a path.
-            ("sslrootcert" | "sslcert" | "sslkey", _) if value.contains('\0') => {
-                return Err(build_error(name, &value.escape_debug().to_string(), "it contains a NUL byte"));
-            }
-            ("sslrootcert", _) => self.root_path = Some(value.to_owned()),
-            ("sslcert", _) => self.certificate_path = Some(value.to_owned()),
-            ("sslkey", _) => self.key_path = Some(value.to_owned()),
-            _ => return Ok(false),
+    pub(super) fn take_parameters(parameters: &mut Parameters) -> Result<Self, IndexError> {
+        // The `openssl` crate panics on such a path.
+        if let Some((name, _)) = parameters.iter().find(|(_, value)| value.contains(&0)) {
+            return Err(IndexError::Database(format!("cannot use {name}: it contains a NUL byte")));
         }
-        Ok(true)
-    }
-
-    pub fn get_driver_mode(&self) -> SslMode {
-        self.mode.unwrap_or(if self.root_path.is_some() { SslMode::Require } else { SslMode::Prefer })
+        let mut take = |name| take_parameter(parameters, name);
+        let (mode, root_path) = (take("sslmode"), take("sslrootcert"));
+        let mode = mode.as_deref().unwrap_or("prefer");
+        let driver_mode = match (mode, root_path.as_deref()) {
+            // Anyone can get a certificate from the system's roots, for another name.
+            ("verify-ca", None) | (_, Some("system")) if mode != "verify-full" => {
+                return Err(build_error("sslmode", mode, "name a file in sslrootcert, or use verify-full"));
+            }
+            ("disable", _) => SslMode::Disable,
+            ("allow" | "prefer", _) => SslMode::Prefer,
+            ("require" | "verify-ca" | "verify-full", _) => SslMode::Require,
+            _ => {
+                let cause = "expected disable, allow, prefer, require, verify-ca or verify-full";
+                return Err(build_error("sslmode", mode, cause));
+            }
+        };
+        let min_version = match take("ssl_min_protocol_version").map(|text| text.to_lowercase()).as_deref() {
+            None | Some("tlsv1" | "tlsv1.1" | "tlsv1.2") => SslVersion::TLS1_2,
+            Some("tlsv1.3") => SslVersion::TLS1_3,
+            Some(text) => {
+                return Err(build_error("ssl_min_protocol_version", text, "expected TLSv1.2 or TLSv1.3"));
+            }
+        };
+        Ok(Self {
+            driver_mode,
+            verifies_name: !matches!(mode, "require" | "verify-ca"),
+            min_version,
+            root_path: root_path.or((mode == "verify-full").then(|| "system".to_owned())),
+            revocation_list_path: take("sslcrl"),
+            revocation_directory: take("sslcrldir"),
+            certificate_path: take("sslcert"),
+            key_path: take("sslkey"),
+        })
     }
 
     /// Reads the files again, so that a new connection uses renewed certificates.
     pub fn build_connector(&self) -> Result<MakeTlsConnector, IndexError> {
         let mut builder = SslConnector::builder(SslMethod::tls_client())?;
-        builder.set_min_proto_version(Some(SslVersion::TLS1_2))?;
-        match (self.get_driver_mode(), self.root_path.as_deref()) {
-            // With `prefer`, an impostor can decline TLS, so verification would only refuse genuine servers.
-            (SslMode::Disable, _) | (SslMode::Prefer, None) => builder.set_verify(SslVerifyMode::NONE),
-            (_, None | Some("system")) => {}
-            (_, Some(path)) => {
+        if self.driver_mode == SslMode::Disable {
+            return Ok(MakeTlsConnector::new(builder.build()));
+        }
+        builder.set_min_proto_version(Some(self.min_version))?;
+        postgres_openssl::set_postgresql_alpn(&mut builder)?;
+        match self.root_path.as_deref() {
+            None => builder.set_verify(SslVerifyMode::NONE),
+            Some("system") => {}
+            Some(path) => {
                 // The builder starts with the system's roots.
                 builder.set_cert_store(X509StoreBuilder::new()?.build());
                 builder.set_ca_file(path).map_err(|error| build_error("sslrootcert", path, error))?;
             }
         }
+        let store = builder.cert_store_mut();
+        if let Some(path) = &self.revocation_list_path {
+            let result = store.add_lookup(X509Lookup::file())?.load_crl_file(path, SslFiletype::PEM);
+            result.map_err(|error| build_error("sslcrl", path, error))?;
+        }
+        if let Some(path) = &self.revocation_directory {
+            store.add_lookup(X509Lookup::hash_dir())?.add_dir(path, SslFiletype::PEM)?;
+        }
+        if self.revocation_list_path.is_some() || self.revocation_directory.is_some() {
+            store.set_flags(X509VerifyFlags::CRL_CHECK | X509VerifyFlags::CRL_CHECK_ALL)?;
+        }
         match (&self.certificate_path, &self.key_path) {
-            (None, None) => {}
+            (None, _) => {}
             (Some(certificate_path), Some(key_path)) => {
                 let result = builder.set_certificate_chain_file(certificate_path);
                 result.map_err(|error| build_error("sslcert", certificate_path, error))?;
@@ -95,9 +124,9 @@ impl TlsOptions {
             _ => return Err(IndexError::Database("sslcert and sslkey must be given together".to_owned())),
         }
         let mut connector = MakeTlsConnector::new(builder.build());
-        let accepts_any_name = self.accepts_any_name;
+        let verifies_name = self.verifies_name;
         connector.set_callback(move |connection, host| {
-            connection.set_verify_hostname(!accepts_any_name);
+            connection.set_verify_hostname(verifies_name);
             accept_address_as_name(connection, host);
             Ok(())
         });

@@ -35,23 +35,11 @@ fn wait_for_lock(mut try_lock: impl FnMut() -> Result<bool, IndexError>) -> Resu
     Ok(true)
 }
 
-/// Opens or creates `path` for writing. Returns `None` if another process keeps it locked.
-pub(super) fn lock_file(path: &Path) -> Result<Option<File>, IndexError> {
-    let convert_error = |source| IndexError::from_io(path, source);
-    let file = File::options().write(true).create(true).truncate(false).open(path).map_err(convert_error)?;
-    let is_locked = wait_for_lock(|| match file.try_lock() {
-        Ok(()) => Ok(true),
-        Err(TryLockError::WouldBlock) => Ok(false),
-        Err(TryLockError::Error(error)) => Err(convert_error(error)),
-    })?;
-    Ok(is_locked.then_some(file))
-}
-
 /// Returns a connection whose open transaction holds the lock.
 fn lock_postgres(location: &PostgresLocation, timeout: Duration) -> Result<PostgresConnection, IndexError> {
     // A session's lock would outlive this process behind a transaction pooler. At this isolation level, an open
     // transaction holds no snapshot that would stop VACUUM.
-    let connection = PostgresConnection::open(location, timeout)?;
+    let mut connection = PostgresConnection::open(location, timeout)?;
     connection.begin_transaction("BEGIN ISOLATION LEVEL READ COMMITTED")?;
     let sql =
         "SELECT 1 WHERE pg_try_advisory_xact_lock(hashtext('mojave'), hashtext(concat(current_schema())))";
@@ -60,9 +48,20 @@ fn lock_postgres(location: &PostgresLocation, timeout: Duration) -> Result<Postg
 }
 
 impl WriterLock {
-    /// `lock_path` must not be the database: closing a descriptor of that would release SQLite's locks in this process.
-    pub(super) fn acquire_file(lock_path: &Path) -> Result<Self, IndexError> {
-        Ok(Self::Sqlite { _lock_file: lock_file(lock_path)?.ok_or(IndexError::ConcurrentWriter)? })
+    /// Locks a file beside the database: closing a descriptor of that itself would release SQLite's locks in this process.
+    pub(super) fn acquire_file(database_path: &Path) -> Result<Self, IndexError> {
+        let mut path =
+            database_path.canonicalize().map_err(|source| IndexError::from_io(database_path, source))?;
+        path.as_mut_os_string().push("-lock");
+        let convert_error = |source| IndexError::from_io(&path, source);
+        let file =
+            File::options().write(true).create(true).truncate(false).open(&path).map_err(convert_error)?;
+        let is_locked = wait_for_lock(|| match file.try_lock() {
+            Ok(()) => Ok(true),
+            Err(TryLockError::WouldBlock) => Ok(false),
+            Err(TryLockError::Error(error)) => Err(convert_error(error)),
+        })?;
+        is_locked.then_some(Self::Sqlite { _lock_file: file }).ok_or(IndexError::ConcurrentWriter)
     }
 
     /// A lost lock is acquired again. Its holder may then be this indexer's former session, so only the revision decides

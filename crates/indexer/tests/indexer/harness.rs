@@ -20,12 +20,8 @@ struct ShardLog {
     blocks: Vec<CertifiedBlock>,
     pruned_count: usize,
     is_hidden: bool,
-    /// The number of newest blocks that only their header shows.
-    withheld_count: usize,
     /// The most blocks that one fetch returns.
     page_size: Option<usize>,
-    /// The first height of the last fetch.
-    requested_height: Height,
 }
 
 pub struct Logs(Mutex<Vec<ShardLog>>);
@@ -34,7 +30,6 @@ impl BlockSource for Logs {
     fn fetch_blocks(&self, shard: ShardId, height: Height) -> Result<Vec<CertifiedBlock>, ClientError> {
         std::thread::sleep(POLL_INTERVAL);
         let log = &mut self.0.lock().unwrap()[shard.index()];
-        log.requested_height = height;
         if height <= Height(log.pruned_count as u64) {
             return Err(ClientError::BlocksUnavailable {
                 shard,
@@ -42,8 +37,7 @@ impl BlockSource for Logs {
                 next_height: Some(Height(log.pruned_count as u64 + 1)),
             });
         }
-        match log.blocks.get(height.0 as usize - 1..log.blocks.len() - log.withheld_count).unwrap_or_default()
-        {
+        match log.blocks.get(height.0 as usize - 1..).unwrap_or_default() {
             blocks if log.is_hidden || blocks.is_empty() => Err(ClientError::Timeout { last_refusal: None }),
             blocks => Ok(blocks.iter().take(log.page_size.unwrap_or(usize::MAX)).cloned().collect()),
         }
@@ -144,10 +138,6 @@ impl Harness {
         self.logs.0.lock().unwrap()[shard].blocks.last_mut().unwrap().certificate.header.epoch = epoch;
     }
 
-    pub fn get_requested_height(&self, shard: usize) -> Height {
-        self.logs.0.lock().unwrap()[shard].requested_height
-    }
-
     pub fn get_newest_header(&self, shard: u16) -> BlockHeader {
         self.logs.fetch_newest_header(ShardId(shard)).unwrap()
     }
@@ -164,10 +154,6 @@ impl Harness {
         self.logs.0.lock().unwrap()[shard].is_hidden = is_hidden;
     }
 
-    pub fn withhold_blocks(&self, shard: usize, withheld_count: usize) {
-        self.logs.0.lock().unwrap()[shard].withheld_count = withheld_count;
-    }
-
     pub fn set_page_size(&self, shard: usize, page_size: usize) {
         self.logs.0.lock().unwrap()[shard].page_size = Some(page_size);
     }
@@ -176,8 +162,35 @@ impl Harness {
         self.logs.0.lock().unwrap()[shard].pruned_count = pruned_count;
     }
 
-    pub fn start_indexer(&self, options: FollowerOptions) -> Indexer {
-        Indexer::start(self.logs.clone(), IndexWriter::open(&self.location, &self.network).unwrap(), options)
+    pub fn start_indexer(&self) -> Indexer {
+        Indexer::start(self.logs.clone(), IndexWriter::open(&self.location, &self.network).unwrap())
+    }
+
+    /// Appends an empty block with `time_ms` to every shard.
+    pub fn append_ticks(&self, time_ms: u64) {
+        self.ledger_time_ms.set(time_ms);
+        self.network.shards().for_each(|shard| self.append_block(shard.0, vec![], vec![]));
+    }
+
+    pub fn index_until(&self, heights: &[u64]) {
+        let _indexer = self.start_indexer();
+        self.wait_for_heights(heights);
+    }
+
+    /// Removes all that format version 3 added, and lists `gaps` as skipped. No move may be in progress.
+    pub fn downgrade_to_version_2(&self, gaps: &[Gap]) {
+        let (connection, shards) = (self.open_sqlite(), self.open_reader().get_status().unwrap().shards);
+        let sql = "SELECT state FROM progress WHERE id = 0";
+        let mut state: Vec<u8> = connection.query_row(sql, [], |row| row.get(0)).unwrap();
+        state[0] = 2;
+        state.truncate(state.len() - encode(&(0_u64, 0_u64, 0_u32)).len());
+        let gaps_offset = encode(&((0_u16, self.network.id, 0_u32), (0_u64, 0_u64, shards, 0_u32))).len();
+        state.splice(gaps_offset..gaps_offset + 4, encode(&gaps));
+        connection.execute("UPDATE progress SET state = ? WHERE id = 0", [state]).unwrap();
+        let sql = "DELETE FROM progress WHERE id > 0; DROP TABLE entry_facts; DROP TABLE seat_prices; \
+                   DROP TABLE frozen_accounts; DROP TABLE open_requests; \
+                   CREATE TABLE sale_parts (request); CREATE TABLE books_progress (id)";
+        connection.execute_batch(sql).unwrap();
     }
 
     pub fn open_reader(&self) -> IndexReader {
@@ -223,4 +236,12 @@ pub fn build_failed_purchase(request_number: u64, code: RejectCode) -> [Entry; 3
             Status::Rejected(code),
         ),
     ]
+}
+
+/// Returns the issue of `seats` of event 1 by account 9.
+pub fn build_issue(request_number: u64, seats: Range<u32>, face_price: Amount, royalty_bps: u16) -> Entry {
+    let terms = TicketTerms { face_price, royalty_bps, resale_cap: Amount::MAX };
+    let range =
+        SeatRange { first_seat: seats.start, seat_count: seats.end - seats.start, terms, opens_at_ms: 0 };
+    build_request(request_number, 9, Operation::IssueTickets { event_number: 1, range }, Status::Settled)
 }

@@ -5,7 +5,6 @@ use mojave_indexer::*;
 use mojave_types::Status::{Rejected, Saved, Settled};
 use mojave_types::*;
 
-use crate::gap_answers::build_issue;
 use crate::harness::*;
 
 pub const ISSUER: u64 = 9;
@@ -89,7 +88,7 @@ fn check_market(reader: &IndexReader) {
 fn listings_are_cheapest_first_and_holdings_have_their_resale_price() {
     let harness = Harness::new(1);
     append_market(&harness);
-    let _indexer = harness.start_indexer(FollowerOptions::default());
+    let _indexer = harness.start_indexer();
     harness.wait_for_heights(&[2]);
     check_market(&harness.open_reader());
 }
@@ -106,7 +105,7 @@ fn purchase_from_oneself_keeps_the_resale_price_also_in_the_database_of_an_older
         );
     }
     harness.append_block(0, vec![], entries);
-    let indexer = harness.start_indexer(FollowerOptions::default());
+    let indexer = harness.start_indexer();
     harness.wait_for_heights(&[1]);
     let reader = harness.open_reader();
     let read_price = || reader.list_holdings(ticket.event, None, 9).map(|page| page.holdings[0].resale_price);
@@ -114,11 +113,12 @@ fn purchase_from_oneself_keeps_the_resale_price_also_in_the_database_of_an_older
     drop(indexer);
 
     // The release with protocol 3 stored the price of the purchase from oneself.
-    let sql = "UPDATE tickets SET resale_price = 9000; DELETE FROM books_progress WHERE id > 0";
+    let sql = "UPDATE tickets SET resale_price = 9000";
+    harness.downgrade_to_version_2(&[]);
     harness.open_sqlite().execute_batch(sql).unwrap();
     assert!(matches!(read_price(), Err(IndexError::BooksBehind { .. })));
     harness.append_freezes(0, 50..51);
-    let _indexer = harness.start_indexer(FollowerOptions::default());
+    let _indexer = harness.start_indexer();
     harness.wait_for_heights(&[2]);
     wait_until(|| read_price().is_ok());
     assert_eq!(read_price().unwrap(), 300);
@@ -128,95 +128,23 @@ fn purchase_from_oneself_keeps_the_resale_price_also_in_the_database_of_an_older
 fn database_of_an_older_indexer_has_no_listings_until_it_has_caught_up() {
     let harness = Harness::new(1);
     append_market(&harness);
-    let indexer = harness.start_indexer(FollowerOptions::default());
+    let indexer = harness.start_indexer();
     harness.wait_for_heights(&[2]);
     drop(indexer);
+    harness.downgrade_to_version_2(&[]);
     let connection = rusqlite::Connection::open(harness.get_database_path()).unwrap();
     connection.execute_batch("DROP TABLE tickets; DROP TABLE sale_parts; DROP TABLE books_progress").unwrap();
     let (reader, event) = (harness.open_reader(), build_ticket(1, 0).event);
     assert!(reader.list_listings(event, None, 9).is_err());
-    assert!(reader.list_changes(None, 99).unwrap().entries.iter().all(|indexed| indexed.sale.is_none()));
     drop(IndexWriter::open(&harness.location, &harness.network).unwrap());
     let error = reader.list_listings(event, None, 9).unwrap_err();
     assert!(error.to_string().contains("0 of 46 entries"), "{error}");
 
     harness.append_freezes(0, 50..51);
-    let _indexer = harness.start_indexer(FollowerOptions::default());
+    let _indexer = harness.start_indexer();
     harness.wait_for_heights(&[3]);
     wait_until(|| reader.list_listings(event, None, 9).is_ok());
     check_market(&reader);
-}
-
-/// Shard 0 has the issuer and a clock that is an hour ahead, and the index skips the first two blocks of shard 1.
-/// `append_blocks` gets the issue of one seat. Returns whether the history of its event counts as complete.
-fn check_history_after_gap(
-    append_blocks: impl FnOnce(&dyn Fn(u16, Vec<ShardEvent>, Vec<Entry>), Entry),
-) -> bool {
-    let (harness, heights) = (Harness::new(2), std::cell::RefCell::new([0, 0]));
-    let append_block = |shard: u16, events, entries| {
-        heights.borrow_mut()[usize::from(shard)] += 1;
-        harness.ledger_time_ms.set(if shard == 0 { 3_600_000 } else { 1000 });
-        harness.append_block(shard, events, entries);
-    };
-    let range = SeatRange { first_seat: 0, seat_count: 1, terms: DERIVED_TICKET_TERMS, opens_at_ms: 0 };
-    append_blocks(
-        &append_block,
-        build_request(1, ISSUER, Operation::IssueTickets { event_number: 1, range }, Settled),
-    );
-    append_block(1, vec![], vec![]);
-    harness.prune_blocks(1, 2);
-    let _indexer = harness.start_indexer(FollowerOptions { skip_gaps: true });
-    harness.wait_for_heights(&*heights.borrow());
-    harness.open_reader().has_complete_history(build_ticket(1, 0).event, 1).unwrap()
-}
-
-#[test]
-fn gap_with_an_earlier_time_than_the_issue_hides_a_delivery() {
-    for (skipped_block_count, is_complete) in [(0, false), (2, true)] {
-        let result = check_history_after_gap(|append_block, issue| {
-            let [purchase, order, delivery] =
-                build_sale(2, build_ticket(1, 0), ISSUER, 1).try_into().unwrap();
-            (0..skipped_block_count).for_each(|_| append_block(1, vec![], vec![]));
-            append_block(1, vec![], vec![purchase]);
-            append_block(0, vec![], vec![issue, order]);
-            append_block(1, vec![], vec![delivery]);
-        });
-        assert_eq!(result, is_complete);
-    }
-}
-
-#[test]
-fn gap_after_a_move_is_harmless_only_if_a_receipt_orders_it_before_the_issue() {
-    for has_receipt in [false, true] {
-        let is_complete = check_history_after_gap(|append_block, issue| {
-            let build_events = || vec![ShardEvent::EpochStarted { moves: Vec::new() }];
-            append_block(1, build_events(), vec![]);
-            append_block(1, vec![], vec![]);
-            if has_receipt {
-                // Its id is later than the gap, so the sequencer orders its hops.
-                let transfer = Operation::Transfer { to: build_account(ISSUER), amount: 1 };
-                let credit = Step::Receipt(ReceiptBody::Credit { amount: 1 });
-                append_block(1, vec![], vec![build_request(1 << 40, 0, transfer, Saved)]);
-                append_block(0, vec![], vec![build_entry(1 << 40, ISSUER, credit, Settled)]);
-            }
-            append_block(0, vec![], [vec![issue], build_sale(2, build_ticket(1, 0), ISSUER, 1)].concat());
-            append_block(0, build_events(), vec![]);
-        });
-        assert_eq!(is_complete, has_receipt);
-    }
-}
-
-#[test]
-fn history_with_a_delivery_before_its_sale_is_incomplete() {
-    let is_complete = check_history_after_gap(|append_block, issue| {
-        let [purchase, order, delivery] = build_sale(2, build_ticket(1, 0), ISSUER, 1).try_into().unwrap();
-        (0..2).for_each(|_| append_block(1, vec![], vec![]));
-        // One shard's log fixes the order that an older indexer could give to the hops of two shards.
-        for entry in [issue, purchase, delivery, order] {
-            append_block(0, vec![], vec![entry]);
-        }
-    });
-    assert!(!is_complete);
 }
 
 #[test]
@@ -229,7 +157,7 @@ fn cancelled_event_has_no_listings_also_in_the_database_of_an_older_indexer() {
     let cancellations =
         vec![build_cancellation(1, Rejected(RejectCode::Expired)), build_cancellation(2, Saved)];
     harness.append_block(0, vec![], cancellations);
-    let indexer = harness.start_indexer(FollowerOptions::default());
+    let indexer = harness.start_indexer();
     harness.wait_for_heights(&[3]);
     let reader = harness.open_reader();
     let read_listings = || reader.list_listings(build_ticket(2, 0).event, None, 9).map(|page| page.holdings);
@@ -238,15 +166,15 @@ fn cancelled_event_has_no_listings_also_in_the_database_of_an_older_indexer() {
     drop(indexer);
 
     // The release with protocol 3 wrote no posting of a cancellation, which is the last of its run.
-    let sql = "DELETE FROM books_progress WHERE id > 0; \
-               UPDATE posting_pages SET postings = substr(postings, 1, length(postings) - 25), \
+    harness.downgrade_to_version_2(&[]);
+    let sql = "UPDATE posting_pages SET postings = substr(postings, 1, length(postings) - 25), \
                last_posting = substr(postings, -50, 25) WHERE last_posting >= X'05'";
     harness.open_sqlite().execute_batch(sql).unwrap();
     assert!(matches!(read_listings(), Err(IndexError::BooksBehind { .. })));
     // A shard that has not heard of the cancellation still accepts this.
     let repricing = Operation::RepriceListing { ticket: build_ticket(2, 0), price: 5 };
     harness.append_block(0, vec![], vec![build_request(60, 1, repricing, Settled)]);
-    let _indexer = harness.start_indexer(FollowerOptions::default());
+    let _indexer = harness.start_indexer();
     harness.wait_for_heights(&[4]);
     wait_until(|| read_listings().is_ok());
     assert_eq!(read_listings().unwrap(), []);
@@ -260,7 +188,7 @@ fn event_that_was_cancelled_under_protocol_1_keeps_its_listings() {
     append_market(&harness);
     let cancellation = build_request(50, ISSUER, Operation::CancelEvent { event_number: 1 }, Settled);
     harness.append_block(0, vec![], vec![cancellation]);
-    let _indexer = harness.start_indexer(FollowerOptions::default());
+    let _indexer = harness.start_indexer();
     harness.wait_for_heights(&[3]);
     check_market(&harness.open_reader());
 }
@@ -282,12 +210,11 @@ fn free_ticket_of_a_failed_refund_claim_before_protocol_4_is_returned_until_it_i
 }
 
 /// `seats` are those of the claim's entry, and `expected` is the holding between that entry and the `ReturnTicket`.
-/// The index has a gap, so that it checks whether each arrival has a departure.
 fn assert_states_of_a_failed_claim(face_price: Amount, seats: Vec<u32>, expected: (AccountId, HoldingState)) {
     let (harness, ticket) = (Harness::new(1), build_ticket(1, 0));
     let (event, mut seat) = (ticket.event, Seat { number: 0, terms: DERIVED_TICKET_TERMS });
     seat.terms.face_price = face_price;
-    let mut entries = [vec![build_issue(1, 0)], build_sale(0, ticket, ISSUER, 1)].concat();
+    let mut entries = build_sale(0, ticket, ISSUER, 1);
     entries.extend([
         build_request(1, 1, Operation::RefundTicket { ticket }, Saved),
         Entry {
@@ -297,8 +224,7 @@ fn assert_states_of_a_failed_claim(face_price: Amount, seats: Vec<u32>, expected
     ]);
     harness.append_block(0, vec![], vec![]);
     harness.append_block(0, vec![], entries);
-    harness.prune_blocks(0, 1);
-    let _indexer = harness.start_indexer(FollowerOptions { skip_gaps: true });
+    let _indexer = harness.start_indexer();
     let read_holding = |height| {
         harness.wait_for_heights(&[height]);
         let holding = harness.open_reader().list_holdings(event, None, 1).unwrap().holdings[0];
@@ -309,5 +235,23 @@ fn assert_states_of_a_failed_claim(face_price: Amount, seats: Vec<u32>, expected
     let step = Step::Receipt(ReceiptBody::ReturnTicket { event, seat, code });
     harness.append_block(0, vec![], vec![build_entry(1, 1, step, Rejected(code))]);
     assert_eq!(read_holding(3), (build_account(1), Held));
-    assert_eq!(harness.open_reader().count_tracked_seats(event).unwrap(), 1);
+}
+
+#[test]
+fn listings_of_a_frozen_seller_are_omitted_until_it_is_unfrozen() {
+    let harness = Harness::new(1);
+    append_market(&harness);
+    let changes = [
+        (Operation::FreezeAccount, Rejected(RejectCode::Expired), 4),
+        (Operation::FreezeAccount, Settled, 0),
+        (Operation::UnfreezeAccount, Rejected(RejectCode::NotAuthorized), 0),
+        (Operation::UnfreezeAccount, Settled, 4),
+    ];
+    for (height, (operation, status, expected_count)) in (3..).zip(changes) {
+        harness.append_block(0, vec![], vec![build_request(50 + height, 1, operation, status)]);
+        harness.index_until(&[height]);
+        let listings = harness.open_reader().list_listings(build_ticket(1, 0).event, None, 9).unwrap();
+        assert_eq!(listings.holdings.len(), expected_count);
+        harness.downgrade_to_version_2(&[]);
+    }
 }

@@ -2,10 +2,12 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod backups;
 mod books;
+mod facts;
 mod following;
 mod forks;
-mod gap_answers;
+mod gaps;
 mod harness;
 mod holdings;
 mod migration;

@@ -26,7 +26,7 @@ fn statements_are_complete_at_every_stage_of_a_merge() {
     let mut rng = rand::rngs::StdRng::seed_from_u64(1);
     let mut accounts = Vec::new();
     for height in 1..=40 {
-        let indexer = harness.start_indexer(FollowerOptions::default());
+        let indexer = harness.start_indexer();
         let entry_count =
             if height % 2 == 0 { rng.random_range(1..200) } else { rng.random_range(1500..2500) };
         let first_sequence = accounts.len();
@@ -63,6 +63,7 @@ fn ticket_history_has_sales_and_scans_but_no_requests_of_strangers() {
     let order = Step::Receipt(ReceiptBody::Order { event, seats: seats.clone(), payment: 1 });
     let scan = |number, status| build_request(number, 0, Operation::RedeemTicket { ticket }, status);
     let entries = vec![
+        build_issue(0, 0..9, 0, 0),
         build_request(
             1,
             0,
@@ -81,13 +82,13 @@ fn ticket_history_has_sales_and_scans_but_no_requests_of_strangers() {
         scan(4, Status::Rejected(RejectCode::TicketRedeemed)),
     ];
     harness.append_block(0, vec![], entries);
-    let _indexer = harness.start_indexer(FollowerOptions::default());
+    let _indexer = harness.start_indexer();
     harness.wait_for_heights(&[1]);
     let list_history = |seat| -> Vec<_> {
         let page = harness.open_reader().list_ticket_entries(TicketId { event, seat }, None, 10).unwrap();
         page.entries.iter().map(|indexed| indexed.sequence).collect()
     };
-    assert_eq!([list_history(4), list_history(5), list_history(6)], [vec![5, 4, 2, 1], vec![2, 1], vec![]]);
+    assert_eq!([list_history(4), list_history(5), list_history(6)], [vec![6, 5, 3, 2], vec![3, 2], vec![]]);
 }
 
 #[test]
@@ -96,7 +97,7 @@ fn feed_cursor_continues_and_is_refused_by_another_database() {
     let _indexers = harnesses.each_ref().map(|harness| {
         let build = |number| build_request(number, 0, Operation::FreezeAccount, Status::Settled);
         harness.append_block(0, vec![], (0..3).map(build).collect());
-        let indexer = harness.start_indexer(FollowerOptions::default());
+        let indexer = harness.start_indexer();
         harness.wait_for_heights(&[1]);
         indexer
     });
@@ -111,21 +112,28 @@ fn feed_cursor_continues_and_is_refused_by_another_database() {
 }
 
 #[test]
-fn failed_order_is_marked_at_once_and_has_its_code_after_the_return() {
+fn failed_order_gets_its_code_in_statements_and_never_changes_in_the_feed() {
     let harness = Harness::new(1);
-    let _indexer = harness.start_indexer(FollowerOptions::default());
+    let _indexer = harness.start_indexer();
     let [purchase, order, last_hop] = build_failed_purchase(1, RejectCode::SaleNotOpen);
     for (height, entries, code) in
         [(1, vec![purchase, order], None), (2, vec![last_hop], Some(RejectCode::SaleNotOpen))]
     {
         harness.append_block(0, vec![], entries);
-        harness.wait_for_heights(&[height]);
+        harness.ledger_time_ms.set(height);
+        harness.append_block(0, vec![], vec![]);
+        harness.wait_for_heights(&[2 * height]);
         let reader = harness.open_reader();
         let order = reader.list_account_entries(build_account(9), None, 1).unwrap().entries.remove(0);
         assert_eq!((order.is_returned(), order.return_code), (true, code));
         let mut feed = reader.list_changes(None, 9).unwrap().entries;
         feed.retain(IndexedEntry::is_returned);
-        assert_eq!(feed, [order]);
+        assert_eq!((feed.len(), &feed[0].entry, feed[0].return_code), (1, &order.entry, None));
+        let range = TimeRange { since_ms: None, until_ms: Some(0) };
+        match reader.list_statement(build_account(9), range, None, 9) {
+            Err(IndexError::OpenPeriod(_)) => assert_eq!(code, None),
+            result => assert_eq!(result.unwrap().entries[0].return_code, Some(code.unwrap())),
+        }
     }
 }
 
@@ -143,7 +151,7 @@ fn ticket_history_has_no_rejection_but_a_second_scan() {
     ];
     // The last entry is indexed as a scan and then replaced, so it has the posting that older releases wrote.
     harness.append_block(0, vec![], [&entries[..], &entries[..1], &entries[..1]].concat());
-    let _indexer = harness.start_indexer(FollowerOptions::default());
+    let _indexer = harness.start_indexer();
     harness.wait_for_heights(&[1]);
     let sql = "UPDATE entries SET entry = ? WHERE sequence = 5";
     harness.open_sqlite().execute(sql, [encode(&entries[1])]).unwrap();
@@ -179,7 +187,7 @@ fn ticket_history_has_no_hop_of_a_rejected_recall() {
     }
     entries.push(build_recall(7));
     harness.append_block(0, vec![], entries);
-    let _indexer = harness.start_indexer(FollowerOptions::default());
+    let _indexer = harness.start_indexer();
     harness.wait_for_heights(&[1]);
     let reader = harness.open_reader();
     let first_page = reader.list_ticket_entries(ticket, None, 1).unwrap();
@@ -192,7 +200,7 @@ fn ticket_history_has_no_hop_of_a_rejected_recall() {
 fn missing_row_is_an_error() {
     let harness = Harness::new(1);
     harness.append_freezes(0, 1..4);
-    let _indexer = harness.start_indexer(FollowerOptions::default());
+    let _indexer = harness.start_indexer();
     harness.wait_for_heights(&[3]);
     harness.open_sqlite().execute_batch("DELETE FROM entries WHERE sequence = 1").unwrap();
     let reader = harness.open_reader();

@@ -175,6 +175,14 @@ impl ClientService {
             ClientMessage::GetBlocks { id, first_height } => {
                 self.queries.push(client, ClientQuery::Blocks { id, height: first_height }, now);
             }
+            ClientMessage::RequestTick { min_time_ms } => {
+                let is_due = context.executor.get_header().ledger_time_ms < min_time_ms
+                    && min_time_ms <= context.clock_time_ms;
+                if is_due && context.readiness.admits_requests() {
+                    context.mempool.protocol_queue.push_tick();
+                    context.outbox.schedule_poll(Some(context.now));
+                }
+            }
             ClientMessage::GetStatus { id } => {
                 self.queries.push(client, ClientQuery::Status { id }, now);
             }

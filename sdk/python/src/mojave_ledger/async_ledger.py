@@ -271,7 +271,10 @@ class AsyncLedger(BaseLedger):
     def list_statement(
         self, account: AccountId, *, page_size: int = 100, since_ms: int | None = None, until_ms: int | None = None
     ) -> Items[Entry]:
-        """Yields the account's indexed entries, newest first. Both ledger times are included."""
+        """Yields the account's indexed entries, newest first. Both ledger times are included.
+
+        With `until_ms` the result is final: the call waits until no shard can add an entry up to then, or fails.
+        """
         return self._list_items(
             Entry, page_size, "accounts", account, "statement", since_ms=since_ms, until_ms=until_ms
         )
@@ -282,7 +285,7 @@ class AsyncLedger(BaseLedger):
         return self._list_items(Entry, page_size, "events", event.issuer, event.number, "seats", ticket.seat, "history")
 
     async def get_past_balance(self, account: AccountId, time_ms: int) -> Amount:
-        """Returns the balance after the account's entries up to that ledger time."""
+        """Returns the balance after the account's entries up to that ledger time, once no shard can add one."""
         path = _build_path("accounts", account, "balance")
         return int((await self._get_json(path, {"time_ms": time_ms}))["balance"])
 

@@ -168,6 +168,8 @@ class Entry:
     tickets: list[TicketId]
     price: Amount | None
     sale: SaleAmounts | None = None
+    event: EventId | None = None
+    amount: Amount | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -2,7 +2,6 @@
 
 mod final_prices;
 mod gate;
-mod issuer_events;
 mod ledger_holdings;
 mod open_recalls;
 mod premiums;

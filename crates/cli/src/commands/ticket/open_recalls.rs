@@ -7,7 +7,7 @@ use std::fs::{File, TryLockError};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use mojave_indexer::{Cursor, FeedFilter, Gap, IndexReader, IndexedEntry};
+use mojave_indexer::{Cursor, FeedFilter, IndexReader, IndexedEntry};
 use mojave_types::{Amount, EventId, MAX_PAGE_SIZE, Operation, ReceiptBody, RequestKey, Status, Step};
 
 use crate::commands::funds::Funds;
@@ -99,7 +99,6 @@ impl OpenRecalls {
         mut is_included: impl FnMut(&IndexedEntry) -> bool,
     ) -> Result<BTreeSet<u32>> {
         let mut returned_seats = BTreeSet::new();
-        let gaps = index.get_status()?.gaps;
         loop {
             let page =
                 index.list_filtered_changes(FeedFilter::Event(event), self.cursor, MAX_PAGE_SIZE.into())?;
@@ -107,15 +106,12 @@ impl OpenRecalls {
             if page.entries.is_empty() {
                 return Ok(returned_seats);
             }
-            for IndexedEntry { shard, height, entry, .. } in page.entries.into_iter().filter(&mut is_included)
-            {
-                // Such a gap may have the recall's last hop.
-                let is_later = |gap: &Gap| gap.shard == shard && gap.first_height > height;
+            for IndexedEntry { entry, .. } in page.entries.into_iter().filter(&mut is_included) {
                 match entry.step {
                     Step::Request {
                         operation: Operation::RecallTicket { ticket, refund, premium, .. },
                         ..
-                    } if entry.status == Status::Saved && !gaps.iter().any(is_later) => {
+                    } if entry.status == Status::Saved => {
                         self.seats.insert(entry.key, (ticket.seat, PaidAmounts { refund, premium }));
                     }
                     Step::Receipt(ReceiptBody::Recalled { seat, .. }) => {

@@ -3,16 +3,13 @@
 //! Two accounts can trade a ticket at any price up to its cap. So a premium needs a limit that the issuer has chosen, and
 //! must not use the money that other holders are owed.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use mojave_indexer::{Holding, HoldingState, IndexReader};
 use mojave_types::{Amount, Answer, EventId, MAX_PAGE_SIZE, Query, RefundPolicy, SeatRange};
 
-use super::final_prices::count_seats;
-use super::issuer_events::{read_issuer_events, supports_next_event};
-use super::ledger_holdings::{count_unpaid_tickets, read_unpaid_tickets};
 use super::open_recalls::OpenRecalls;
 use crate::commands::funds::read_funds;
 use crate::commands::index_wait::{poll_until, wait_for_block};
@@ -83,91 +80,36 @@ impl Premiums {
         if premium_count == 0 {
             return Ok(premiums);
         }
-        let issuer_events = if index.get_status()?.gaps.is_empty() {
-            index.list_sold_events(event.issuer)?
-        } else if supports_next_event(&session.client, event.issuer)? {
-            read_issuer_events(&session.client, event.issuer)?
-        } else {
-            let problem = "The index has skipped blocks, which may hide another cancelled event of the issuer, so no \
-                 premium was paid. Activate protocol 4, pass a --database without gaps, or use `mojave ticket recall`.";
-            premiums.withhold_all(premium_count, problem.to_owned());
-            return Ok(premiums);
-        };
         let timeout = Duration::from_micros(session.client.get_timeout());
-        let (mut cancelled_events, mut ledger_holdings) = (vec![event], Vec::new());
-        for other in issuer_events.into_iter().filter(|other| *other != event) {
+        let mut cancelled_events = vec![event];
+        for other in index.list_sold_events(event.issuer)?.into_iter().filter(|other| *other != event) {
             let select = |answer| if let Answer::Event(state) = answer { state } else { None };
             let state = session.client.read_with(Query::Event(other), select).wait()?;
-            if !state.is_cancelled {
-                continue;
-            }
-            if index.has_complete_history(other, count_seats(&state.ranges))? {
-                cancelled_events.push(other);
-            } else if count_unpaid_tickets(&session.client, other, &state)? > 0 {
-                // `state.ranges` give no upper bound, since `UpdateSeats` can lower a face price after a sale.
-                let mut holdings = None;
-                poll_until(timeout, || {
-                    holdings = read_unpaid_tickets(&session.client, other, &state)?;
-                    Ok(holdings.is_some())
-                })?;
-                let Some(mut holdings) = holdings else {
-                    premiums.withhold_all(premium_count, format!(
-                        "The index has skipped blocks, and no scan of the ledger found all unpaid tickets of the cancelled \
-                         event {} within {timeout:?}, so no premium was paid. Check that every shard answers.",
-                        other.number
-                    ));
-                    return Ok(premiums);
-                };
-                // The ledger has no resale prices, so each counts as the highest refund without `--max-refund`.
-                for holding in &mut holdings {
-                    holding.resale_price = find_resale_cap(&state.ranges, holding.seat)
-                        .unwrap_or(holding.face_price.saturating_mul(MAX_UNCONFIRMED_MULTIPLE));
-                }
-                ledger_holdings.push((other, holdings));
-            }
+            cancelled_events.extend(state.is_cancelled.then_some(other));
         }
         let mut amounts = None;
         poll_until(timeout, || {
-            amounts = premiums.read_needed_and_available(
-                session,
-                index,
-                event,
-                &cancelled_events,
-                &ledger_holdings,
-            )?;
+            amounts = premiums.read_needed_and_available(session, index, event, &cancelled_events)?;
             Ok(amounts.is_some())
         })?;
-        let (needed_amount, available_balance, numbers) = amounts.with_context(|| {
+        let (needed_amount, available_balance) = amounts.with_context(|| {
             format!("the issuer moved during each read of its funds for {timeout:?}; nothing was refunded")
         })?;
         if needed_amount > available_balance.into() {
-            premiums.withhold_all(premium_count, format!(
+            premiums.funded_seats.clear();
+            premiums.withheld_count += premium_count;
+            premiums.problems.push(format!(
                 "These premiums, those of cancelled events with lower numbers, and the face prices of all cancelled events \
                  of the issuer needed an available balance of {needed_amount}, but it was {available_balance}, so no premium \
                  was paid. Fund the issuer, refund those events first, or lower the refunds with --max-refund."
             ));
-            if !numbers.is_empty() {
-                premiums.problems.push(format!(
-                    "A gap in the index may hide resales of the events {numbers:?}. Under the policy resale-price, their \
-                     tickets count at the resale cap, or without one at {MAX_UNCONFIRMED_MULTIPLE} times the face price, \
-                     whatever --max-refund is. Pass a --database without gaps, or refund them with `mojave ticket recall`."
-                ));
-            }
         }
         Ok(premiums)
-    }
-
-    fn withhold_all(&mut self, premium_count: u64, problem: String) {
-        self.funded_seats.clear();
-        self.withheld_count += premium_count;
-        self.problems.push(problem);
     }
 
     /// Returns what the issuer of `refunded` owes and its available balance, after one block. It owes the face prices of
     /// `cancelled_events`, without those that their escrows pay, and these premiums. The highest premiums of the
     /// events with lower numbers count too, so that of two concurrent runs one counts the premiums of both.
-    /// The events of `ledger_holdings` count likewise, without credit for recalls, whose entries may be in a gap.
-    /// The third value has the numbers of those events whose premiums count.
     /// Returns `None` if a move of the issuer's bucket requires another read.
     fn read_needed_and_available(
         &self,
@@ -175,8 +117,7 @@ impl Premiums {
         index: &IndexReader,
         refunded: EventId,
         cancelled_events: &[EventId],
-        ledger_holdings: &[(EventId, Vec<Holding>)],
-    ) -> Result<Option<(u128, Amount, Vec<u32>)>> {
+    ) -> Result<Option<(u128, Amount)>> {
         let (mut events, mut tickets) = (Vec::new(), Vec::new());
         for &event in cancelled_events {
             let mut recalls = OpenRecalls::default();
@@ -184,27 +125,16 @@ impl Premiums {
             let holdings = list_outstanding_tickets(index, event)?;
             if !holdings.is_empty() {
                 events.push(event);
-                tickets.push((holdings, Some(recalls)));
+                tickets.push((holdings, recalls));
             }
-        }
-        for (event, holdings) in ledger_holdings {
-            events.push(*event);
-            tickets.push((holdings.clone(), None));
         }
         let funds = read_funds(&session.client, refunded.issuer, &events)?;
         wait_for_block(&session.client, index, funds.shard, funds.height).context("nothing was refunded")?;
-        let (mut needed_amount, mut estimated_numbers) = (0, Vec::new());
+        let mut needed_amount = 0;
         for ((event, sale), (holdings, recalls)) in events.into_iter().zip(&funds.sales).zip(tickets) {
             let counts_premiums =
                 event < refunded && sale.rules.refund_policy == Some(RefundPolicy::ResalePrice);
-            if counts_premiums && recalls.is_none() {
-                estimated_numbers.push(event.number);
-            }
-            let paid_seats = match recalls {
-                Some(recalls) => recalls.read_paid_seats(index, event, &funds)?,
-                None => Some(BTreeMap::new()),
-            };
-            let Some(paid_seats) = paid_seats else { return Ok(None) };
+            let Some(paid_seats) = recalls.read_paid_seats(index, event, &funds)? else { return Ok(None) };
             let mut face_total = 0_u128;
             for holding in &holdings {
                 let premium = if event == refunded {
@@ -220,7 +150,7 @@ impl Premiums {
             }
             needed_amount += face_total.saturating_sub(sale.escrow.into());
         }
-        Ok(Some((needed_amount, funds.available_balance, estimated_numbers)))
+        Ok(Some((needed_amount, funds.available_balance)))
     }
 
     /// Returns `None` if the ticket must not be recalled now, since no later run could add its premium.

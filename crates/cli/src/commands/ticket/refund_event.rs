@@ -16,15 +16,13 @@ use mojave_types::{
 use serde_json::json;
 
 use super::EventNumberArgument;
-use super::final_prices::{count_seats, wait_for_final_prices, wait_for_holdings};
-use super::issuer_events::{has_pending_recalls, supports_next_event};
-use super::ledger_holdings::{count_unpaid_tickets, read_ledger_holdings};
+use super::final_prices::wait_for_final_prices;
+use super::ledger_holdings::count_unpaid_tickets;
 use super::open_recalls::{OpenRecalls, lock_event};
 use super::premiums::{Premiums, list_outstanding_tickets};
 use super::sale::read_sale;
-use crate::commands::index_wait::wait_for_block;
+use crate::commands::index_wait::{wait_for_answer, wait_for_block};
 use crate::commands::indexer::DatabaseArgument;
-use crate::logging::print_notice;
 use crate::session::{NetworkArguments, Session};
 
 const MAX_RECALLS_IN_FLIGHT: usize = 8192;
@@ -56,8 +54,7 @@ struct Refund<'a> {
     refunded_count: u64,
     /// The seats that this run has recalled, which the index may still show with their holders.
     recalled_seats: BTreeSet<u32>,
-    /// `None` if the index has not reached the issuer's newest block. The ledger then replaces the index.
-    open_recalls: Option<OpenRecalls>,
+    open_recalls: OpenRecalls,
     /// By seat, the recalls of this run whose outcome is unknown. They are resent, and not signed again.
     timed_out_recalls: BTreeMap<u32, SignedRequest>,
     /// Why the last pass left tickets unpaid.
@@ -127,43 +124,13 @@ impl Refund<'_> {
 
     /// Returns the tickets that are sold and not refunded, and known to have no recall in transit.
     fn list_recallable_holdings(&mut self, index: &IndexReader) -> Result<Vec<Holding>> {
-        let (mut holdings, open_seats);
-        if let Some(open_recalls) = &mut self.open_recalls {
-            open_seats = open_recalls.read_seats(index, self.event)?;
-            holdings = self.list_holdings(index)?;
-        } else {
-            holdings = self.scan_ledger("the index is behind");
-            // The ledger has only the number of recalls, so one may be for any seat.
-            let has_recalls = has_pending_recalls(&self.session.client, self.event)?;
-            open_seats = holdings.iter().filter(|_| has_recalls).map(|holding| holding.seat).collect();
-        }
+        let open_seats = self.open_recalls.read_seats(index, self.event)?;
+        let mut holdings = list_outstanding_tickets(index, self.event)?;
         if !open_seats.is_empty() {
             self.failure_counts.insert("still in transit".to_owned(), open_seats.len() as u64);
         }
         holdings.retain(|holding| !open_seats.contains(&holding.seat));
         Ok(holdings)
-    }
-
-    /// Returns the tickets that are sold and not refunded.
-    fn list_holdings(&mut self, index: &IndexReader) -> Result<Vec<Holding>> {
-        let holdings = list_outstanding_tickets(index, self.event)?;
-        // Premiums require a complete history.
-        if self.premiums.is_some()
-            || index.get_status()?.gaps.is_empty()
-            || index.has_complete_history(self.event, count_seats(&self.read_cancelled_event()?.ranges))?
-        {
-            return Ok(holdings);
-        }
-        Ok(self.scan_ledger("the index has skipped blocks"))
-    }
-
-    fn scan_ledger(&mut self, reason: &str) -> Vec<Holding> {
-        print_notice(format_args!("{reason}; searching all accounts for the holders"));
-        let (holdings, errors) = read_ledger_holdings(&self.session.client, self.event);
-        for error in errors {
-            *self.failure_counts.entry(format!("cannot read accounts: {error}")).or_default() += 1;
-        }
-        holdings
     }
 }
 
@@ -182,7 +149,7 @@ pub fn refund_event(network: NetworkArguments, arguments: RefundArguments) -> Re
         premiums: None,
         refunded_count: 0,
         recalled_seats: BTreeSet::new(),
-        open_recalls: Some(OpenRecalls::default()),
+        open_recalls: OpenRecalls::default(),
         timed_out_recalls: BTreeMap::new(),
         failure_counts: BTreeMap::new(),
     };
@@ -193,23 +160,16 @@ pub fn refund_event(network: NetworkArguments, arguments: RefundArguments) -> Re
     let has_premiums =
         unpaid_count > 0 && read_sale(session, event)?.rules.refund_policy == Some(RefundPolicy::ResalePrice);
     if unpaid_count > 0 {
-        wait_for_holdings(&session.client, &index, event)?;
+        wait_for_answer(&session.client, || index.list_holdings(event, None, 1))
+            .context("nothing was refunded")?;
         let read = session.client.read(Query::Account(issuer)).wait()?;
-        if let Err(error) = wait_for_block(&session.client, &index, read.shard, read.height) {
-            if has_premiums
-                || !supports_next_event(&session.client, issuer)?
-                || has_pending_recalls(&session.client, event)?
-            {
-                return Err(error.context(format!(
-                    "{unpaid_count} tickets are not refunded, and recalls in transit are unknown, so nothing was refunded"
-                )));
-            }
-            refund.open_recalls = None;
-        }
+        wait_for_block(&session.client, &index, read.shard, read.height).with_context(|| {
+            format!("{unpaid_count} tickets are not refunded, and recalls in transit are unknown, so nothing was refunded")
+        })?;
     }
     if has_premiums {
         let ranges = refund.read_cancelled_event()?.ranges;
-        wait_for_final_prices(&session.client, &index, event, &ranges)?;
+        wait_for_final_prices(&session.client, &index, event)?;
         refund.premiums = Some(Premiums::read(session, &index, event, ranges, arguments.max_refund)?);
     }
     let withheld_count = refund.premiums.as_ref().map_or(0, |premiums| premiums.withheld_count);
