@@ -89,8 +89,6 @@ class History:
     # The protocol that was active before the first payout was sent.
     payout_protocol_version: int = 0
     feed: list[mojave.Entry] = field(default_factory=list)
-    # For each entry of `feed`, the last sequence number of its page.
-    feed_page_ends: list[int] = field(default_factory=list)
     # The feed as it is read again after the load, when every hop is indexed.
     final_feed: list[mojave.Entry] = field(default_factory=list)
     accounts: dict[str, mojave.Account] = field(default_factory=dict)

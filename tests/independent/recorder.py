@@ -180,7 +180,6 @@ class Recorder:
         """Appends the next page to the history, and returns its length."""
         page = ledger.read_changes(self._feed_cursor)
         self.history.feed += page.items
-        self.history.feed_page_ends += [page.items[-1].sequence for _ in page.items]
         self._feed_cursor = page.next_cursor
         return len(page.items)
 

@@ -113,7 +113,6 @@ def drop_a_statement_entry(history: History) -> None:
 def omit_sale_amounts_after_delivery(history: History) -> None:
     index = find_entry(history, "order")
     history.feed[index] = replace(history.feed[index], sale=None)
-    history.feed_page_ends[index] = history.feed[-1].sequence
 
 
 def omit_final_sale_amounts(history: History) -> None:
