@@ -1,4 +1,4 @@
-"""Runs the current guide and that of 0.1.0 on the installed packages while buckets move and validators lie."""
+"""Runs the current guide and those of earlier releases on the installed packages while buckets move and validators lie."""
 
 import contextlib
 import itertools
@@ -59,7 +59,7 @@ def move_active_buckets(localnet, cursor):
 
 
 @pytest.mark.parametrize("prepare_program", [prepare_python, prepare_typescript])
-@pytest.mark.parametrize("guide_path", ["docs/guide.md", "sdk/tests/guide-0.1.0.txt"])
+@pytest.mark.parametrize("guide_path", ["docs/guide.md", "sdk/tests/guide-0.1.0.txt", "sdk/tests/guide-protocol-4.txt"])
 def test_guide_runs_while_its_buckets_move(localnet, tmp_path, prepare_program, guide_path):
     command = prepare_program((SDK_DIRECTORY.parent / guide_path).read_text(), tmp_path)
     environment = {**os.environ, "MOJAVE_NETWORK": str(localnet.directory), "MOJAVE_GATEWAY": localnet.url}

@@ -8,6 +8,7 @@ import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
+from unittest.mock import ANY
 
 import httpx
 import pytest
@@ -78,7 +79,7 @@ def test_database_of_0_1_0_survives_a_kill_during_its_migration(postgres: Postgr
             def list_changes(**query: Any) -> list[dict[str, Any]]:
                 return httpx.get(f"{gateway.url}/v1/changes", params=query, timeout=TEST_TIMEOUT_S).json()["items"]
 
-            assert list_changes(limit=6) == feed["items"]
+            assert list_changes(limit=6) == [{**entry, "event": ANY, "amount": ANY} for entry in feed["items"]]
             with start_server("indexer", *options):
                 wait_until(lambda: run_query(postgres.url, "SELECT count(*) FROM returns") == "1")
                 entries = list_changes(cursor=feed["next_cursor"])

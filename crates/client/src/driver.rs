@@ -10,7 +10,8 @@ use mojave_network::{
     read_wall_clock,
 };
 use mojave_types::{
-    CLOCK_WIRE_VERSION, ClientMessage, CredentialError, Lane, Micros, Network, ShardId, TICK_WIRE_VERSION, ValidatorId, encode,
+    CLOCK_WIRE_VERSION, ClientMessage, CredentialError, Lane, Micros, Network, ShardId, TICK_WIRE_VERSION,
+    ValidatorId, encode,
 };
 
 use crate::credential_file::load_environment_credential;

@@ -232,6 +232,9 @@ impl From<IndexError> for ApiError {
     fn from(error: IndexError) -> Self {
         match error {
             IndexError::ForeignCursor => Self::new(Code::ForeignCursor, error),
+            IndexError::OpenPeriod(period) if period.is_distant() => {
+                Self::new(Code::InvalidParameter, period)
+            }
             IndexError::BooksBehind { .. }
             | IndexError::OpenPeriod(_)
             | IndexError::SkippedBlocks(_)

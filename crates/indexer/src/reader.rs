@@ -40,6 +40,8 @@ pub struct EntryPage {
     pub entries: Vec<IndexedEntry>,
     /// Continues after the last entry. A history has none on its last page; the change feed always has one.
     pub next_cursor: Option<Cursor>,
+    /// Whether it is of a statement whose period has ended, and so never changes.
+    pub is_final: bool,
     /// How far the index had come when the page was read, by shard.
     pub shards: Vec<ShardProgress>,
 }
@@ -178,19 +180,24 @@ impl IndexReader {
     }
 
     /// Lists the entries on `account` in `range`, newest first. It fails with [`IndexError::OpenPeriod`] while entries
-    /// up to an end of `range` can still be added or changed.
+    /// up to an end of `range` can still be added or changed. Without a start, a distant end counts as none.
     pub fn list_statement(
         &self,
         account: AccountId,
-        range: TimeRange,
+        mut range: TimeRange,
         cursor: Option<Cursor>,
         limit: usize,
     ) -> Result<EntryPage, IndexError> {
         self.read_snapshot(|connection, progress| {
             let end = progress.resolve_end_cursor(connection, cursor)?;
             let before_ms = range.since_ms.and_then(|since_ms| since_ms.checked_sub(1));
-            if let Some(time_ms) = range.until_ms.or(before_ms) {
-                require_watermark(&progress, time_ms)?;
+            match range.until_ms.or(before_ms).map(|time_ms| require_watermark(&progress, time_ms)) {
+                Some(Err(IndexError::OpenPeriod(period)))
+                    if range.since_ms.is_none() && period.is_distant() =>
+                {
+                    range.until_ms = None
+                }
+                result => result.unwrap_or(Ok(()))?,
             }
             let mut search =
                 KeySearch { connection, progress: &progress, key: PostingKey::for_account(account) };
@@ -214,7 +221,7 @@ impl IndexReader {
             if let Some(until_ms) = range.until_ms {
                 require_final_codes(&cut, &page.entries, until_ms)?;
             }
-            Ok(page)
+            Ok(EntryPage { is_final: range.until_ms.is_some(), ..page })
         })
     }
 
@@ -329,5 +336,5 @@ fn build_page(
     attach_facts(connection, &progress, &mut entries)?;
     let next_cursor =
         next_sequence.map(|sequence| progress.build_cursor(connection, sequence)).transpose()?;
-    Ok(EntryPage { entries, next_cursor, shards: progress.cut.shards })
+    Ok(EntryPage { entries, next_cursor, is_final: false, shards: progress.cut.shards })
 }

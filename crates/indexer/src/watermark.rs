@@ -10,6 +10,9 @@ use crate::progress::{LogCut, Progress};
 use crate::returns::has_emitted_return;
 use crate::{IndexError, IndexedEntry, ShardProgress};
 
+/// A caller that names a time further ahead does not take it for a past one, and no query waits for it.
+const MAX_CLOCK_ERROR: Duration = Duration::from_secs(600);
+
 /// A shard's ledger time never decreases, and an account can move to any shard.
 pub fn compute_watermark_ms(shards: &[ShardProgress]) -> u64 {
     shards.iter().map(|shard| shard.ledger_time_ms).min().unwrap_or(0)
@@ -34,6 +37,10 @@ impl OpenPeriod {
     pub fn request_ticks(&self, client: &Client) {
         self.list_awaited_shards()
             .for_each(|shard| client.request_tick(shard, self.end_time_ms.saturating_add(1)));
+    }
+
+    pub fn is_distant(&self) -> bool {
+        self.measure_remaining_time() > MAX_CLOCK_ERROR
     }
 
     /// Returns the time until `end_time_ms`, by this machine's clock or the newest indexed block, whichever is later.

@@ -7,8 +7,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use mojave_client::{Client, ClientConfig, ClientError, KeyFile};
 use mojave_indexer::{BlockSource, DatabaseLocation, IndexWriter, Indexer};
 use mojave_types::{
-    BlockHeader, CertifiedBlock, EventId, Height, Operation, ProtocolVersion, ReceiptBody, RejectCode,
-    SeatChoice, ShardId, Step, TicketId,
+    BlockHeader, CertifiedBlock, EventId, Height, Operation, ProtocolVersion, ReceiptBody, SeatChoice,
+    ShardId, Step, TicketId,
 };
 use rustix::process::Signal;
 use serde_json::json;

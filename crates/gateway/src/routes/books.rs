@@ -55,7 +55,7 @@ pub async fn wait_for_watermark<T: Send + 'static>(
 pub struct TimeRangeQuery {
     /// The earliest ledger time to include.
     pub since_ms: Option<LedgerTimeMs>,
-    /// The latest ledger time to include. It must have passed.
+    /// The latest ledger time to include. It must have passed. Without `since_ms`, one over 10 minutes ahead counts as omitted.
     pub until_ms: Option<LedgerTimeMs>,
 }
 

@@ -185,12 +185,19 @@ pub struct EntryPage {
     /// Null on the last page of a history. The change feed always has one.
     #[schema(value_type = Option<String>)]
     next_cursor: Option<TextCursor>,
+    /// Present for a statement whose period has ended, which never changes.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    is_final: Option<bool>,
 }
 
 impl From<mojave_indexer::EntryPage> for EntryPage {
     fn from(page: mojave_indexer::EntryPage) -> Self {
         let items = page.entries.into_iter().filter_map(convert_entry).collect();
-        Self { items, next_cursor: page.next_cursor.map(OpaqueCursor) }
+        Self {
+            items,
+            next_cursor: page.next_cursor.map(OpaqueCursor),
+            is_final: page.is_final.then_some(true),
+        }
     }
 }
 
@@ -232,7 +239,7 @@ pub async fn get_statement(
         })
     };
     let mut page = read_page().await?;
-    if until_ms.is_none() && services.require_account_entries(account.0, &page.shards).await? {
+    if !page.is_final && services.require_account_entries(account.0, &page.shards).await? {
         page = read_page().await?;
     }
     Ok(Json(page.into()))

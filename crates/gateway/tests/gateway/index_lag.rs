@@ -139,16 +139,23 @@ fn outdated_index_serves_only_the_periods_before_its_watermark() {
     state.lock().unwrap().header.height = Height(2);
     let (fixture, _directory) = start_gateway(network, 1000, 10);
     assert_eq!(fixture.get_path("/v1/index").body["watermark_ms"], 1000);
-    let read_period = |until_ms: u64| {
-        fixture.get_path(&format!(
-            "/v1/accounts/{}/statement?until_ms={until_ms}&timeout_ms=25000",
-            AccountId([1; 16])
-        ))
+    let read_period = |query: &str| {
+        fixture.get_path(&format!("/v1/accounts/{}/statement?{query}&timeout_ms=25000", AccountId([1; 16])))
     };
-    assert_eq!(read_period(999).status, 200);
-    for (until_ms, expected) in [(1000, "complete only before 1000"), (1 << 50, "in the future")] {
-        let response = read_period(until_ms);
-        assert!(response.status == 503 && response.body.to_string().contains(expected), "{}", response.body);
+    assert_eq!(read_period("until_ms=999").body["is_final"], true);
+    let [near_ms, distant_ms] = [5, 60].map(|minutes| get_wall_time_ms() + minutes * MINUTE_MS);
+    for (query, status, expected) in [
+        ("until_ms=1000".to_owned(), 503, "complete only before 1000"),
+        (format!("until_ms={near_ms}"), 503, "in the future"),
+        (format!("since_ms=0&until_ms={distant_ms}"), 400, "in the future"),
+        (format!("until_ms={distant_ms}"), 503, "behind shard"),
+    ] {
+        let response = read_period(&query);
+        assert!(
+            response.status == status && response.body.to_string().contains(expected),
+            "{}",
+            response.body
+        );
     }
 }
 

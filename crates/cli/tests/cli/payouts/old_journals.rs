@@ -255,7 +255,7 @@ fn start_indexer(shell: &Shell) -> mojave_indexer::Indexer {
     let client = connect_client(shell);
     let location = mojave_indexer::DatabaseLocation::Sqlite(shell.0.join("mojave-network/index.sqlite"));
     let writer = mojave_indexer::IndexWriter::open(&location, client.network()).unwrap();
-    mojave_indexer::Indexer::start(std::sync::Arc::new(client), writer, Default::default())
+    mojave_indexer::Indexer::start(std::sync::Arc::new(client), writer)
 }
 
 /// Saves the manifest of `payments` and marks the first as paid. The release with protocol 3 recorded nothing else of a
