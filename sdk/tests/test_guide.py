@@ -1,4 +1,4 @@
-"""Runs the current guide and those of earlier releases on the installed packages while buckets move and validators lie."""
+"""Runs the current and the released guides on the installed packages while buckets move and validators lie."""
 
 import contextlib
 import itertools
