@@ -238,6 +238,21 @@ fn requests_through_gateways_outlive_the_loss_of_one() {
 }
 
 #[test]
+fn availability_reads_are_reported_apart_and_checked() {
+    let directory = tempfile::tempdir().unwrap();
+    write_workload(directory.path(), 4, &[]);
+    append_to_workload(directory.path(), "availability_read_rate = 1000\n[gateways]\ncount = 1");
+    let report = run_bench(directory.path(), "workload.toml");
+    let get_count = |name: &str| report["requests"][name].as_u64().unwrap();
+    assert!((3600..4400).contains(&get_count("availability_reads")), "{}", report["requests"]);
+    assert_eq!(report["latency_ms"]["availability"]["count"], get_count("availability_reads"));
+    assert!(get_count("checked_availability_reads") > 0 && get_count("failed_availability_reads") == 0);
+    assert!(get_count("offered") < 2000, "{}", report["requests"]);
+    // A read takes two emulated round trips.
+    assert!(report["max_availability_age_ms"].as_u64().unwrap() >= 20);
+}
+
+#[test]
 fn colluding_validator_and_faulty_client_leave_nothing_unresolved() {
     let directory = tempfile::tempdir().unwrap();
     write_workload(directory.path(), 5, &[(0.5, 4.0, "all", "collude"), (0.5, 4.0, "all", "faulty_client")]);

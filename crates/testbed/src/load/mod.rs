@@ -1,5 +1,6 @@
 //! The open-loop load generator: several threads, each with a client and connections of its own.
 
+mod availability_readers;
 mod gateway;
 mod generator;
 mod output;
@@ -19,6 +20,7 @@ use mojave_client::{ClientConfig, ClientEvent, Driver};
 use mojave_network::Clock;
 use mojave_types::{Micros, Network};
 
+use self::availability_readers::AvailabilityReaders;
 use self::gateway::GatewayClient;
 pub use self::gateway::GatewayEndpoints;
 use self::generator::Generator;
@@ -42,6 +44,7 @@ const RATE_PER_THREAD: f64 = 20_000.0;
 const BOT_RATE_PER_THREAD: f64 = 60_000.0;
 /// An HTTP call costs about twice as much as a direct one.
 const GATEWAY_RATE_PER_THREAD: f64 = 10_000.0;
+const READ_RATE_PER_THREAD: f64 = 30_000.0;
 /// A thread wakes at most this often, so that one write and one field inversion serve several requests.
 pub const DEFAULT_TURN_INTERVAL: Micros = 4000;
 const START_POLL_INTERVAL: Duration = Duration::from_millis(2);
@@ -147,12 +150,17 @@ impl Load {
             (needed_count.ceil() as usize).min(options.cpus.len())
         };
         let has_gateways = !options.gateways.addresses.is_empty();
+        ensure!(
+            has_gateways || options.traffic_share == 0.0 || model.workload.get_peak_rate(CallerKind::Readers) == 0.0,
+            "availability_read_rate needs gateways; set gateways.count, or pass --gateways"
+        );
         let fan_rate_per_thread = if has_gateways { GATEWAY_RATE_PER_THREAD } else { RATE_PER_THREAD };
         let fan_thread_count =
             options.thread_count.unwrap_or(count_threads(CallerKind::Fans, fan_rate_per_thread).max(1));
         let thread_counts = [
             (CallerKind::Fans, if options.traffic_share > 0.0 { fan_thread_count } else { 0 }),
             (CallerKind::Bots, count_threads(CallerKind::Bots, BOT_RATE_PER_THREAD)),
+            (CallerKind::Readers, count_threads(CallerKind::Readers, READ_RATE_PER_THREAD)),
         ];
         let shared = Arc::new(SharedLoad {
             network: network.clone(),
@@ -180,14 +188,19 @@ impl Load {
             let seed =
                 model.workload.seed ^ ((options.part_index as u64) << 48 | (thread_index as u64 + 1) << 32);
             let (shared, config, cpus) = (load.shared.clone(), config.clone(), options.cpus.clone());
-            let create_client = || GatewayClient::new(network.clone(), &options.gateways);
-            let gateway = has_gateways.then(create_client).transpose()?;
+            let gateways = options.gateways.clone();
             let run = move || {
                 host::pin_thread(&cpus)?;
                 let mut driver = Driver::new(shared.network.clone(), config, emulation)?;
                 let started_at = shared.wait_for_start(&mut driver)?;
-                let result = Generator::new(&shared, driver, gateway, &mut output, seed, started_at)
-                    .run(callers, share);
+                let result = if callers == CallerKind::Readers {
+                    drop(driver);
+                    AvailabilityReaders::new(&shared, &gateways, &mut output, started_at)?.run(seed, share)
+                } else {
+                    let create_client = || GatewayClient::new(shared.network.clone(), &gateways);
+                    let gateway = has_gateways.then(create_client).transpose()?;
+                    Generator::new(&shared, driver, gateway, &mut output, seed, started_at).run(callers, share)
+                };
                 output.close()?;
                 Ok(LoadResult { cpu_us: host::read_thread_cpu_time().as_micros() as u64, ..result? })
             };

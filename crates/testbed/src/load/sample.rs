@@ -1,7 +1,7 @@
 //! What a generator measures: one compact sample per request, and counters.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_types::{AccountId, BucketId};
+use mojave_types::{AccountId, BucketId, Micros};
 use serde::Serialize;
 
 /// The latency of a request that has no answer.
@@ -24,6 +24,8 @@ pub enum RequestKind {
     Invalid,
     /// A resend or a first submission with an id from any earlier time of the run.
     Old,
+    /// A read of an event's seats from a gateway. It counts only in its own figures.
+    Availability,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -44,6 +46,8 @@ pub struct Sample {
     pub saved_us: u32,
     /// From the scheduled arrival to the first certified entry that fixes the outcome.
     pub decided_us: u32,
+    /// The number of requests for which `decided_us` counts.
+    pub decided_weight: u32,
     /// From the scheduled arrival to the final outcome.
     pub final_us: u32,
     /// Of the sender and of the counterparty, or of the sender twice.
@@ -59,9 +63,26 @@ pub struct Sample {
 }
 
 impl Sample {
+    /// `offset` is the scheduled arrival, from the start of the load.
+    pub fn new(offset: Micros, kind: RequestKind, buckets: [BucketId; 2]) -> Self {
+        Self {
+            scheduled_ms: (offset / 1000) as u32,
+            saved_us: INFINITE_LATENCY_US,
+            decided_us: INFINITE_LATENCY_US,
+            decided_weight: 1,
+            final_us: INFINITE_LATENCY_US,
+            buckets,
+            kind,
+            resolution: if kind == RequestKind::Invalid { Resolution::Completed } else { Resolution::Unresolved },
+            is_background: false,
+            is_late: false,
+            is_held_back: false,
+        }
+    }
+
     /// Returns whether it counts in `latency_ms.all`.
     pub fn is_write(&self) -> bool {
-        !matches!(self.kind, RequestKind::Read | RequestKind::Invalid | RequestKind::Old)
+        !matches!(self.kind, RequestKind::Read | RequestKind::Invalid | RequestKind::Old | RequestKind::Availability)
     }
 
     /// Returns the time of the final outcome, from the start of the load.
@@ -87,6 +108,11 @@ pub struct LoadCounters {
     pub bot_requests: u64,
     /// Requests of bots, duplicates and invalid ones that were dropped for lack of a connection to a gateway.
     pub dropped_untracked: u64,
+    /// All that were scheduled. They are in no other count but the next three.
+    pub availability_reads: u64,
+    pub late_availability_reads: u64,
+    pub failed_availability_reads: u64,
+    pub checked_availability_reads: u64,
     pub client_resends: u64,
     pub client_refusals: u64,
     pub client_invalid_replies: u64,
@@ -100,6 +126,7 @@ pub struct LoadResult {
     pub reasons: std::collections::BTreeMap<String, u64>,
     /// Some accounts that hold tickets, for the read of the final state.
     pub ticket_holders: Vec<AccountId>,
+    pub max_availability_age_ms: Option<u64>,
     pub thread_count: u32,
     pub cpu_us: u64,
 }
@@ -108,6 +135,7 @@ impl LoadResult {
     pub fn merge(&mut self, other: Self) {
         self.ticket_holders.extend(other.ticket_holders);
         self.thread_count += other.thread_count;
+        self.max_availability_age_ms = self.max_availability_age_ms.max(other.max_availability_age_ms);
         self.cpu_us += other.cpu_us;
         for (reason, count) in other.reasons {
             *self.reasons.entry(reason).or_default() += count;
@@ -123,6 +151,10 @@ impl LoadResult {
         total.substitutions += part.substitutions;
         total.bot_requests += part.bot_requests;
         total.dropped_untracked += part.dropped_untracked;
+        total.availability_reads += part.availability_reads;
+        total.late_availability_reads += part.late_availability_reads;
+        total.failed_availability_reads += part.failed_availability_reads;
+        total.checked_availability_reads += part.checked_availability_reads;
         total.client_resends += part.client_resends;
         total.client_refusals += part.client_refusals;
         total.client_invalid_replies += part.client_invalid_replies;

@@ -264,12 +264,25 @@ impl<'a> Traffic<'a> {
     }
 
     /// Chooses among the promoters with tickets by their shares, or evenly if those are all 0.
-    pub fn draw_bot_purchase(&mut self, arrival: Arrival) -> Write {
+    fn draw_selling_promoter(&mut self, arrival: Arrival) -> usize {
         let workload = &self.model.workload;
         let weights: Vec<f64> = (self.model.list_shares(arrival).zip(&workload.promoters))
             .map(|(share, promoter)| if promoter.tickets > 0 { share.max(MIN_BOT_SHARE) } else { 0.0 })
             .collect();
-        let promoter_index = draw_weighted(&weights, &mut self.rng);
+        draw_weighted(&weights, &mut self.rng)
+    }
+
+    pub fn draw_event(&mut self, arrival: Arrival) -> EventId {
+        let promoter_index = self.draw_selling_promoter(arrival);
+        let promoter = &self.model.workload.promoters[promoter_index];
+        // An account without a ticket has no event.
+        let offset = self.rng.random_range(0..promoter.accounts.min(promoter.tickets));
+        let issuer = Actor::Promoter(self.model.first_account_indexes[promoter_index] + offset);
+        EventId { issuer: self.model.get_account(issuer), number: 0 }
+    }
+
+    pub fn draw_bot_purchase(&mut self, arrival: Arrival) -> Write {
+        let (workload, promoter_index) = (&self.model.workload, self.draw_selling_promoter(arrival));
         let sender = Actor::Bot(self.rng.random_range(0..workload.phases[arrival.phase_index].bot_accounts));
         let operation = self.draw_primary_purchase(arrival.phase_index, promoter_index).operation;
         Write { sender, operation, effect: TicketEffect::None }

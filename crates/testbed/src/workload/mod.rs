@@ -114,6 +114,8 @@ pub struct Phase {
     pub bot_bad_signature_fraction: f64,
     #[serde(default)]
     pub bot_duplicate_fraction: f64,
+    #[serde(default)]
+    pub availability_read_rate: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
@@ -185,6 +187,8 @@ impl PromoterMix {
 pub enum CallerKind {
     Fans,
     Bots,
+    /// Those of `availability_read_rate`.
+    Readers,
 }
 
 impl Phase {
@@ -193,6 +197,7 @@ impl Phase {
         match callers {
             CallerKind::Fans => (self.rate_start, self.rate_end),
             CallerKind::Bots => (self.bot_rate, self.bot_rate),
+            CallerKind::Readers => (self.availability_read_rate, self.availability_read_rate),
         }
     }
 
@@ -223,6 +228,7 @@ impl Workload {
             phase.rate_start *= factor;
             phase.rate_end *= factor;
             phase.bot_rate *= factor;
+            phase.availability_read_rate *= factor;
         }
         self.validate()
     }

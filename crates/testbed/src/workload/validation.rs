@@ -124,7 +124,7 @@ impl Workload {
         require_range("double_spend_fraction", phase.double_spend_fraction, 1.0)?;
         require_range("old_request_fraction", phase.old_request_fraction, 1.0)?;
         require_range("invalid_fraction", phase.invalid_fraction, 1.0)?;
-        self.validate_bots(phase)?;
+        self.validate_bots_and_readers(phase)?;
         let (mut has_background, mut has_promoters) = (false, false);
         for (key, shares) in [
             ("promoter_share_start", &phase.promoter_share_start),
@@ -167,7 +167,12 @@ impl Workload {
         Ok(())
     }
 
-    fn validate_bots(&self, phase: &Phase) -> Result<()> {
+    fn validate_bots_and_readers(&self, phase: &Phase) -> Result<()> {
+        require_range("availability_read_rate", phase.availability_read_rate, MAX_RATE)?;
+        ensure!(
+            phase.availability_read_rate == 0.0 || self.promoters.iter().any(|promoter| promoter.tickets > 0),
+            "availability_read_rate needs a [[promoters]] table with tickets above 0"
+        );
         require_range("bot_rate", phase.bot_rate, MAX_RATE)?;
         require_range("bot_bad_signature_fraction", phase.bot_bad_signature_fraction, 1.0)?;
         require_range("bot_duplicate_fraction", phase.bot_duplicate_fraction, 1.0)?;

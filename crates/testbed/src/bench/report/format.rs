@@ -27,6 +27,8 @@ pub struct Report {
     pub peak_settled_per_s: f64,
     pub max_rate_with_p99_under_1s: f64,
     pub latency_ms: Latencies,
+    /// It is `None` without an answered read.
+    pub max_availability_age_ms: Option<u64>,
     pub seats: SeatCounts,
     /// This, the next and `resources` are `None` if the validators ran on other machines.
     pub validator_cpu_s: Option<f64>,
@@ -80,6 +82,7 @@ pub struct Latencies {
     pub transfer: Distribution,
     pub purchase: Distribution,
     pub read: Distribution,
+    pub availability: Distribution,
     pub old: Distribution,
     /// Writes that touch no bucket that moves at any time in the run.
     pub unmoved: Distribution,

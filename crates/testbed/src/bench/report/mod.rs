@@ -69,6 +69,7 @@ impl Report {
                 .filter(|window| window.p99_ms < TARGET_P99)
                 .fold(0.0, |best, window| window.offered_per_s.max(best)),
             latency_ms,
+            max_availability_age_ms: recording.load.max_availability_age_ms,
             seats,
             validator_cpu_s: usage
                 .map(|usage| round_to_thousandths(usage.shard_cpu.iter().map(|cpu| cpu.get_total_s()).sum())),
@@ -134,6 +135,7 @@ fn measure_latencies(recording: &Recording, samples: &SampleSummary) -> Latencie
         transfer: measure(Series::Transfer),
         purchase: measure(Series::Purchase),
         read: measure(Series::Read),
+        availability: measure(Series::Availability),
         old: measure(Series::Old),
         unmoved: measure(Series::Unmoved),
         unfaulted: measure(Series::Unfaulted),

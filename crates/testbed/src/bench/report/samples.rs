@@ -21,6 +21,7 @@ pub enum Series {
     Purchase,
     Read,
     Old,
+    Availability,
     Unmoved,
     Unfaulted,
 }
@@ -98,6 +99,10 @@ impl SampleSummary {
     }
 
     pub fn add_sample(&mut self, sample: &Sample, disruptions: &Disruptions) {
+        let second = (sample.scheduled_ms as usize / 1000).min(self.scheduled_second_count - 1);
+        if sample.kind == RequestKind::Availability {
+            return self.windows[second / WINDOW_S][Series::Availability as usize].add(sample.final_us, 1);
+        }
         *match (sample.resolution, sample.kind) {
             (Resolution::Unresolved, _) => &mut self.unresolved_count,
             (Resolution::Settled, _) => {
@@ -107,7 +112,6 @@ impl SampleSummary {
             (Resolution::Completed, RequestKind::Read) => &mut self.read_count,
             (Resolution::Completed, _) => &mut self.invalid_count,
         } += 1;
-        let second = (sample.scheduled_ms as usize / 1000).min(self.scheduled_second_count - 1);
         let (row, window) = (&mut self.seconds[second], &mut self.windows[second / WINDOW_S]);
         row.offered += 1;
         row.sent_late += u64::from(sample.is_late);
@@ -118,7 +122,7 @@ impl SampleSummary {
             RequestKind::Purchase => add_final(Series::Purchase),
             RequestKind::Read => add_final(Series::Read),
             RequestKind::Old => add_final(Series::Old),
-            RequestKind::TicketOperation | RequestKind::Invalid => {}
+            RequestKind::TicketOperation | RequestKind::Invalid | RequestKind::Availability => {}
         }
         if !sample.is_write() {
             return;
@@ -134,7 +138,9 @@ impl SampleSummary {
             add_final(Series::Unfaulted);
         }
         window[Series::Saved as usize].add(sample.saved_us, 1);
-        window[Series::Decided as usize].add(sample.decided_us, 1);
+        if sample.decided_weight > 0 {
+ window[Series::Decided as usize].add(sample.decided_us, sample.decided_weight);
+}
         row.write_latencies.add(sample.final_us, 1);
         let shard = disruptions.get_owner(sample.buckets[0], sample.scheduled_ms);
         let waited_ms = (u64::from(sample.saved_us).min(CLIENT_TIMEOUT) / 1000) as u32;

@@ -73,7 +73,7 @@ impl Report {
     fn write_latencies(&self, out: &mut Formatter<'_>) -> fmt::Result {
         writeln!(
             out,
-            "latency, ms {:>7}{:>7}{:>7}{:>7}{:>18}",
+            "latency, ms   {:>7}{:>7}{:>7}{:>7}{:>18}",
             "p50", "p90", "p99", "max", "worst window p99"
         )?;
         let latencies = &self.latency_ms;
@@ -86,6 +86,7 @@ impl Report {
             ("transfer", &latencies.transfer),
             ("purchase", &latencies.purchase),
             ("read", &latencies.read),
+            ("availability", &latencies.availability),
             ("old", &latencies.old),
         ];
         rows.extend((!self.moves.is_empty()).then_some(("unmoved", &latencies.unmoved)));
@@ -94,8 +95,11 @@ impl Report {
             if let Some((Percentiles { p50, p90, p99, max, .. }, worst)) =
                 distribution.overall.zip(distribution.worst_window_p99)
             {
-                writeln!(out, "  {name:<10}{p50:>7}{p90:>7}{p99:>7}{max:>7}{worst:>18}")?;
+                writeln!(out, "  {name:<12}{p50:>7}{p90:>7}{p99:>7}{max:>7}{worst:>18}")?;
             }
+        }
+        if let Some(age_ms) = self.max_availability_age_ms {
+            writeln!(out, "the oldest availability that a read returned was {age_ms} ms old")?;
         }
         Ok(())
     }

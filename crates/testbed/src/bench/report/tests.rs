@@ -28,6 +28,7 @@ struct Run {
 /// Returns 100 transfers per second on shard 0 that each take `latency_ms`, and a block every 50 ms.
 fn create_run(latency_ms: u32) -> Run {
     let create_sample = |index: u32| Sample {
+        decided_weight: 1,
         scheduled_ms: index * 10,
         saved_us: latency_ms * 1000,
         decided_us: latency_ms * 1000,

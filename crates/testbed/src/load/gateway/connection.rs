@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use anyhow::Result;
 use bytes::Bytes;
 use h2::client::SendRequest;
-use http::Request;
+use http::{Request, Response};
 use tokio::net::TcpStream;
 use tokio::sync::OnceCell;
 
@@ -36,16 +36,18 @@ impl Connection {
         Ok(sender)
     }
 
-    /// Returns the body of the response, unless the connection or the stream failed.
-    pub async fn send_call(&self, head: Request<()>, body: Bytes) -> Option<Vec<u8>> {
+    /// Returns the response, unless the connection or the stream failed.
+    pub async fn send_call(&self, head: Request<()>, body: Bytes) -> Option<Response<Vec<u8>>> {
         let sender = self.sender.get_or_init(|| async { self.connect().await.ok() }).await.clone()?;
-        let (response, mut stream) = sender.ready().await.ok()?.send_request(head, false).ok()?;
-        stream.send_data(body, true).ok()?;
-        let (mut response, mut bytes) = (response.await.ok()?.into_body(), Vec::new());
+        let (response, mut stream) = sender.ready().await.ok()?.send_request(head, body.is_empty()).ok()?;
+        if !body.is_empty() {
+            stream.send_data(body, true).ok()?;
+        }
+        let ((head, mut response), mut bytes) = (response.await.ok()?.into_parts(), Vec::new());
         while let Some(data) = response.data().await.transpose().ok()? {
             response.flow_control().release_capacity(data.len()).ok()?;
             bytes.extend_from_slice(&data);
         }
-        Some(bytes)
+        Some(Response::from_parts(head, bytes))
     }
 }

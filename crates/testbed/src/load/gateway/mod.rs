@@ -13,8 +13,7 @@ use mojave_checker::RequestTag;
 use mojave_client::ClientCounters;
 use mojave_types::{Micros, Network, OutcomeProof, SignedRequest, encode};
 
-use self::pool::ConnectionPool;
-pub use self::pool::GatewayEndpoints;
+pub use self::pool::{ConnectionPool, GatewayEndpoints};
 use self::verification::{ResponseVerifier, Verdict};
 use super::CLIENT_TIMEOUT;
 
@@ -88,8 +87,9 @@ impl<T> GatewayClient<T> {
     /// Sends what is due, and returns the submissions that have ended. It does not wait.
     pub fn poll(&mut self, now: Micros) -> Vec<Completion<T>> {
         let mut completions = Vec::new();
-        for (call, body) in self.pool.poll(now) {
+        for (call, response) in self.pool.poll(now) {
             if let Some((submission, sent_at)) = call {
+                let body = response.map(http::Response::into_body);
                 completions.extend(self.handle_response(submission, sent_at, body, now));
             }
         }

@@ -6,7 +6,7 @@ use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use bytes::Bytes;
-use http::uri::{Authority, Scheme};
+use http::uri::{Authority, PathAndQuery, Scheme};
 use http::{HeaderMap, HeaderValue, Method, Request, Uri, header};
 use mojave_types::Micros;
 use tokio::runtime::Runtime;
@@ -43,8 +43,8 @@ struct Gateway {
     avoided_until: Micros,
 }
 
-/// A key of `ConnectionPool::calls`, the call's connection, and the body of its response unless it failed.
-type Response = (usize, Arc<Connection>, Option<Vec<u8>>);
+/// A key of `ConnectionPool::calls`, the call's connection, and its response unless it failed.
+type Response = (usize, Arc<Connection>, Option<http::Response<Vec<u8>>>);
 
 /// `T` is the caller's state of one call.
 pub struct ConnectionPool<T> {
@@ -62,7 +62,6 @@ pub struct ConnectionPool<T> {
 impl<T> ConnectionPool<T> {
     pub fn new(endpoints: &GatewayEndpoints) -> io::Result<Self> {
         let mut headers = HeaderMap::new();
-        headers.insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
         if let Some(token) = &endpoints.token {
             headers
                 .insert(header::AUTHORIZATION, format!("Bearer {token}").parse().map_err(io::Error::other)?);
@@ -97,21 +96,31 @@ impl<T> ConnectionPool<T> {
         Some(index)
     }
 
-    /// Posts `body` to `path` at the next [`Self::flush`].
+    pub fn build_head(&self, gateway_index: usize, method: Method, path: PathAndQuery) -> Request<()> {
+        let authority = self.gateways[gateway_index].authority.clone();
+        let uri = Uri::builder().scheme(Scheme::HTTP).authority(authority).path_and_query(path);
+        let mut head = Request::new(());
+        *head.method_mut() = method;
+        *head.uri_mut() = uri.build().expect("each part is valid");
+        *head.headers_mut() = self.headers.clone();
+        head
+    }
+
     pub fn post(&mut self, gateway_index: usize, path: &'static str, body: Bytes, call: T) {
+        let mut head = self.build_head(gateway_index, Method::POST, PathAndQuery::from_static(path));
+        head.headers_mut().insert(header::CONTENT_TYPE, HeaderValue::from_static("application/json"));
+        self.send_call(gateway_index, head, body, call);
+    }
+
+    /// Sends it at the next [`Self::flush`].
+    pub fn send_call(&mut self, gateway_index: usize, head: Request<()>, body: Bytes, call: T) {
         let gateway = &mut self.gateways[gateway_index];
         gateway.call_count += 1;
-        let uri =
-            Uri::builder().scheme(Scheme::HTTP).authority(gateway.authority.clone()).path_and_query(path);
-        let mut head = Request::new(());
-        *head.method_mut() = Method::POST;
-        *head.uri_mut() = uri.build().expect("path is a constant");
-        *head.headers_mut() = self.headers.clone();
         let key = self.calls.insert((call, gateway_index));
         let (connection, responses) = (gateway.connection.clone(), self.responses.0.clone());
         self.runtime.spawn(async move {
-            let body = tokio::time::timeout(RESPONSE_TIMEOUT, connection.send_call(head, body)).await;
-            drop(responses.send((key, connection, body.ok().flatten())));
+            let response = tokio::time::timeout(RESPONSE_TIMEOUT, connection.send_call(head, body)).await;
+            drop(responses.send((key, connection, response.ok().flatten())));
         });
     }
 
@@ -120,20 +129,20 @@ impl<T> ConnectionPool<T> {
         self.runtime.block_on(tokio::task::yield_now());
     }
 
-    /// Returns each ended call, and the body of its response unless it failed. It does not wait.
-    pub fn poll(&mut self, now: Micros) -> Vec<(T, Option<Vec<u8>>)> {
+    /// Returns each ended call, and its response unless it failed. It does not wait.
+    pub fn poll(&mut self, now: Micros) -> Vec<(T, Option<http::Response<Vec<u8>>>)> {
         // The second one runs the tasks that the sockets have woken.
         self.flush();
         self.flush();
-        let end_call = |(key, connection, body): Response| {
+        let end_call = |(key, connection, response): Response| {
             let (call, gateway_index) = self.calls.remove(key);
             let gateway = &mut self.gateways[gateway_index];
             gateway.call_count -= 1;
-            if body.is_none() && Arc::ptr_eq(&connection, &gateway.connection) {
+            if response.is_none() && Arc::ptr_eq(&connection, &gateway.connection) {
                 gateway.connection = Arc::new(Connection::new(gateway.address));
                 gateway.avoided_until = now + FAILURE_BACKOFF;
             }
-            (call, body)
+            (call, response)
         };
         self.responses.1.try_iter().map(end_call).collect()
     }

@@ -1,6 +1,7 @@
 //! One thread of the open-loop load generator: its state, and the loop that keeps the schedule of arrivals.
 
 mod bots;
+mod decision_sampler;
 mod old_requests;
 mod outcomes;
 mod requests;
@@ -14,6 +15,7 @@ use mojave_checker::RequestTag;
 use mojave_client::{CallTable, Driver};
 use mojave_types::{AccountId, Micros, RejectCode, Request, SignedRequest};
 
+use self::decision_sampler::DecisionSampler;
 use self::old_requests::RequestReservoir;
 use self::requests::Purpose;
 use super::gateway::GatewayClient;
@@ -28,8 +30,8 @@ use crate::workload::CallerKind;
 const MAX_ARRIVALS_PER_MS: Micros = 128;
 /// Above this many calls in one thread, arrivals wait. Their latency still runs from the schedule.
 pub const MAX_CALLS_IN_FLIGHT: usize = 400_000;
-const LATE_THRESHOLD: Micros = 50_000;
-const FLUSH_INTERVAL: Micros = 100_000;
+pub(super) const LATE_THRESHOLD: Micros = 50_000;
+pub(super) const FLUSH_INTERVAL: Micros = 100_000;
 const MAX_REPORTED_HOLDERS: usize = 1000;
 
 pub(super) enum Call {
@@ -65,6 +67,7 @@ pub(super) struct Generator<'a> {
     deferred_duplicate_count: u64,
     /// Present if a phase has old requests.
     sent_requests: Option<RequestReservoir>,
+    decision_sampler: DecisionSampler,
     last_bot_request: Option<SignedRequest>,
     rejection_counts: BTreeMap<RejectCode, u64>,
     live: LiveCounts,
@@ -100,6 +103,7 @@ impl<'a> Generator<'a> {
             sent_requests: (shared.model.workload.phases.iter())
                 .any(|phase| phase.old_request_fraction > 0.0)
                 .then(RequestReservoir::default),
+            decision_sampler: DecisionSampler::default(),
             last_bot_request: None,
             rejection_counts: BTreeMap::new(),
             live: LiveCounts::default(),
@@ -124,9 +128,10 @@ impl<'a> Generator<'a> {
             while let Some(arrival) = next_arrival.filter(|arrival| self.is_due(*arrival))
                 && arrival_count < max_arrival_count
             {
-                match callers {
-                    CallerKind::Fans => self.handle_arrival(arrival)?,
-                    CallerKind::Bots => self.handle_bot_arrival(arrival),
+                if callers == CallerKind::Bots {
+                    self.handle_bot_arrival(arrival);
+                } else {
+                    self.handle_arrival(arrival)?;
                 }
                 next_arrival = arrivals.draw_arrival(&mut self.traffic.rng);
                 arrival_count += 1;

@@ -8,7 +8,7 @@ use mojave_types::{
 use rand::RngExt;
 
 use super::{Call, Generator, LATE_THRESHOLD};
-use crate::load::sample::{INFINITE_LATENCY_US, RequestKind, Resolution, Sample};
+use crate::load::sample::{RequestKind, Sample};
 use crate::load::sampling::Arrival;
 use crate::load::traffic::{Action, TicketEffect, Write};
 use crate::load::{CLIENT_TIMEOUT, SharedLoad};
@@ -119,22 +119,9 @@ impl Generator<'_> {
         let is_late = self.now - scheduled_at > LATE_THRESHOLD;
         self.result.counters.sent_late += u64::from(is_late);
         self.live.offered += 1;
-        Sample {
-            scheduled_ms: ((scheduled_at - self.started_at) / 1000) as u32,
-            saved_us: INFINITE_LATENCY_US,
-            decided_us: INFINITE_LATENCY_US,
-            final_us: INFINITE_LATENCY_US,
-            buckets: [sender.bucket(), counterparty.unwrap_or(sender).bucket()],
-            kind,
-            resolution: if kind == RequestKind::Invalid {
-                Resolution::Completed
-            } else {
-                Resolution::Unresolved
-            },
-            is_background: false,
-            is_late,
-            is_held_back: scheduled_at <= self.held_back_at,
-        }
+        let buckets = [sender.bucket(), counterparty.unwrap_or(sender).bucket()];
+        let sample = Sample::new(scheduled_at - self.started_at, kind, buckets);
+        Sample { is_late, is_held_back: scheduled_at <= self.held_back_at, ..sample }
     }
 
     pub(super) fn queue_write(

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 use mojave_checker::RequestTag;
-use mojave_types::{AccountId, ClientMessage, SignedRequest, encode};
+use mojave_types::{AccountId, ClientMessage, Operation, SignedRequest, encode};
 
 use super::{Call, Generator};
 
@@ -16,11 +16,18 @@ impl Generator<'_> {
         &mut self,
         request: SignedRequest,
         tag: RequestTag,
-        call: Call,
+        mut call: Call,
     ) -> Result<()> {
+        let mut watches_seller = false;
+        if let (None, Call::Write { sample, .. }, Operation::Purchase { .. }) =
+            (&self.gateway, &mut call, &request.request.operation)
+        {
+            sample.decided_weight = self.decision_sampler.draw_weight(self.now);
+            watches_seller = sample.decided_weight > 0;
+        }
         match &mut self.gateway {
             Some(gateway) => gateway.submit(&request, tag, call, self.now),
-            None if matches!(call, Call::Write { .. }) => {
+            None if watches_seller => {
                 self.calls.insert(self.driver.core.submit_with_allocation(request, self.core_now)?, call)
             }
             None => self.calls.insert(self.driver.core.submit(request, self.core_now)?, call),
