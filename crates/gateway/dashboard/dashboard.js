@@ -1,14 +1,14 @@
 // Polls /v1/overview, and states at the top whether the figures are current and the network is working.
 
-import { createElement, formatTime, getElement, updateChildren } from "./elements.js";
+import { createElement, fetchApi, formatTime, getElement, TOKEN_KEY, updateChildren } from "./elements.js";
 import { renderHeatMap } from "./heat-map.js";
 import { renderPlans, renderResults, renderShards, renderSummary } from "./panels.js";
+import { startSeatMap } from "./seat-map.js";
 import { listOverloads, listProblems, listRisks } from "./status.js";
 
 const POLL_INTERVAL_MS = 1000;
 const MIN_FETCH_TIMEOUT_MS = 5000;
 const MAX_FETCH_TIMEOUT_MS = 600_000;
-const TOKEN_KEY = "mojave-token";
 
 /** @type {number | undefined} */
 let updatedAtMs;
@@ -29,15 +29,10 @@ function renderStatus(label, messages, isCurrent, className = "bad") {
 }
 
 async function fetchOverview() {
-  const token = sessionStorage.getItem(TOKEN_KEY);
   const startedAt = performance.now();
   const lateTimer = setTimeout(() => renderStatus("The gateway does not answer", [], false), MIN_FETCH_TIMEOUT_MS);
   try {
-    // A relative URL would inherit a user and password from the page's URL, which `fetch` refuses.
-    const response = await fetch(new URL("v1/overview", location.origin + location.pathname), {
-      headers: token ? { "Mojave-Token": token } : { "X-Requested-With": "fetch" },
-      signal: AbortSignal.timeout(fetchTimeoutMs),
-    });
+    const response = await fetchApi("v1/overview", AbortSignal.timeout(fetchTimeoutMs));
     const isJson = response.headers.get("content-type") === "application/json";
     return { status: response.status, body: isJson ? await response.json() : null };
   } finally {
@@ -74,6 +69,7 @@ getElement("login").addEventListener("submit", (event) => {
   pollNow();
 });
 document.addEventListener("visibilitychange", () => pollNow());
+startSeatMap();
 
 for (;;) {
   const pause = new Promise((resolve) => {

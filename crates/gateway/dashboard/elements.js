@@ -1,4 +1,14 @@
-// Builds elements and formats values. Text from the network enters the page only through text nodes.
+// Calls the API, builds elements and formats values. Text from the network enters the page only through text nodes.
+
+export const TOKEN_KEY = "mojave-token";
+
+/** @param {string} path @param {AbortSignal} signal */
+export function fetchApi(path, signal) {
+  const token = sessionStorage.getItem(TOKEN_KEY);
+  const headers = token ? { "Mojave-Token": token } : { "X-Requested-With": "fetch" };
+  // A relative URL would inherit a user and password from the page's URL, which `fetch` refuses.
+  return fetch(new URL(path, location.origin + location.pathname), { headers, signal });
+}
 
 /** @param {string} id */
 export const getElement = (id) => document.getElementById(id);

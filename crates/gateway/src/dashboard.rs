@@ -7,13 +7,14 @@ use axum::routing::get;
 const JAVASCRIPT: &str = "text/javascript; charset=utf-8";
 
 /// The path, content type and text of each file.
-const FILES: [(&str, &str, &str); 8] = [
+const FILES: [(&str, &str, &str); 9] = [
     ("/", "text/html; charset=utf-8", include_str!("../dashboard/index.html")),
     ("/dashboard.css", "text/css; charset=utf-8", include_str!("../dashboard/dashboard.css")),
     ("/dashboard.js", JAVASCRIPT, include_str!("../dashboard/dashboard.js")),
     ("/elements.js", JAVASCRIPT, include_str!("../dashboard/elements.js")),
     ("/heat-map.js", JAVASCRIPT, include_str!("../dashboard/heat-map.js")),
     ("/panels.js", JAVASCRIPT, include_str!("../dashboard/panels.js")),
+    ("/seat-map.js", JAVASCRIPT, include_str!("../dashboard/seat-map.js")),
     ("/status.js", JAVASCRIPT, include_str!("../dashboard/status.js")),
     ("/trend.js", JAVASCRIPT, include_str!("../dashboard/trend.js")),
 ];

@@ -1,5 +1,7 @@
 /** Signs requests for a mojave ledger, resends them safely and verifies their certificates. */
 
+export type { Availability, RangeAvailability, SeatCounts, SeatState } from "./availability.js";
+export { getSeatState, listSeatsInState } from "./availability.js";
 export * from "./errors.js";
 export * from "./ledger.js";
 export { Network } from "./network.js";

@@ -1,5 +1,6 @@
 /** The client of one gateway. */
 
+import { type Availability, type AvailabilityJson, convertAvailability, followAvailability } from "./availability.js";
 import { Batcher, MAX_BATCH_SIZE } from "./batcher.js";
 import { requireKnownKeys } from "./codec.js";
 import { type HeaderValues, parseEndpoint } from "./endpoint.js";
@@ -48,6 +49,12 @@ export interface ChangeOptions {
   waitMs?: number;
   /** Selects the entries of one account or event. */
   about?: AccountId | EventId;
+}
+
+export interface AvailabilityOptions {
+  countsOnly?: boolean;
+  maxAgeMs?: number;
+  page?: number;
 }
 
 export interface SignOptions {
@@ -216,9 +223,9 @@ export class Ledger {
     return document;
   }
 
-  async #getOptional<T>(segments: Segments): Promise<T | null> {
+  async #getOptional<T>(segments: Segments, query?: Query): Promise<T | null> {
     try {
-      return await this.#getJson<T>(buildPath(segments));
+      return await this.#getJson<T>(buildPath(segments), query);
     } catch (error) {
       if (error instanceof LedgerError && error.code === "not_found") return null;
       throw error;
@@ -256,6 +263,22 @@ export class Ledger {
 
   getReserves(account: AccountId): Promise<Reserves> {
     return this.#getJson(buildPath(["accounts", account, "reserves"]));
+  }
+
+  /** Returns the gateway's cached seats, which reflect what was certified `maxAgeMs` (1,000) before the call. */
+  async getAvailability(event: EventId, options: AvailabilityOptions = {}): Promise<Availability | null> {
+    requireKnownKeys(options, ["countsOnly", "maxAgeMs", "page"], "option");
+    const segments = ["events", event.issuer, event.number, "availability", ...(options.countsOnly ? ["counts"] : [])];
+    const query = { max_age_ms: options.maxAgeMs, page: options.page };
+    const json = await this.#getOptional<AvailabilityJson>(segments, query);
+    return json && convertAvailability(json);
+  }
+
+  /** Yields the newest seats after each change, and about once a second without one. It ends only with an error. */
+  followAvailability(event: EventId, options: { page?: number } = {}): AsyncGenerator<Availability> {
+    requireKnownKeys(options, ["page"], "option");
+    const path = buildPath(["events", event.issuer, event.number, "availability", "stream"]);
+    return followAvailability(this.#transport, `${path}?page=${Number(options.page ?? 0)}`, this.#timeoutMs);
   }
 
   listSeats(event: EventId, options: PageOptions = {}): AsyncGenerator<SeatStatus> {

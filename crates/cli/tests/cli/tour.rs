@@ -59,6 +59,8 @@ fn check_sale(shell: &Shell, later_ms: u128) {
     let states: Vec<_> = sale["seats"].as_array().unwrap().iter().map(|span| &span["state"]).collect();
     assert_eq!(states, ["available", "sold", "held", "available", "withdrawn"]);
     assert_eq!(sale["escrow"], "300");
+    let counts = &shell.run("ticket show-availability promoter/1")["counts"];
+    assert_eq!((&counts["held"], &counts["sold"]), (&json!(1), &json!(3)));
     shell.expect_error("ticket release promoter/1 --from alice --seats 7,7", "distinct");
     shell.run("ticket release promoter/1 --from alice --seats 7");
 }

@@ -154,9 +154,13 @@ impl<'a> AvailabilityReaders<'a> {
             {
                 let (event, is_map) = (traffic.draw_event(arrival), traffic.rng.random_bool(MAP_FRACTION));
                 self.result.counters.availability_reads += 1;
-                self.result.counters.late_availability_reads += u64::from(now - scheduled_at > LATE_THRESHOLD);
+                self.result.counters.late_availability_reads +=
+                    u64::from(now - scheduled_at > LATE_THRESHOLD);
                 self.unfinished_count += 1;
-                self.send_read(Read { resource: Resource { event, is_map }, scheduled_at, sent_at: now }, now);
+                self.send_read(
+                    Read { resource: Resource { event, is_map }, scheduled_at, sent_at: now },
+                    now,
+                );
                 next_arrival = arrivals.draw_arrival(&mut traffic.rng);
                 arrival_count += 1;
             }
@@ -186,7 +190,8 @@ impl<'a> AvailabilityReaders<'a> {
         };
         let Resource { event: EventId { issuer, number }, is_map } = read.resource;
         let (path, tag) = self.resources.entry(read.resource).or_insert_with(|| {
-            let path = format!("/v1/events/{issuer}/{number}/availability{}", if is_map { "" } else { "/counts" });
+            let path =
+                format!("/v1/events/{issuer}/{number}/availability{}", if is_map { "" } else { "/counts" });
             (path.try_into().expect("the path is visible ASCII"), None)
         });
         let mut head = self.pool.build_head(gateway_index, Method::GET, path.clone());
@@ -206,7 +211,12 @@ impl<'a> AvailabilityReaders<'a> {
         self.retries.insert((now + delay, self.retry_count), read);
     }
 
-    fn handle_response(&mut self, read: Read, response: Option<Response<Vec<u8>>>, now: Micros) -> Result<()> {
+    fn handle_response(
+        &mut self,
+        read: Read,
+        response: Option<Response<Vec<u8>>>,
+        now: Micros,
+    ) -> Result<()> {
         let Some(response) = response else {
             self.retry_read(read, 0, now);
             return Ok(());
@@ -217,7 +227,8 @@ impl<'a> AvailabilityReaders<'a> {
             self.retry_read(read, RETRY_DELAY, now);
             return Ok(());
         }
-        let age_ms = response.headers().get("mojave-age-ms").and_then(|value| value.to_str().ok()?.parse().ok());
+        let age_ms =
+            response.headers().get("mojave-age-ms").and_then(|value| value.to_str().ok()?.parse().ok());
         let age_ms: u64 = age_ms.context("a response to an availability read has no valid Mojave-Age-Ms")?;
         self.result.max_availability_age_ms = self.result.max_availability_age_ms.max(Some(age_ms));
         if response.status() == StatusCode::OK {
@@ -227,9 +238,17 @@ impl<'a> AvailabilityReaders<'a> {
                 self.next_check_at = now + CHECK_INTERVAL;
                 let (shard, height, map) = decode_map(&response).context("cannot decode a seat map")?;
                 // So the check also fails if the age is understated.
-                let current_at = read.sent_at.saturating_sub(age_ms.saturating_mul(1000) + self.shared.clock_error);
+                let current_at =
+                    read.sent_at.saturating_sub(age_ms.saturating_mul(1000) + self.shared.clock_error);
                 let query = Query::Availability { event: read.resource.event, page: 0 };
-                self.output.history.record_read(current_at, now, shard, height, query, Answer::Availability(Some(map)));
+                self.output.history.record_read(
+                    current_at,
+                    now,
+                    shard,
+                    height,
+                    query,
+                    Answer::Availability(Some(map)),
+                );
                 self.result.counters.checked_availability_reads += 1;
             }
         }

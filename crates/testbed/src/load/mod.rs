@@ -151,7 +151,9 @@ impl Load {
         };
         let has_gateways = !options.gateways.addresses.is_empty();
         ensure!(
-            has_gateways || options.traffic_share == 0.0 || model.workload.get_peak_rate(CallerKind::Readers) == 0.0,
+            has_gateways
+                || options.traffic_share == 0.0
+                || model.workload.get_peak_rate(CallerKind::Readers) == 0.0,
             "availability_read_rate needs gateways; set gateways.count, or pass --gateways"
         );
         let fan_rate_per_thread = if has_gateways { GATEWAY_RATE_PER_THREAD } else { RATE_PER_THREAD };
@@ -199,7 +201,8 @@ impl Load {
                 } else {
                     let create_client = || GatewayClient::new(shared.network.clone(), &gateways);
                     let gateway = has_gateways.then(create_client).transpose()?;
-                    Generator::new(&shared, driver, gateway, &mut output, seed, started_at).run(callers, share)
+                    Generator::new(&shared, driver, gateway, &mut output, seed, started_at)
+                        .run(callers, share)
                 };
                 output.close()?;
                 Ok(LoadResult { cpu_us: host::read_thread_cpu_time().as_micros() as u64, ..result? })

@@ -73,7 +73,11 @@ impl Sample {
             final_us: INFINITE_LATENCY_US,
             buckets,
             kind,
-            resolution: if kind == RequestKind::Invalid { Resolution::Completed } else { Resolution::Unresolved },
+            resolution: if kind == RequestKind::Invalid {
+                Resolution::Completed
+            } else {
+                Resolution::Unresolved
+            },
             is_background: false,
             is_late: false,
             is_held_back: false,
@@ -82,7 +86,10 @@ impl Sample {
 
     /// Returns whether it counts in `latency_ms.all`.
     pub fn is_write(&self) -> bool {
-        !matches!(self.kind, RequestKind::Read | RequestKind::Invalid | RequestKind::Old | RequestKind::Availability)
+        !matches!(
+            self.kind,
+            RequestKind::Read | RequestKind::Invalid | RequestKind::Old | RequestKind::Availability
+        )
     }
 
     /// Returns the time of the final outcome, from the start of the load.

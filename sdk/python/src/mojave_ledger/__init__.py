@@ -3,6 +3,7 @@
 from ._submission import SubmitResult, WaitFor
 from ._wire import RejectCode
 from .async_ledger import AsyncLedger
+from .availability import Availability, RangeAvailability, SeatCounts, SeatState
 from .errors import LedgerError, RejectedError, TicketRedeemedError, UnresolvedError
 from .ledger import Ledger
 from .network import Network
@@ -85,6 +86,7 @@ __all__ = [
     "Amount",
     "AnySeats",
     "AsyncLedger",
+    "Availability",
     "Buyer",
     "CancelEvent",
     "CancelListing",
@@ -115,6 +117,7 @@ __all__ = [
     "PayoutSlot",
     "PublicKey",
     "Purchase",
+    "RangeAvailability",
     "RecallTicket",
     "RedeemTicket",
     "RefundPolicy",
@@ -136,8 +139,10 @@ __all__ = [
     "ScanPermit",
     "ScanTicket",
     "ScanToken",
+    "SeatCounts",
     "SeatRange",
     "SeatSpan",
+    "SeatState",
     "SeatStatus",
     "SecretKey",
     "SetRows",

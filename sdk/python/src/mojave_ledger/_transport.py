@@ -15,6 +15,7 @@ from .operations import Digest
 
 # One JSON document per line.
 _STREAM_TYPE = "application/x-ndjson"
+_EVENT_STREAM_TYPE = "text/event-stream"
 _POST_HEADERS = {"accept": f"{_STREAM_TYPE}, application/json"}
 
 # Each kind of call has its own connections, so calls that wait for a stopped shard or a change block no other kind.
@@ -36,6 +37,12 @@ def convert_error(error: Any) -> LedgerError:
 
 def _has_subject(document: dict[str, Any]) -> bool:
     return isinstance(document.get("subject"), dict) and "network_id" in document["subject"]
+
+
+def _require_subject(document: dict[str, Any]) -> dict[str, Any]:
+    if not _has_subject(document):
+        raise LedgerError("invalid_response", "the response has no subject; a gateway of 0.1.0 must be upgraded")
+    return document
 
 
 class Transport:
@@ -88,14 +95,19 @@ class Transport:
         """Sends a POST if there is a `body`, and otherwise a GET. A document without `subject` needs another check."""
         headers = {} if body is None else _POST_HEADERS
         async with self._connections.open_response(target, timeout_s, quota, body, headers) as response:
-            if response.content_type != _STREAM_TYPE:
+            if response.content_type not in (_STREAM_TYPE, _EVENT_STREAM_TYPE):
                 on_document(self._parse_document(await response.read(), response, target))
                 return
             partial_line = b""
             async for chunk in response.content.iter_any():
                 *lines, partial_line = (partial_line + chunk).split(b"\n")
+                if response.content_type == _EVENT_STREAM_TYPE:
+                    lines = [line.removeprefix(b"data:") for line in lines if line.startswith(b"data:")]
                 for line in lines:
                     on_document(self._parse_document(line, response, target))
+
+    async def follow_events(self, target: str, timeout_s: float, on_event: Callable[[dict[str, Any]], None]) -> None:
+        await self.send_call(target, timeout_s, self._long_poll_quota, lambda event: on_event(_require_subject(event)))
 
     async def _get_document(self, target: str, timeout_s: float, quota: ConnectionQuota) -> dict[str, Any]:
         document: dict[str, Any] = {}
@@ -144,6 +156,4 @@ class Transport:
             except LedgerError as error:
                 if error.code not in TRANSIENT_CODES or not await timer.wait_for_retry(error.retry_after_ms):
                     raise
-        if not _has_subject(document):
-            raise LedgerError("invalid_response", "the response has no subject; a gateway of 0.1.0 must be upgraded")
-        return document
+        return _require_subject(document)

@@ -7,6 +7,7 @@ from collections.abc import Mapping, Sequence
 from typing import Any, NamedTuple, Self, TypeVar
 from urllib.parse import quote
 
+from ._availability_stream import AvailabilityStream
 from ._background import ProcessKey, get_process_key
 from ._base import BaseLedger
 from ._batcher import MAX_BATCH_SIZE, Batcher
@@ -18,6 +19,7 @@ from ._retry import compute_call_timeout_s
 from ._scan_tokens import decode_token
 from ._submission import Submission, SubmitResult, WaitFor, require_wait_for
 from ._transport import Transport
+from .availability import Availability, convert_availability
 from .errors import LedgerError, RejectedError, TicketRedeemedError
 from .network import Network, compute_network_id
 from .operations import AccountId, Amount, Digest, EventId, RequestId, ScanTicket, TicketId
@@ -250,6 +252,28 @@ class AsyncLedger(BaseLedger):
 
     async def get_reserves(self, account: AccountId) -> Reserves:
         return await self._get_view(Reserves, "accounts", account, "reserves")
+
+    async def get_availability(
+        self, event: EventId, *, counts_only: bool = False, max_age_ms: int = 1000, page: int = 0
+    ) -> Availability | None:
+        """Returns the gateway's cached seats, which reflect what was certified `max_age_ms` before the call."""
+        path = _build_path("events", event.issuer, event.number, "availability") + ("/counts" if counts_only else "")
+        try:
+            return convert_availability(await self._get_json(path, {"max_age_ms": max_age_ms, "page": page}))
+        except LedgerError as error:
+            if error.code == "not_found":
+                return None
+            raise
+
+    def follow_availability(self, event: EventId, *, page: int = 0) -> Items[Availability]:
+        """Yields the newest seats after each change, and about once a second without one. It never ends."""
+        path = _build_path("events", event.issuer, event.number, "availability", "stream")
+        stream = AvailabilityStream(self._get_transport, f"{path}?page={page:d}", self._timeout_s)
+
+        async def fetch_page(_: str | None) -> tuple[list[Availability], str]:
+            return [await stream.read_newest()], ""
+
+        return Items(fetch_page)
 
     def list_seats(self, event: EventId, *, page_size: int = 1000) -> Items[SeatStatus]:
         return self._list_items(SeatStatus, page_size, "events", event.issuer, event.number, "seats")

@@ -11,6 +11,7 @@ from ._items import BlockingItems
 from ._retry import compute_call_timeout_s
 from ._submission import Submission, SubmitResult, WaitFor
 from .async_ledger import AsyncLedger
+from .availability import Availability
 from .errors import LedgerError
 from .network import Network
 from .operations import AccountId, Amount, Digest, EventId, RequestId, TicketId
@@ -103,6 +104,16 @@ class Ledger(BaseLedger):
 
     def get_reserves(self, account: AccountId) -> Reserves:
         return run_coroutine(self._client.get_reserves(account))
+
+    def get_availability(
+        self, event: EventId, *, counts_only: bool = False, max_age_ms: int = 1000, page: int = 0
+    ) -> Availability | None:
+        return run_coroutine(
+            self._client.get_availability(event, counts_only=counts_only, max_age_ms=max_age_ms, page=page)
+        )
+
+    def follow_availability(self, event: EventId, *, page: int = 0) -> Iterator[Availability]:
+        return BlockingItems(self._client.follow_availability(event, page=page))
 
     def list_seats(self, event: EventId, *, page_size: int = 1000) -> Iterator[SeatStatus]:
         return BlockingItems(self._client.list_seats(event, page_size=page_size))

@@ -1,5 +1,6 @@
 //! `mojave ticket`.
 
+mod availability;
 mod final_prices;
 mod gate;
 mod ledger_holdings;
@@ -76,6 +77,8 @@ enum Command {
     ShowEvent { event: String },
     /// Show an event's rules, its escrow and the state of each seat
     ShowSale { event: String },
+    /// Count an event's available, held, sold and withdrawn seats by range
+    ShowAvailability { event: String },
 }
 
 #[derive(clap::Args)]
@@ -284,6 +287,7 @@ pub fn run(Arguments { command, network }: Arguments) -> Result<()> {
         Command::Token(arguments) => gate::print_token(&network.connect()?, arguments),
         Command::Scan(signed) => gate::scan_ticket(&network.connect()?, signed),
         Command::ShowSale { event } => show::show_sale(&network.connect()?, &event),
+        Command::ShowAvailability { event } => availability::show_availability(&network.connect()?, &event),
         Command::Show { account } => show::show_tickets(&network.connect()?, &account),
         Command::ShowEvent { event } => show::show_event(&network.connect()?, &event),
     }

@@ -3,9 +3,13 @@
 use std::fmt::Write;
 
 use anyhow::{Context, Result, bail};
-use mojave_types::{Amount, Answer, MAX_PAGE_SIZE, Query, SeatStatus, Ticket, TicketState, TicketTerms};
+use mojave_types::{
+    Amount, Answer, EventId, MAX_PAGE_SIZE, Query, RangeAvailability, SeatState, Ticket, TicketState,
+    TicketTerms,
+};
 use serde_json::{Value, json};
 
+use super::availability::{read_availability, supports_availability};
 use super::sale::read_sale;
 use crate::session::Session;
 
@@ -86,26 +90,34 @@ pub fn show_event(session: &Session, name: &str) -> Result<()> {
     session.options.print(text, json)
 }
 
-pub fn show_sale(session: &Session, name: &str) -> Result<()> {
-    let event = session.names.resolve_event(name)?;
-    let sale = read_sale(session, event)?;
-    let mut seats: Vec<SeatStatus> = Vec::new();
+fn read_seat_states(session: &Session, event: EventId) -> Result<Vec<(u32, SeatState)>> {
+    if supports_availability(session)? {
+        let (_, _, availability) = read_availability(session, event)?;
+        return Ok(availability.ranges.iter().flat_map(RangeAvailability::list_seats).collect());
+    }
+    let mut seats: Vec<(u32, SeatState)> = Vec::new();
     loop {
-        let first_seat = seats.last().map_or(0, |last| last.seat.saturating_add(1));
+        let first_seat = seats.last().map_or(0, |(seat, _)| seat.saturating_add(1));
         let select = |answer| if let Answer::SeatMap(page) = answer { Some(page) } else { None };
         let page = session
             .client
             .read_with(Query::SeatMap { event, first_seat, limit: MAX_PAGE_SIZE }, select)
             .wait()?;
-        seats.extend(&page);
+        seats.extend(page.iter().map(|status| (status.seat, status.state)));
         if page.len() < MAX_PAGE_SIZE.into() {
-            break;
+            return Ok(seats);
         }
     }
+}
+
+pub fn show_sale(session: &Session, name: &str) -> Result<()> {
+    let event = session.names.resolve_event(name)?;
+    let sale = read_sale(session, event)?;
+    let seats = read_seat_states(session, event)?;
     let mut text = format!("rules     {}\nescrow    {}\n", json!(sale.rules), sale.escrow);
     let mut spans = Vec::new();
-    for span in seats.chunk_by(|a, b| a.state == b.state && a.seat.checked_add(1) == Some(b.seat)) {
-        let (first_seat, last_seat, state) = (span[0].seat, span[span.len() - 1].seat, json!(span[0].state));
+    for span in seats.chunk_by(|a, b| a.1 == b.1 && a.0.checked_add(1) == Some(b.0)) {
+        let (first_seat, last_seat, state) = (span[0].0, span[span.len() - 1].0, json!(span[0].1));
         writeln!(text, "seats     {first_seat} to {last_seat}: {}", state.as_str().unwrap_or_default())?;
         spans.push(json!({ "first_seat": first_seat, "seat_count": span.len(), "state": state }));
     }

@@ -139,8 +139,8 @@ impl SampleSummary {
         }
         window[Series::Saved as usize].add(sample.saved_us, 1);
         if sample.decided_weight > 0 {
- window[Series::Decided as usize].add(sample.decided_us, sample.decided_weight);
-}
+            window[Series::Decided as usize].add(sample.decided_us, sample.decided_weight);
+        }
         row.write_latencies.add(sample.final_us, 1);
         let shard = disruptions.get_owner(sample.buckets[0], sample.scheduled_ms);
         let waited_ms = (u64::from(sample.saved_us).min(CLIENT_TIMEOUT) / 1000) as u32;
