@@ -27,6 +27,7 @@ const MAX_TIMER_MS = 2 ** 31 - 1;
 
 /** One JSON document per line. */
 const STREAM_TYPE = "application/x-ndjson";
+const EVENT_STREAM_TYPE = "text/event-stream";
 const POST_HEADERS = { "content-type": "application/json", accept: `${STREAM_TYPE}, application/json` };
 
 export type Query = Record<string, string | number | null | undefined>;
@@ -99,8 +100,8 @@ class Deadline {
   }
 }
 
-function isStream({ headers }: Response): boolean {
-  return headers.get("content-type")?.split(";")[0]?.trim().toLowerCase() === STREAM_TYPE;
+function getContentType({ headers }: Response): string | undefined {
+  return headers.get("content-type")?.split(";")[0]?.trim().toLowerCase();
 }
 
 async function repeatCall<T>(timer: RetryTimer, retriedCodes: Set<string>, call: () => Promise<T>): Promise<T> {
@@ -137,7 +138,8 @@ export class Transport {
     try {
       // Following a redirect would send the headers to another server.
       const response = await deadline.waitFor(fetch(url + target, { ...options, signal, redirect: "manual" }));
-      if (!response.body || !isStream(response)) {
+      const type = getContentType(response);
+      if (!response.body || (type !== STREAM_TYPE && type !== EVENT_STREAM_TYPE)) {
         const text = await deadline.waitFor(response.text());
         isComplete = true;
         return yield [response, text];
@@ -149,7 +151,10 @@ export class Transport {
         isComplete = done;
         const lines = (partialLine + decoder.decode(chunk, { stream: true })).split("\n");
         partialLine = lines.pop() ?? "";
-        for (const line of lines) yield [response, line];
+        for (const line of lines) {
+          if (type === STREAM_TYPE) yield [response, line];
+          else if (line.startsWith("data:")) yield [response, line.slice("data:".length)];
+        }
       }
     } catch (error) {
       throw new LedgerError("unreachable", `${url} did not answer: ${(error as Error).cause ?? error}`);
