@@ -87,7 +87,7 @@ async function readStream(name, signal) {
   const response = await fetchApi(`v1/events/${name}/availability/stream`, signal);
   if (!response.ok) throw new Error((await response.json()).error.message);
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-  for (let text = ""; ; ) {
+  for (let text = ""; ;) {
     const timer = setTimeout(() => reader.cancel(), SILENCE_TIMEOUT_MS);
     const { value, done } = await reader.read().finally(() => clearTimeout(timer));
     if (done) throw new Error("the gateway sends no updates");
@@ -106,7 +106,9 @@ async function followEvent() {
   updateChildren("seat-detail", []);
   renderStatus(name ? "Connecting…" : "", true);
   while (name && !document.hidden && !signal.aborted) {
-    await readStream(name, signal).catch((error) => signal.aborted || renderStatus(`Not live: ${error.message}`, false));
+    await readStream(name, signal).catch(
+      (error) => signal.aborted || renderStatus(`Not live: ${error.message}`, false),
+    );
     await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
   }
 }

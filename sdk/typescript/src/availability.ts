@@ -102,7 +102,11 @@ function applyEvent(previous: Availability | undefined, event: EventJson): Avail
 }
 
 /** Yields the states of one connection, which it reads in the background so that a slow consumer gets the newest. */
-async function* followConnection(transport: Transport, target: string, timeoutMs: number): AsyncGenerator<Availability> {
+async function* followConnection(
+  transport: Transport,
+  target: string,
+  timeoutMs: number,
+): AsyncGenerator<Availability> {
   const shared: { unread?: Availability | undefined; error?: unknown; isClosed?: boolean } = {};
   let notify = () => {};
   const receiveEvents = async () => {
@@ -142,7 +146,7 @@ export async function* followAvailability(
   target: string,
   timeoutMs: number,
 ): AsyncGenerator<Availability> {
-  for (let timer = new RetryTimer(timeoutMs); ; ) {
+  for (let timer = new RetryTimer(timeoutMs); ;) {
     try {
       const connectionTimeoutMs = Math.min(CONNECTION_TIMEOUT_MS, timer.getRemainingMs());
       for await (const availability of followConnection(transport, target, connectionTimeoutMs)) {
