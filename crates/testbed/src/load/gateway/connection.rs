@@ -32,7 +32,8 @@ impl Connection {
             .initial_window_size(RECEIVE_WINDOW_BYTES)
             .initial_connection_window_size(RECEIVE_WINDOW_BYTES);
         let (sender, connection) = builder.handshake(stream).await?;
-        tokio::spawn(connection);
+        // The runtime runs only a few times per turn, so a task that yielded for its budget would cap the rate.
+        tokio::spawn(tokio::task::unconstrained(connection));
         Ok(sender)
     }
 
