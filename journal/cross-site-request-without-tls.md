@@ -20,3 +20,5 @@ The dashboard's static files hold no data and stay open. The dashboard, and a pr
 Requiring TLS or the token of every caller would stop no further page. It would break scrapers, and the SDKs of 0.1.0 while [tokens are added](../docs/gateway.md#adding-tokens).
 
 **Test.** `cross_site_request_over_plain_http_is_refused`.
+
+**Still open to a page:** `/health`, `/ready` and the dashboard's files, since load balancers and a browser's first load send no token. None has ledger data or starts a read.

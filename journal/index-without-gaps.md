@@ -46,3 +46,9 @@ SQLite's backup API goes through the log, so `indexer backup` and `indexer resto
 
 A restart used to rebuild the open requests from the oldest open entry. With amounts, that is wrong for an old database: a fee may precede that entry while its sale follows it, and the request would never close.
 The indexer now stores a snapshot after 64 entries per open request, and applies the entries since.
+
+The first version refused every `until_ms` in the future, and so broke the released guide, which passes one an hour ahead to mean "everything". Serving all such calls would bring the lost entries back for a caller whose clock is fast.
+So only an end that is over 10 minutes ahead, without a start, counts as omitted. An export of adjacent periods passes a start from its second call on, and so fails at once.
+
+An index from a cut was designed and not built. The receipts in transit there can be found by draining the channels and scanning the blocks in between. But the prices and listings of running events lie before the cut, so the feed would stop at
+its first sale, unless the index also loaded those from a state at exactly that cut.

@@ -36,7 +36,7 @@ Those are three alternating runs each on a shared machine, and only the old buil
 ## Choices
 
 - A payout's refusal does not show the file's sum, since a copied total checks nothing. That of `replay` does: a trace has no other source, and moves no money.
-- A delimiter between two letters, as in `Smith,John`, counts as inside a value only if the row is too long. Otherwise every file with two text columns before its amount, and a number after it, would need a total.
-  So `a,Smith,John,40.00,30.00` under `to,name,gross,amount,note` is read as 40.00. `--total` is checked whenever it is given, and finds that too.
+- A comma or semicolon between two texts, as in `Smith,John`, may be inside a value. At first it counted only in a row that was too long, so that a file with two text columns before its amount and a number after it
+  needed no total. That paid 40.00 for `a,Smith,John,40.00,30.00` under `to,name,gross,amount,note`, and a wrong payment costs more than an option. The figures above are from before that change.
 - A currency sign is a Unicode currency symbol, an ISO 4217 code or a listed abbreviation. Accepting any shared affix would read `5k`, `5 M€` and `50p` as 5, 5 and 50.
 - A payout with a sign needs `--decimals`. The default of 0 would pay `$25.00` as 25 minor units.

@@ -268,3 +268,7 @@ def test_tables_of_an_application_are_not_used(localnet: Localnet, postgres: Pos
     with start_server("indexer", *list_server_options(localnet, url)) as indexer:
         wait_until(lambda: get_statement_result(indexer, wallet.account) == 2)
     assert run_query(postgres.url, "SELECT count(*) FROM pg_tables WHERE schemaname = 'public'") == "1"
+    # An index in a later schema of the search path is another one's.
+    run_query(postgres.url, "CREATE SCHEMA staging")
+    with start_server("indexer", *list_server_options(localnet, url.replace("%3D", "%3Dstaging,"))):
+        assert run_query(postgres.url, "SELECT count(*) FROM staging.progress") == "1"

@@ -7,6 +7,7 @@ mod amount_text;
 mod commands;
 mod credential;
 mod csv_input;
+mod environment;
 mod escaping;
 mod logging;
 mod output_file;
@@ -29,6 +30,7 @@ struct Arguments {
 
 fn main() -> ExitCode {
     allocator::configure_allocator();
+    environment::remove_empty_variables();
     mojave_node::restore_process_name();
     mojave_node::bind_lifetime_to_launcher();
     match Arguments::parse().command.run() {

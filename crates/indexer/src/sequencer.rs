@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use foldhash::{HashSet, HashSetExt};
-use mojave_types::{CertifiedBlock, ShardEvent, ShardId, Step};
+use mojave_types::{CertifiedBlock, EPOCHS_PER_GENERATION, Epoch, ShardEvent, ShardId, Step};
 
 use crate::open_requests::OpenRequests;
 use crate::progress::{LogCut, ShardProgress};
@@ -114,7 +114,32 @@ fn are_sources_cut(block: &CertifiedBlock, cut: &LogCut) -> bool {
             .map(|(_, route)| (route.source, block.certificate.header.epoch))
             .or_else(|| cut.switched_moves.get(id).copied());
         switch.is_none_or(|(source, epoch)| {
-            cut.shards.get(source.index()).is_some_and(|shard| shard.epoch >= epoch)
+            let source = cut.shards.get(source.index());
+            source.is_some_and(|source| has_switched(source.epoch, epoch, block.certificate.header.epoch))
         })
     })
+}
+
+/// Returns whether a source in `source_epoch` has switched, for an activation in `activation_epoch`. A restore either ends
+/// all moves, or keeps them and each shard's number of epochs. So a later generation is enough only after the activation's.
+fn has_switched(source_epoch: Epoch, switch_epoch: Epoch, activation_epoch: Epoch) -> bool {
+    source_epoch.get_generation() > activation_epoch.get_generation()
+        || (source_epoch >= switch_epoch
+            && source_epoch.0 % EPOCHS_PER_GENERATION >= switch_epoch.0 % EPOCHS_PER_GENERATION)
+}
+
+#[test]
+fn restore_does_not_count_as_the_switch_of_a_move_that_it_keeps() {
+    let build_epoch = |(generation, index): (u64, u64)| Epoch(generation * EPOCHS_PER_GENERATION + index);
+    for (source, switch, activation, expected) in [
+        ((0, 4), (0, 5), (0, 5), false),
+        ((0, 5), (0, 5), (0, 5), true),
+        ((1, 0), (0, 5), (0, 5), true),
+        ((0, 9), (1, 1), (1, 1), false),
+        ((1, 4), (0, 5), (1, 5), false),
+        ((1, 5), (0, 5), (1, 5), true),
+    ] {
+        let epochs = [source, switch, activation].map(build_epoch);
+        assert_eq!(has_switched(epochs[0], epochs[1], epochs[2]), expected, "{epochs:?}");
+    }
 }

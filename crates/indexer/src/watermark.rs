@@ -62,7 +62,12 @@ impl Display for OpenPeriod {
                 "the index is complete only before {}; check the indexer, and that a quorum of shard {shard} answers",
                 compute_watermark_ms(&self.shards)
             ),
-            (_, remaining_time) => write!(formatter, "that time is {remaining_time:.1?} in the future"),
+            (_, remaining_time) => {
+                write!(
+                    formatter,
+                    "that time is {remaining_time:.1?} in the future; omit it for the entries so far"
+                )
+            }
         }
     }
 }

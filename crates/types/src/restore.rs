@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::{BlockHeader, Epoch, Height, Network, ShardId, hash_value};
 
 /// Generation g starts at epoch g times this. An epoch takes at least one block and a move, so none has as many.
-const EPOCHS_PER_GENERATION: u64 = 1_000_000_000;
+pub const EPOCHS_PER_GENERATION: u64 = 1_000_000_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]

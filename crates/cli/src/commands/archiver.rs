@@ -59,7 +59,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let location = choose_location(arguments.archive, directory)?;
     crate::logging::configure_logging().with_ansi(false).init();
     let status = arguments.monitor.start_monitor("archiver")?;
-    let interrupt = Interrupt::install_without_hangup()?;
+    let interrupt = Interrupt::install()?;
     if arguments.supervised {
         interrupt.set_at_end_of_input();
     }

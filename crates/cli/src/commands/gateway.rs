@@ -16,10 +16,10 @@ use mojave_node::Interrupt;
 use mojave_types::Network;
 
 use crate::credential::CredentialArguments;
+use crate::environment::TOKEN_VARIABLE;
 use crate::session::{load_network, locate_network};
 use crate::standard_output::print_progress;
 
-const TOKEN_VARIABLE: &str = "MOJAVE_GATEWAY_TOKEN";
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// The most unresolved requests and reads. Further ones get `overloaded`.
 const MAX_CALLS_IN_FLIGHT: usize = 200_000;

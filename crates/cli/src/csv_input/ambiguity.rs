@@ -60,6 +60,14 @@ fn may_split_digits(left: &str, right: &str) -> bool {
         || extract_number(&format!("{last_word},{first_word}")).is_some()
 }
 
+/// Returns whether `left` and `right` may be one text, such as `Smith,John` or `12,High St`. Nobody types a tab into one.
+fn may_split_text(left: &str, right: &str, delimiter: char) -> bool {
+    let is_text = |cell: &str| !cell.is_empty() && extract_number(cell).is_none();
+    let is_house_number =
+        delimiter == ',' && left.parse::<u32>().is_ok() && right.starts_with(char::is_alphabetic);
+    delimiter != '\t' && (is_house_number || is_text(left)) && is_text(right)
+}
+
 /// Returns the cells of `record` in `range`.
 fn list_cells<'a>(record: &'a Record, range: std::ops::Range<usize>, delimiter: char) -> Vec<Cell<'a>> {
     let unquoted = record.list_unquoted_cells();
@@ -74,9 +82,10 @@ fn list_cells<'a>(record: &'a Record, range: std::ops::Range<usize>, delimiter: 
             let is_between_digits =
                 delimiter == ',' && left.ends_with(is_digit) && right.starts_with(is_digit);
             // With other delimiters, a space before a number is only its alignment.
-            let may_continue_text = !is_padded
-                && text.starts_with(' ')
-                && (delimiter == ',' || right.starts_with(char::is_alphabetic));
+            let may_continue_text = may_split_text(left.trim(), right.trim_end(), delimiter)
+                || (!is_padded
+                    && text.starts_with(' ')
+                    && (delimiter == ',' || right.starts_with(char::is_alphabetic)));
             let may_continue =
                 is_unquoted && (may_continue_text || (is_between_digits && may_split_digits(left, right)));
             cell.may_continue_number = is_unquoted && is_between_digits;

@@ -214,7 +214,11 @@ fn row_with_two_readings_is_refused_whatever_the_other_rows_are() {
 }
 
 /// Each case is a header, a row, its amount under RFC 4180 and its second reading.
-const AMBIGUOUS_ROWS: [(&str, &str, &str, &str); 28] = [
+const AMBIGUOUS_ROWS: [(&str, &str, &str, &str); 32] = [
+    ("to,name,gross,amount,note", "a,Smith,John,40,30.00", "40", "30.00"),
+    ("to;name;gross;amount;note", "a;Acme Inc.;Zürich;40;30", "40", "30"),
+    ("to,address,gross,amount,note", "a,12,High St,40,30.00", "40", "30.00"),
+    ("to,gross,amount,fee,note", "a,30.00,2,rent,March", "2", "30.00"),
     ("to,quantity,amount", "a,2,500", "500", "2,500"),
     ("to,quantity,amount", "a,2,050", "50", "2,050"),
     ("to,reference,amount", "a,1250,50", "50", "1250,50"),
@@ -283,7 +287,8 @@ fn rows_with_one_reading_need_no_total() {
         ",to,amount\n0,a,2",
         "to;gross;amount;note\na;3;2;rent;",
         "to; name; amount; invoice\na; Smith; 2; 1001",
-        "to;first;last;amount;invoice\na;John;Smith;2;1001",
+        "to\tfirst\tlast\tamount\tinvoice\na\tJohn\tSmith\t2\t1001",
+        "to,first,last,amount,note\na,John,Smith,2,rent",
         "to;amount;invoice\na;2\nb;3;1001",
         "to,gross,amount,note\na,2.00,2.00",
         "to,note,amount\na,\"12\",2\nb,12,\"500\"\nc,Order 12,500\nd,1001,125",
@@ -307,8 +312,22 @@ fn generated_row_is_refused_or_has_the_intended_amount() {
         ("1,250,000.25", 125_000_025),
         ("80.50", 8050),
     ];
-    let values =
-        ["", "", "rent", "3", "101", "4711", "1,250.00", "7,5", "Smith, John", "March 3, 2027", "INV-7"];
+    let values = [
+        "",
+        "",
+        "rent",
+        "3",
+        "101",
+        "4711",
+        "1,250.00",
+        "7,5",
+        "Smith, John",
+        "March 3, 2027",
+        "INV-7",
+        "Smith,John",
+        "12,High St",
+        "Acme Inc.,Rome,IT",
+    ];
     let (mut rng, mut accepted_count) = (StdRng::seed_from_u64(1), 0);
     for _ in 0..20_000 {
         let (amount, expected) = *amounts.choose(&mut rng).unwrap();

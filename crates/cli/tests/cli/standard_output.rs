@@ -75,6 +75,26 @@ fn localnet_and_gateway_serve_without_a_standard_output() {
     }
 }
 
+#[test]
+fn services_survive_a_hangup_under_nohup_and_take_empty_variables_as_unset() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let start_service = |command: &str| {
+        let mut nohup = std::process::Command::new("nohup");
+        nohup.arg(env!("CARGO_BIN_EXE_mojave")).args(split_words(command)).current_dir(directory.path());
+        let names = ["NETWORK", "DATABASE", "ARCHIVE", "DELETION_DELAY_S", "NO_DATAGRAMS"];
+        nohup.envs(names.map(|name| (format!("MOJAVE_{name}"), "")));
+        let mut service = Background::spawn(&mut nohup);
+        service.read_until("http://");
+        send_signal(service.child.id(), Signal::HUP);
+        service
+    };
+    let mut services =
+        ["localnet --shards 1 --listen 127.0.0.1:0", "gateway --listen 127.0.0.1:0"].map(start_service);
+    std::thread::sleep(std::time::Duration::from_secs(2));
+    Shell(directory.path()).run("account open alice");
+    assert!(services.iter_mut().all(|service| service.child.try_wait().unwrap().is_none()));
+}
+
 fn assert_json_option(directory: &Path, command: &[&str]) {
     let output = create_command(directory, &[command, &["--help"]].concat()).output().expect("it starts");
     let help = String::from_utf8_lossy(&output.stdout);

@@ -10,13 +10,14 @@ use crate::IndexError;
 pub(super) type Parameters = BTreeMap<String, Vec<u8>>;
 
 /// It includes those that only restrict a connection and that the driver refuses as unknown, since ignoring one is unsafe.
-const VARIABLES: [(&str, &str); 24] = [
+const VARIABLES: [(&str, &str); 25] = [
     ("PGHOST", "host"),
     ("PGHOSTADDR", "hostaddr"),
     ("PGPORT", "port"),
     ("PGDATABASE", "dbname"),
     ("PGUSER", "user"),
     ("PGPASSWORD", "password"),
+    ("PGPASSFILE", "passfile"),
     ("PGOPTIONS", "options"),
     ("PGAPPNAME", "application_name"),
     ("PGCONNECT_TIMEOUT", "connect_timeout"),
@@ -36,12 +37,13 @@ const VARIABLES: [(&str, &str); 24] = [
     ("PGREQUIREPEER", "requirepeer"),
     ("PGSERVICE", "service"),
 ];
-/// In `~/.postgresql`.
-const DEFAULT_FILES: [(&str, &str); 4] = [
-    ("root.crt", "sslrootcert"),
-    ("root.crl", "sslcrl"),
-    ("postgresql.crt", "sslcert"),
-    ("postgresql.key", "sslkey"),
+/// In the home directory.
+const DEFAULT_FILES: [(&str, &str); 5] = [
+    (".pgpass", "passfile"),
+    (".postgresql/root.crt", "sslrootcert"),
+    (".postgresql/root.crl", "sslcrl"),
+    (".postgresql/postgresql.crt", "sslcert"),
+    (".postgresql/postgresql.key", "sslkey"),
 ];
 
 /// `url` is without its scheme. A general URL parser would differ, since a password may contain `?`, and there may be
@@ -96,7 +98,7 @@ pub(super) fn collect_parameters(
     let required_mode =
         get_variable("PGREQUIRESSL").filter(|value| value.starts_with('1')).map(|_| "require".into());
     let files = DEFAULT_FILES.map(|(file_name, name)| {
-        let path = get_variable("HOME").map(|home| format!("{home}/.postgresql/{file_name}"));
+        let path = get_variable("HOME").map(|home| format!("{home}/{file_name}"));
         (name, path.filter(|path| Path::new(path).exists()))
     });
     for (name, value) in variables.into_iter().chain([("sslmode", required_mode)]).chain(files) {

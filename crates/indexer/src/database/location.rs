@@ -7,11 +7,14 @@ use std::time::Duration;
 use tokio_postgres::config::{Host, SslMode};
 
 use super::libpq::{collect_parameters, take_parameter};
+use super::password_file::find_password;
 use super::tls::TlsOptions;
 use crate::IndexError;
 
 /// It is below the time after which firewalls and load balancers drop an idle connection.
 const DEFAULT_KEEPALIVE_IDLE_S: &str = "60";
+/// That of libpq in Debian and Red Hat.
+const DEFAULT_SOCKET_DIRECTORY: &str = "/var/run/postgresql";
 
 /// A SQLite file or a PostgreSQL database. `Display` omits the password.
 #[derive(Clone)]
@@ -44,13 +47,21 @@ fn parse_postgres_url(
         return Err(IndexError::Database("gssencmode=require is not supported".to_owned()));
     }
     parameters.entry("keepalives_idle".to_owned()).or_insert(DEFAULT_KEEPALIVE_IDLE_S.into());
-    let password = parameters.remove("password");
+    if !parameters.contains_key("hostaddr") {
+        parameters.entry("host".to_owned()).or_insert(DEFAULT_SOCKET_DIRECTORY.into());
+    }
+    let (password, password_path) =
+        (parameters.remove("password"), take_parameter(&mut parameters, "passfile"));
     let format_pair = |(name, value): (String, Vec<u8>)| {
         format!("{name}='{}' ", String::from_utf8_lossy(&value).replace('\\', "\\\\").replace('\'', "\\'"))
     };
     let mut config: tokio_postgres::Config =
         parameters.into_iter().map(format_pair).collect::<String>().parse()?;
     if let Some(password) = password {
+        config.password(password);
+    } else if let Some(path) = password_path
+        && let Some(password) = find_password(&path, &config, DEFAULT_SOCKET_DIRECTORY)?
+    {
         config.password(password);
     }
     // As in libpq, `sslmode` does not apply to a Unix socket.
@@ -129,6 +140,31 @@ mod tests {
         assert_eq!((config.get_user(), config.get_ssl_mode()), (Some("a'\\b"), SslMode::Require));
         let config = parse_postgres_url("a:1,[::1]:2,b?sslmode=disable", get_variable).unwrap().config;
         assert_eq!((config.get_ports(), config.get_ssl_mode()), (&[1, 2, 5432][..], SslMode::Disable));
+    }
+
+    #[test]
+    fn private_password_file_supplies_the_password_of_its_hosts() {
+        use std::os::unix::fs::PermissionsExt;
+        let home = tempfile::tempdir().unwrap();
+        let path = home.path().join(".pgpass");
+        std::fs::write(&path, "db:5432:ledger:ann:first\nlocalhost:*:ann:ann:local").unwrap();
+        let get_password = |url| {
+            let location =
+                parse_postgres_url(url, |name| (name == "HOME").then(|| home.path().display().to_string()));
+            location.map(|location| location.config.get_password().unwrap_or_default().to_vec())
+        };
+        std::fs::set_permissions(&path, PermissionsExt::from_mode(0o600)).unwrap();
+        for (url, expected) in [
+            ("ann@db/ledger", "first"),
+            ("ann:own@db/ledger", "own"),
+            ("ann@db:1/ledger", ""),
+            ("ann@", "local"),
+        ] {
+            assert_eq!(get_password(url).unwrap(), expected.as_bytes(), "{url}");
+        }
+        assert!(get_password("ann@db,other/ledger").is_err());
+        std::fs::set_permissions(&path, PermissionsExt::from_mode(0o640)).unwrap();
+        assert_eq!(get_password("ann@db/ledger").unwrap(), b"");
     }
 
     #[test]

@@ -4,6 +4,7 @@ mod backup;
 mod chunks;
 mod libpq;
 mod location;
+mod password_file;
 mod postgres;
 mod schema;
 mod sqlite_file;

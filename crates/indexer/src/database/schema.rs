@@ -46,7 +46,7 @@ impl Connection {
     fn has_table(&mut self, table: &str) -> Result<bool, IndexError> {
         let sql = self.select_dialect(
             "SELECT 1 FROM sqlite_schema WHERE name = CAST($1 AS TEXT)",
-            "SELECT 1 WHERE to_regclass(convert_from($1, 'UTF8')) IS NOT NULL",
+            "SELECT 1 FROM pg_tables WHERE schemaname = current_schema() AND tablename = convert_from($1, 'UTF8')",
         );
         Ok(self.execute_statement(sql, &[super::Parameter::Bytes(table.as_bytes())])? > 0)
     }
