@@ -11,7 +11,7 @@ use mojave_indexer::{ArchivedSource, DatabaseLocation, IndexWriter, Indexer, cre
 
 use super::gateway::ServerArguments;
 use crate::session::{load_network, locate_network};
-use crate::standard_output::print_progress;
+use crate::standard_output::FormatArguments;
 
 pub const DEFAULT_DATABASE_NAME: &str = "index.sqlite";
 
@@ -52,6 +52,8 @@ struct BackupArguments {
     network: PathBuf,
     #[command(flatten)]
     database: DatabaseArgument,
+    #[command(flatten)]
+    format: FormatArguments,
 }
 
 #[derive(clap::Args)]
@@ -97,8 +99,8 @@ fn run_command(command: &Command) -> Result<()> {
         }
     };
     let entry_count = result.with_context(|| format!("cannot copy {direction}"))?;
-    print_progress(format!("copied {entry_count} entries from {direction}"));
-    Ok(())
+    let text = format!("copied {entry_count} entries from {direction}");
+    arguments.format.print(text, serde_json::json!({"entry_count": entry_count}))
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {

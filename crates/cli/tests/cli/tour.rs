@@ -125,6 +125,9 @@ fn check_statement(shell: &Shell) {
     assert_eq!(entries.as_array().unwrap().len(), rows.len() - 1);
     let entry = &entries[rows.iter().position(|row| row == resale).unwrap() - 1];
     assert_eq!([&entry["kind"], &entry["gross"], &entry["tickets"][0]], ["order", "250", &resale[11]]);
+    let backup = shell.run("indexer backup backup.sqlite");
+    assert_eq!(shell.run("indexer restore backup.sqlite --database copy.sqlite"), backup);
+    assert!(backup["entry_count"].as_u64().unwrap() >= rows.len() as u64, "{backup}");
     assert_eq!(shell.run("statement alice --until-ms 1"), serde_json::json!([]));
     assert_eq!(shell.run("statement alice --since 2020-01-01"), entries);
     assert_eq!(shell.run("statement alice --until 2020-01-01"), json!([]));
