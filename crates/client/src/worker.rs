@@ -17,6 +17,10 @@ pub type Starter = Box<dyn FnOnce(&mut ClientCore, Micros) -> Result<CallId, Cli
 pub type Handler = Box<dyn FnMut(Result<ClientEvent, ClientError>) + Send>;
 
 const MAX_IDLE_WAIT: Duration = Duration::from_secs(60);
+/// With this many calls in progress, turns start at least `MIN_TURN_INTERVAL` apart, so that one wake-up and one write
+/// serve several calls. See `journal/gateway-single-writes.md`.
+const MIN_PACED_CALL_COUNT: usize = 32;
+const MIN_TURN_INTERVAL: Micros = 1000;
 
 /// What the thread and the handles know about one call.
 pub struct CallState {
@@ -194,6 +198,15 @@ impl Worker {
                 }
             }
             self.fail_refused_calls();
+            if self.calls.len() >= MIN_PACED_CALL_COUNT {
+                let pause = (now + MIN_TURN_INTERVAL).saturating_sub(self.driver.now()).min(MIN_TURN_INTERVAL);
+                std::thread::sleep(Duration::from_micros(pause));
+            }
+            if self.calls.len() >= MIN_PACED_CALL_COUNT {
+                let pause =
+                    (now + MIN_TURN_INTERVAL).saturating_sub(self.driver.now()).min(MIN_TURN_INTERVAL);
+                std::thread::sleep(Duration::from_micros(pause));
+            }
         }
         // Dropping the handlers fails their calls with `ClientError::Stopped`.
         lock(&self.inbox).is_closed = true;

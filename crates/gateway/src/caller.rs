@@ -22,7 +22,6 @@ struct Activity {
     idle_lease: Option<Lease>,
 }
 
-/// Each call has it as an extension.
 pub struct Caller {
     pub address: IpAddr,
     pub stall_timeout: Duration,

@@ -5,22 +5,26 @@ use std::net::{SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::time::Duration;
 
-use axum::Router;
+use axum::body::Body;
 use axum::http::{HeaderValue, Request, header};
+use futures_util::FutureExt;
 use hyper::body::Incoming;
-use hyper::service::{Service, service_fn};
-use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
-use hyper_util::service::TowerToHyperService;
 use socket2::SockRef;
+use std::convert::Infallible;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_rustls::TlsAcceptor;
 
 use crate::caller::Caller;
+use crate::coalesced_writes::CoalescedWrites;
+use crate::connection_task::{CallExecutor, run_connection};
 use crate::eviction::EvictionPool;
+use crate::guard::{Guard, guard_call};
 
 /// The kernel lowers it to `net.core.somaxconn`.
 const LISTEN_BACKLOG: u32 = 65_535;
@@ -78,21 +82,11 @@ async fn acquire_slot(slots: &Arc<Semaphore>, idle_connections: &EvictionPool) -
 
 /// Serves HTTP/1 and HTTP/2, which it tells apart by a connection's first bytes.
 struct HttpServer {
-    builder: Builder<TokioExecutor>,
     tls_acceptor: Option<TlsAcceptor>,
-    routes: TowerToHyperService<Router>,
+    guard: Arc<Guard>,
 }
 
 impl HttpServer {
-    fn new(router: Router, tls_acceptor: Option<TlsAcceptor>, stall_timeout: Duration) -> Self {
-        let mut builder = Builder::new(TokioExecutor::new());
-        builder.http1().timer(TokioTimer::new()).header_read_timeout(stall_timeout);
-        // Without vectored writes, hyper would copy a response into a buffer that no lease covers.
-        builder.http1().max_buf_size(MAX_BUFFER_BYTES).writev(true);
-        builder.http2().max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
-        Self { builder, tls_acceptor, routes: TowerToHyperService::new(router) }
-    }
-
     async fn serve_calls(
         &self,
         stream: impl AsyncRead + AsyncWrite + Unpin + Send + 'static,
@@ -107,10 +101,16 @@ impl HttpServer {
             if let Some(Ok(host)) = authority {
                 request.headers_mut().insert(header::HOST, host);
             }
-            request.extensions_mut().insert(caller.clone());
-            self.routes.call(request)
+            guard_call(self.guard.clone(), caller.clone(), request.map(Body::new)).map(Ok::<_, Infallible>)
         });
-        drop(watcher.watch(self.builder.serve_connection(TokioIo::new(stream), service)).await);
+        let executor = CallExecutor::default();
+        let mut builder = Builder::new(executor.clone());
+        builder.http1().timer(TokioTimer::new()).header_read_timeout(caller.stall_timeout);
+        // Without vectored writes, hyper would copy a response into a buffer that no lease covers.
+        builder.http1().max_buf_size(MAX_BUFFER_BYTES).writev(true);
+        builder.http2().max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
+        let stream = TokioIo::new(CoalescedWrites::new(stream, caller.clone()));
+        run_connection(watcher.watch(builder.serve_connection(stream, service)), executor).await;
     }
 
     async fn serve_connection(&self, stream: TcpStream, caller: &Arc<Caller>, watcher: Watcher) {
@@ -126,13 +126,13 @@ impl HttpServer {
 
 pub async fn accept_connections(
     mut listener: TcpListener,
-    router: Router,
+    guard: Guard,
     tls_acceptor: Option<TlsAcceptor>,
     limits: ConnectionLimits,
     shutdown: &GracefulShutdown,
 ) {
     let ConnectionLimits { max_connections, max_buffered_bytes, stall_timeout, .. } = limits;
-    let server = Arc::new(HttpServer::new(router, tls_acceptor, stall_timeout));
+    let server = Arc::new(HttpServer { tls_acceptor, guard: Arc::new(guard) });
     let slots = Arc::new(Semaphore::new(max_connections));
     let (buffers, idle_connections) = (EvictionPool::new(max_buffered_bytes), EvictionPool::new(0));
     loop {

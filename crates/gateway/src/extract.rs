@@ -2,8 +2,8 @@
 
 use axum::body::to_bytes;
 use axum::extract::{FromRequest, FromRequestParts, Request};
-use axum::http::StatusCode;
 use axum::http::request::Parts;
+use axum::http::{StatusCode, Uri};
 use serde::de::DeserializeOwned;
 
 use crate::error::{ApiError, Code};
@@ -33,11 +33,13 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequestParts<S> for Query<T> {
     type Rejection = ApiError;
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, ApiError> {
-        let result = axum::extract::Query::try_from_uri(&parts.uri);
-        result
-            .map(|query| Self(query.0))
-            .map_err(|error| ApiError::new(Code::InvalidParameter, error.body_text()))
+        parse_query(&parts.uri).map(Self)
     }
+}
+
+pub fn parse_query<T: DeserializeOwned>(uri: &Uri) -> Result<T, ApiError> {
+    let result = axum::extract::Query::try_from_uri(uri);
+    result.map(|query| query.0).map_err(|error| ApiError::new(Code::InvalidParameter, error.body_text()))
 }
 
 /// serde quotes an unexpected string in its error, at up to six times its size and in several copies.

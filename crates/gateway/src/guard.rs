@@ -3,20 +3,26 @@
 use std::io;
 use std::sync::Arc;
 
-use axum::Extension;
-use axum::body::{Body, Bytes};
-use axum::extract::{Request, State};
-use axum::http::{HeaderMap, HeaderValue, Method, Uri, header};
-use axum::middleware::Next;
+use std::pin::pin;
+use std::sync::atomic::Ordering;
+
+use axum::Router;
+use axum::body::{Body, Bytes, HttpBody};
+use axum::extract::Request;
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, HeaderValue, Uri, header};
 use axum::response::{IntoResponse, Response};
-use futures_util::future::OptionFuture;
+use futures_util::FutureExt;
+use futures_util::future::{OptionFuture, poll_immediate};
 use http_body_util::BodyExt;
+use hyper::service::Service;
+use hyper_util::service::TowerToHyperService;
 use mojave_crypto::Digest;
-use mojave_monitor::ServiceStatus;
 use mojave_types::MAX_SIGNED_REQUEST_BYTES;
 use tokio::sync::mpsc;
 
 use crate::access::{AccessPolicy, CallerId};
+use crate::call_counts::CallCounts;
 use crate::call_slots::{CallKind, CallSlot, CallSlots};
 use crate::caller::{ActiveCall, Caller};
 use crate::connections::ConnectionLimits;
@@ -46,14 +52,15 @@ const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; st
 pub struct Guard {
     network_id: Digest,
     access: AccessPolicy,
-    status: ServiceStatus,
+    counts: Arc<CallCounts>,
+    routes: TowerToHyperService<Router>,
     admitted_bytes: Arc<CallSlots>,
     /// For HTTP/1, where each call holds a connection.
     connection_slots: Arc<CallSlots>,
     stream_slots: Arc<CallSlots>,
 }
 
-/// What a call holds until its response's body ends.
+/// What a call holds from when it first waits until its response's body ends.
 struct CallPermit {
     slot: CallSlot,
     admitted_bytes: Option<CallSlot>,
@@ -107,13 +114,15 @@ impl Guard {
     pub fn new(
         network_id: Digest,
         access: AccessPolicy,
-        status: ServiceStatus,
+        counts: Arc<CallCounts>,
         limits: ConnectionLimits,
+        router: Router,
     ) -> Self {
         Self {
             network_id,
             access,
-            status,
+            counts,
+            routes: TowerToHyperService::new(router),
             admitted_bytes: CallSlots::new(MAX_ADMITTED_BYTES),
             // An eighth of the connections stays idle, so that a new one can send its head before the next one replaces it.
             connection_slots: CallSlots::new(limits.max_connections - limits.max_connections / 8),
@@ -130,65 +139,86 @@ impl Guard {
         if is_dashboard_file(uri.path()) { Ok(None) } else { self.access.check_token(headers) }
     }
 
+    /// Returns the caller, and the whole body.
+    async fn receive_call(
+        &self,
+        caller: &Caller,
+        head: &Parts,
+        body: Body,
+        head_size: usize,
+    ) -> Result<(CallerId, Vec<u8>), ApiError> {
+        let (access, mut bytes) = (self.check_access(&head.uri, &head.headers), Vec::new());
+        if !body.is_end_stream() {
+            let lease = caller.create_buffer_lease(head_size);
+            // Closing with unread input would reset the connection before a refused caller has read the error.
+            let append_data = |data: &[u8]| {
+                if access.is_ok() {
+                    lease.add_amount(data.len());
+                    bytes.extend_from_slice(data);
+                }
+            };
+            let result = Box::pin(receive_body(body, caller, append_data)).await;
+            access.clone().and(result)?;
+        }
+        let token = access?;
+        if token.is_none() && head.uri.path().starts_with("/v1/") {
+            self.counts.anonymous_count.fetch_add(1, Ordering::Relaxed);
+        }
+        Ok((CallerId { address: caller.address, token }, bytes))
+    }
+
     async fn run_call(
         &self,
         caller: &Arc<Caller>,
         request: Request,
-        next: Next,
-    ) -> Result<(Response, CallPermit), ApiError> {
+    ) -> Result<(Response, Option<CallPermit>), ApiError> {
         // The head of an HTTP/1 call is in its connection's buffer.
         let (slots, head_size) = match caller.is_multiplexed() {
             true => (&self.stream_slots, measure_head(&request)),
             false => (&self.connection_slots, 0),
         };
-        let lease = caller.create_buffer_lease(head_size);
-        let token = match self.check_access(request.uri(), request.headers()) {
-            Ok(token) => token,
-            Err(error) => {
-                // Closing with unread input would reset the connection before the caller has read the error.
-                drop(receive_body(request.into_body(), caller, |_| {}).await);
-                return Err(error);
-            }
-        };
         let (mut head, body) = request.into_parts();
-        let caller_id = CallerId { address: caller.address, token };
+        let (caller_id, bytes) = self.receive_call(caller, &head, body, head_size).await?;
         head.extensions.insert(caller_id);
-        let is_anonymous = token.is_none() && head.uri.path().starts_with("/v1/");
-        self.status.add_count(
-            "anonymous_calls",
-            "API calls accepted without a token.",
-            vec![],
-            is_anonymous.into(),
-        );
-        let mut bytes = Vec::new();
-        let append_data = |data: &[u8]| {
-            lease.add_amount(data.len());
-            bytes.extend_from_slice(data);
+        let (kind, size) = (CallKind::classify_call(&head.method, &head.uri), head_size + bytes.len());
+        let call = caller.start_call();
+        let response = self.routes.call(Request::from_parts(head, Body::from(bytes)));
+        let mut response = pin!(response.map(|Ok(response)| response));
+        let ready_response = match poll_immediate(&mut response).await {
+            Some(response) if find_delimiters(response.headers()).is_none() => return Ok((response, None)),
+            other => other,
         };
-        receive_body(body, caller, append_data).await?;
-        let kind = CallKind::classify_call(&head.method, &head.uri);
-        let size = head_size + bytes.len();
-        let admitted_bytes = (size * slots.capacity > MAX_UNCOUNTED_BYTES)
-            .then(|| self.admitted_bytes.acquire_slot(kind, caller_id, size));
-        drop(lease);
         let mut permit = CallPermit {
+            admitted_bytes: (size * slots.capacity > MAX_UNCOUNTED_BYTES)
+                .then(|| self.admitted_bytes.acquire_slot(kind, caller_id, size)),
             slot: slots.acquire_slot(kind, caller_id, 1),
-            admitted_bytes,
-            read_token: token.filter(|_| head.method != Method::POST),
-            _call: caller.start_call(),
+            read_token: caller_id.token.filter(|_| kind != CallKind::Write),
+            _call: call,
         };
-        let response = tokio::select! {
-            biased;
-            response = next.run(Request::from_parts(head, bytes.into())) => response,
-            () = permit.wait_for_eviction() => {
-                let limit = slots.capacity;
-                let message = format!("{limit} calls or {MAX_ADMITTED_BYTES} bytes of bodies are in progress, the limit, and this \
-                     call was evicted; resend it");
-                return Err(ApiError::new(Code::Overloaded, message));
-            }
+        let response = match ready_response {
+            Some(response) => response,
+            None => tokio::select! {
+                biased;
+                response = response => response,
+                () = permit.wait_for_eviction() => {
+                    let limit = slots.capacity;
+                    let message = format!("{limit} calls or {MAX_ADMITTED_BYTES} bytes of bodies are in progress, the limit, and \
+                         this call was evicted; resend it");
+                    return Err(ApiError::new(Code::Overloaded, message));
+                }
+            },
         };
         self.access.recheck_token(permit.read_token)?;
-        Ok((response, permit))
+        Ok((response, Some(permit)))
+    }
+}
+
+/// Returns what precedes and follows each object, if `headers` are those of a stream.
+fn find_delimiters(headers: &HeaderMap) -> Option<[&'static [u8]; 2]> {
+    match headers.get(header::CONTENT_TYPE)? {
+        value if value == STREAM_TYPE => Some([b"", b"\n"]),
+        value if value == EVENT_STREAM_TYPE => Some([b"data: ", b"\n\n"]),
+        _ => None,
     }
 }
 
@@ -227,34 +257,24 @@ fn forward_objects(
     Body::from_stream(futures_util::stream::poll_fn(move |context| receiver.poll_recv(context)))
 }
 
-pub async fn guard_call(
-    State(guard): State<Arc<Guard>>,
-    Extension(caller): Extension<Arc<Caller>>,
-    request: Request,
-    next: Next,
-) -> Response {
+pub async fn guard_call(guard: Arc<Guard>, caller: Arc<Caller>, request: Request) -> Response {
     let subject = Subject::for_api_call(guard.network_id, request.uri());
-    let (response, permit) = match guard.run_call(&caller, request, next).await {
-        Ok((response, permit)) => (response, Some(permit)),
-        Err(error) => (error.into_response(), None),
-    };
+    let (response, permit) =
+        guard.run_call(&caller, request).await.unwrap_or_else(|error| (error.into_response(), None));
     let (mut head, body) = response.into_parts();
     if subject.is_some() {
-        let labels = vec![("status", head.status.as_str().to_owned())];
-        guard.status.add_count("calls", "API calls, by HTTP status.", labels, 1);
+        guard.counts.record_response(head.status);
+    } else {
+        // The API's responses are never documents.
+        let policy = const { HeaderValue::from_static(CONTENT_SECURITY_POLICY) };
+        head.headers.insert(header::CONTENT_SECURITY_POLICY, policy);
     }
-    for (name, value) in [
-        (header::CACHE_CONTROL, "no-store"),
-        (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY),
-        (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),
-    ] {
-        head.headers.entry(name).or_insert(HeaderValue::from_static(value));
+    head.headers.entry(header::CACHE_CONTROL).or_insert(const { HeaderValue::from_static("no-store") });
+    if body.is_end_stream() {
+        return Response::from_parts(head, body);
     }
-    let delimiters: Option<[&[u8]; 2]> = match head.headers.get(header::CONTENT_TYPE) {
-        Some(value) if value == STREAM_TYPE => Some([b"", b"\n"]),
-        Some(value) if value == EVENT_STREAM_TYPE => Some([b"data: ", b"\n\n"]),
-        _ => None,
-    };
+    head.headers.insert(header::X_CONTENT_TYPE_OPTIONS, const { HeaderValue::from_static("nosniff") });
+    let delimiters = find_delimiters(&head.headers);
     let (subject, _permit) = match (delimiters, subject, permit) {
         (Some(delimiters), Some(subject), Some(permit)) => {
             let body = forward_objects(body, delimiters, subject, guard, caller, permit);

@@ -3,8 +3,11 @@
 mod access;
 mod admission;
 mod availability;
+mod call_counts;
 mod call_slots;
 mod caller;
+mod coalesced_writes;
+mod connection_task;
 mod connections;
 mod dashboard;
 mod error;

@@ -63,6 +63,7 @@ async fn report_index(services: &Services, report: &mut Report) -> Option<String
 
 async fn build_report(services: Arc<Services>, role: Role, authentication: Authentication) -> Report {
     let mut report = services.status.build_report();
+    services.call_counts.add_to_report(&mut report);
     let quorums = services.monitor.list_quorums().await;
     for (shard, has_quorum) in quorums.iter().enumerate() {
         let labels = vec![("shard", shard.to_string())];

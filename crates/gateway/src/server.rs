@@ -44,6 +44,8 @@ pub struct GatewayConfig {
     /// History is `unavailable` while the index lacks a block that is older than this.
     pub max_index_lag: Duration,
     pub limits: ConnectionLimits,
+    /// Each thread that serves calls runs it whenever it wakes.
+    pub prepare_worker: fn(),
 }
 
 impl Default for GatewayConfig {
@@ -57,6 +59,7 @@ impl Default for GatewayConfig {
             index: None,
             max_index_lag: DEFAULT_MAX_INDEX_LAG,
             limits: ConnectionLimits::default(),
+            prepare_worker: || {},
         }
     }
 }
@@ -91,10 +94,12 @@ impl Gateway {
             index,
             max_index_lag,
             mut limits,
+            prepare_worker,
         } = config;
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(std::thread::available_parallelism()?.get().min(MAX_WORKER_THREADS))
             .thread_name("gateway")
+            .on_thread_unpark(prepare_worker)
             .enable_all()
             .build()?;
         let listener = runtime
@@ -119,16 +124,16 @@ impl Gateway {
         let guard = Guard::new(
             network.id,
             AccessPolicy { allowed_hosts, authentication, has_tls },
-            services.status.clone(),
+            services.call_counts.clone(),
             limits,
+            build_router(services, monitor_routes),
         );
-        let router = build_router(services, monitor_routes, guard);
         let (stop_sender, stop_receiver) = oneshot::channel();
         let thread = std::thread::spawn(move || {
             runtime.block_on(async {
                 let shutdown = GracefulShutdown::new();
                 tokio::select! {
-                    () = accept_connections(listener, router, tls_acceptor, limits, &shutdown) => {}
+                    () = accept_connections(listener, guard, tls_acceptor, limits, &shutdown) => {}
                     _ = stop_receiver => {}
                 }
                 drop(tokio::time::timeout(DRAIN_TIMEOUT, shutdown.shutdown()).await);

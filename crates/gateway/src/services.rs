@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use axum::Json;
@@ -16,6 +16,7 @@ use tokio::sync::Semaphore;
 use crate::access::CallerId;
 use crate::admission::Admission;
 use crate::availability::AvailabilityCache;
+use crate::call_counts::CallCounts;
 use crate::error::{ApiError, Code};
 use crate::long_polls::LongPolls;
 use crate::overview::{Freshness, Monitor};
@@ -28,6 +29,8 @@ pub const LIGHT_CLIENT_COUNT: usize = 2;
 /// A block's results arrive all at once, and each client verifies its share on its own thread
 /// (`journal/gateway-latency.md`).
 pub const BUSY_CLIENT_COUNT: usize = 4;
+/// Consecutive single requests go to one client, so that one wake-up of its thread serves several.
+const REQUESTS_PER_CLIENT_TURN: u64 = 64;
 /// The most index queries at a time, and so the most database connections.
 const MAX_INDEX_QUERIES: usize = 16;
 /// How often a waiting call checks the database, which another process may write.
@@ -44,11 +47,11 @@ pub struct Services {
     pub monitor: Arc<Monitor>,
     pub admission: Arc<Admission>,
     pub availability: AvailabilityCache,
+    pub call_counts: Arc<CallCounts>,
     pub verifier: Arc<SharedVerifier>,
     /// The counters of `/metrics`.
     pub status: ServiceStatus,
     clients: Vec<Client>,
-    call_count: AtomicUsize,
     light_page_reads: LightPageReads,
     index: Option<IndexReader>,
     index_slots: Arc<Semaphore>,
@@ -72,10 +75,10 @@ impl Services {
             monitor,
             admission: Arc::new(Admission::new(max_connections)),
             availability: AvailabilityCache::default(),
+            call_counts: Arc::default(),
             verifier: SharedVerifier::new(clients[0].network().clone()),
             status: ServiceStatus::default(),
             clients,
-            call_count: AtomicUsize::new(0),
             light_page_reads: LightPageReads::default(),
             index,
             index_slots: Arc::new(Semaphore::new(MAX_INDEX_QUERIES)),
@@ -89,9 +92,12 @@ impl Services {
         self.index.is_some()
     }
 
-    /// Returns the light and the busy client whose turn it is.
-    pub fn select_clients(&self) -> [Client; 2] {
-        let turn = self.call_count.fetch_add(1, Ordering::Relaxed);
+    /// Counts a call of `request_count` requests, and returns the light and the busy client for it.
+    pub fn select_clients(&self, request_count: usize) -> [Client; 2] {
+        let count =
+            self.call_counts.submitted_request_count.fetch_add(request_count as u64, Ordering::Relaxed);
+        // The hash keeps batches of one size from all getting the same client.
+        let turn = ((count / REQUESTS_PER_CLIENT_TURN).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize;
         let (light, busy) = self.clients.split_at(LIGHT_CLIENT_COUNT);
         [light, busy].map(|clients| clients[turn % clients.len()].clone())
     }

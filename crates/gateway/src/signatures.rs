@@ -8,7 +8,8 @@ use mojave_types::{Network, SignedRequest};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-/// How long a request waits for those of other calls, if the previous one arrived within as long.
+/// How long a request waits for those of other calls, if the previous one arrived within as long or shared
+/// its batch.
 const COLLECTION_DELAY: Duration = Duration::from_millis(2);
 /// A larger batch is hardly cheaper per signature.
 const MAX_COLLECTED_COUNT: usize = 128;
@@ -33,6 +34,7 @@ type WaitingRequest = (SignedRequest, oneshot::Sender<bool>);
 struct Collection {
     requests: Vec<WaitingRequest>,
     last_arrival_at: Option<Instant>,
+    last_batch_size: usize,
 }
 
 /// Forms batches of the calls that have one request each.
@@ -51,21 +53,24 @@ impl SharedVerifier {
     }
 
     fn verify_collected(&self) {
-        let requests = std::mem::take(&mut self.lock_collection().requests);
+        let mut collection = self.lock_collection();
+        let requests = std::mem::take(&mut collection.requests);
+        collection.last_batch_size = requests.len();
+        drop(collection);
         let results = verify_requests(&self.network, requests.iter().map(|(request, _)| request));
         requests.into_iter().zip(results).for_each(|((_, sender), is_valid)| _ = sender.send(is_valid));
     }
 
     pub async fn verify_request(self: &Arc<Self>, request: &SignedRequest) -> bool {
         let ((sender, receiver), now) = (oneshot::channel(), Instant::now());
-        let (request_count, previous_arrival_at) = {
+        let (request_count, is_alone) = {
             let mut collection = self.lock_collection();
             collection.requests.push((request.clone(), sender));
-            (collection.requests.len(), collection.last_arrival_at.replace(now))
+            let is_late =
+                collection.last_arrival_at.replace(now).is_none_or(|time| now > time + COLLECTION_DELAY);
+            (collection.requests.len(), is_late && collection.last_batch_size <= 1)
         };
-        if request_count >= MAX_COLLECTED_COUNT
-            || previous_arrival_at.is_none_or(|time| now > time + COLLECTION_DELAY)
-        {
+        if request_count >= MAX_COLLECTED_COUNT || is_alone {
             self.verify_collected();
         } else if request_count == 1 {
             // A task of its own, since this call may be cancelled.

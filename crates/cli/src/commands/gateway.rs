@@ -115,6 +115,7 @@ impl ServerArguments {
             tls_identity: tls_files.as_ref().map(TlsFiles::get_identity),
             index,
             max_index_lag: Duration::from_secs(self.max_index_lag_s),
+            prepare_worker: crate::allocator::enable_thread_cache,
             ..GatewayConfig::default()
         };
         let gateway = Gateway::start(connect_client, gateway_config)?;

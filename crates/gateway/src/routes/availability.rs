@@ -133,14 +133,17 @@ async fn serve_view(
     let cache_control = format!("{scope}, max-age={}", query.get_max_age_ms()? / 1000);
     let mut response = StatusCode::NOT_MODIFIED.into_response();
     let mut headers = HeaderMap::with_capacity(12);
-    headers.extend([
-        (header::ETAG, representation.tag.clone()),
-        (header::CACHE_CONTROL, cache_control.try_into().expect("the value is visible ASCII")),
-        (header::VARY, HeaderValue::from_static("accept-encoding")),
-        (header::AGE, (age_ms / 1000).into()),
-        (HeaderName::from_static("mojave-height"), snapshot.height.0.into()),
-        (HeaderName::from_static("mojave-age-ms"), age_ms.into()),
-    ]);
+    let mut age = HeaderValue::from(age_ms);
+    // It keeps the value, which seldom repeats, from evicting the others from the compression table of HTTP/2.
+    age.set_sensitive(true);
+    headers.insert(header::ETAG, representation.tag.clone());
+    headers.insert(header::CACHE_CONTROL, cache_control.try_into().expect("the value is visible ASCII"));
+    headers.insert(header::VARY, const { HeaderValue::from_static("accept-encoding") });
+    headers.insert(const { HeaderName::from_static("mojave-height") }, snapshot.height.0.into());
+    headers.insert(const { HeaderName::from_static("mojave-age-ms") }, age);
+    if age_ms >= 1000 {
+        headers.insert(header::AGE, (age_ms / 1000).into());
+    }
     if !matches_tag(&request.headers, &representation.tag) {
         let subject = Subject::for_api_call(services.client.network().id, &request.uri);
         let mut prefix = subject.map_or_else(|| b"{".to_vec(), |subject| subject.start_object(0));

@@ -28,7 +28,6 @@ pub use self::requests::MAX_BATCH_SIZE;
 pub use self::tickets::TicketTerms;
 use crate::dashboard::add_dashboard_routes;
 use crate::error::{ApiError, Code, ErrorBody};
-use crate::guard::{Guard, guard_call};
 use crate::services::Services;
 use crate::subject::Subject;
 use crate::text::{LedgerTimeMs, PageLimit};
@@ -41,7 +40,7 @@ use crate::text::{LedgerTimeMs, PageLimit};
 )]
 struct ApiDocument;
 
-pub fn build_router(services: Arc<Services>, monitor_routes: Router, guard: Guard) -> Router {
+pub fn build_router(services: Arc<Services>, monitor_routes: Router) -> Router {
     let routes = [
         routes!(requests::submit_request),
         routes!(requests::submit_batch),
@@ -87,5 +86,4 @@ pub fn build_router(services: Arc<Services>, monitor_routes: Router, guard: Guar
         .method_not_allowed_fallback(async |method: Method| {
             ApiError::new(Code::MethodNotAllowed, format!("this route does not accept {method}"))
         })
-        .layer(axum::middleware::from_fn_with_state(Arc::new(guard), guard_call))
 }

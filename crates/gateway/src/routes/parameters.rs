@@ -1,21 +1,27 @@
 //! What all routes share: each accepts only the input that its OpenAPI operation lists, and a read has `timeout_ms`.
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::body::HttpBody;
-use axum::extract::{Request, State};
+use axum::extract::Request;
 use axum::http::Method;
-use axum::middleware::{Next, from_fn_with_state};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
+use axum::routing::Route;
+use futures_util::FutureExt;
+use futures_util::future::BoxFuture;
 use serde::Deserialize;
+use tower::Service;
+use tower::layer::layer_fn;
 use utoipa::openapi::RefOr;
 use utoipa::openapi::path::ParameterIn;
 use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::UtoipaMethodRouter;
 
 use crate::error::{ApiError, Code};
-use crate::extract::Query;
+use crate::extract::parse_query;
 use crate::subject::Subject;
 use crate::text::require_range;
 
@@ -71,40 +77,60 @@ impl WaitQuery {
     }
 }
 
-async fn refuse_unknown_parameters(
-    State(names): State<Arc<Vec<String>>>,
-    Query(pairs): Query<Vec<(String, String)>>,
-    request: Request,
-    next: Next,
-) -> Result<Response, ApiError> {
-    let message = if let Some((name, _)) = pairs.iter().find(|(name, _)| !names.contains(name)) {
-        let accepted = if names.is_empty() { "none".to_owned() } else { names.join(", ") };
-        format!("unknown query parameter `{name}`; this route accepts {accepted}")
-    } else if request.method() != Method::POST && !request.body().is_end_stream() {
-        "a read must have no body; its parameters belong in the query".to_owned()
-    } else {
-        return Ok(next.run(request).await);
-    };
-    Err(ApiError::new(Code::InvalidParameter, message))
+/// Fails unless the query has only `names`. Returns the `timeout_ms` of a read, and how long it may take in all.
+fn check_input(names: &[String], request: &Request) -> Result<Option<(u64, Duration)>, ApiError> {
+    let (uri, is_read) = (request.uri(), request.method() != Method::POST);
+    let (mut timeout, mut wait) = (TimeoutMs::default(), Duration::ZERO);
+    if uri.query().is_some() {
+        let pairs: Vec<(String, String)> = parse_query(uri)?;
+        if let Some((name, _)) = pairs.iter().find(|(name, _)| !names.contains(name)) {
+            let accepted = if names.is_empty() { "none".to_owned() } else { names.join(", ") };
+            let message = format!("unknown query parameter `{name}`; this route accepts {accepted}");
+            return Err(ApiError::new(Code::InvalidParameter, message));
+        }
+        (timeout, wait) =
+            (parse_query::<TimeoutQuery>(uri)?.timeout_ms, parse_query::<WaitQuery>(uri)?.get_duration()?);
+    }
+    if is_read && !request.body().is_end_stream() {
+        let message = "a read must have no body; its parameters belong in the query";
+        return Err(ApiError::new(Code::InvalidParameter, message));
+    }
+    Ok(is_read.then(|| (timeout.0, Duration::from_millis(timeout.0) + wait)))
 }
 
-async fn limit_read_time(
-    Query(query): Query<TimeoutQuery>,
-    Query(wait): Query<WaitQuery>,
-    request: Request,
-    next: Next,
-) -> Result<Response, ApiError> {
-    let timeout_ms = query.timeout_ms.0;
-    let timeout = Duration::from_millis(timeout_ms) + wait.get_duration()?;
-    let result = tokio::time::timeout(timeout, next.run(request)).await;
-    result.map_err(|_| {
-        ApiError::new(Code::Timeout, format!("the read had no answer within timeout_ms = {timeout_ms}"))
-    })
+/// Wraps a route. axum's function middleware would box and copy every call once more.
+#[derive(Clone)]
+struct CheckedRoute {
+    names: Arc<[String]>,
+    route: Route,
+}
+
+impl Service<Request> for CheckedRoute {
+    type Response = Response;
+    type Error = Infallible;
+    type Future = BoxFuture<'static, Result<Response, Infallible>>;
+
+    fn poll_ready(&mut self, _: &mut Context<'_>) -> Poll<Result<(), Infallible>> {
+        Poll::Ready(Ok(()))
+    }
+
+    fn call(&mut self, request: Request) -> Self::Future {
+        match check_input(&self.names, &request) {
+            Err(error) => Box::pin(std::future::ready(Ok(error.into_response()))),
+            Ok(None) => Box::pin(self.route.call(request)),
+            Ok(Some((timeout_ms, timeout))) => {
+                let message = move || format!("the read had no answer within timeout_ms = {timeout_ms}");
+                let build_error = move |_| Ok(ApiError::new(Code::Timeout, message()).into_response());
+                let response = tokio::time::timeout(timeout, self.route.call(request));
+                Box::pin(response.map(move |result| result.unwrap_or_else(build_error)))
+            }
+        }
+    }
 }
 
 /// The route must have one operation.
 pub fn complete_route<S: Clone + Send + Sync + 'static>(
-    (schemas, mut paths, mut handler): UtoipaMethodRouter<S>,
+    (schemas, mut paths, handler): UtoipaMethodRouter<S>,
 ) -> UtoipaMethodRouter<S> {
     let mut names = Vec::new();
     for item in paths.paths.values_mut() {
@@ -112,7 +138,6 @@ pub fn complete_route<S: Clone + Send + Sync + 'static>(
             read.parameters
                 .get_or_insert_default()
                 .extend(TimeoutQuery::into_params(|| None).into_iter().map(RefOr::T));
-            handler = handler.route_layer(axum::middleware::from_fn(limit_read_time));
         }
         for operation in item.get.iter_mut().chain(&mut item.post) {
             Subject::add_to_response_schemas(operation);
@@ -124,5 +149,6 @@ pub fn complete_route<S: Clone + Send + Sync + 'static>(
             }));
         }
     }
-    (schemas, paths, handler.route_layer(from_fn_with_state(Arc::new(names), refuse_unknown_parameters)))
+    let names: Arc<[String]> = names.into();
+    (schemas, paths, handler.route_layer(layer_fn(move |route| CheckedRoute { names: names.clone(), route })))
 }

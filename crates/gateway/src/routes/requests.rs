@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::http::{HeaderMap, Version, header};
+use axum::http::{HeaderMap, HeaderValue, Version, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use futures_util::{Stream, StreamExt};
@@ -23,6 +23,7 @@ use crate::services::State;
 use crate::text::{AccountId, Encoded, RequestId, require_range};
 
 pub const MAX_BATCH_SIZE: u64 = 1000;
+const RESULT_CAPACITY_BYTES: usize = 4 << 10;
 /// A line of a streamed response waits this long for further results, since each line costs its reader a wake-up.
 const LINE_DELAY: Duration = Duration::from_millis(5);
 
@@ -200,7 +201,12 @@ pub async fn submit_request(
     let body = SubmissionResult { result: results.swap_remove(0), certificates };
     match &body.result.error {
         Some(error) => error.wrap_body(&body),
-        None => Json(body).into_response(),
+        None => {
+            // A growing buffer would copy the certificate several times.
+            let mut json = Vec::with_capacity(RESULT_CAPACITY_BYTES);
+            serde_json::to_writer(&mut json, &body).expect("the result has only string keys");
+            ([(header::CONTENT_TYPE, HeaderValue::from_static("application/json"))], json).into_response()
+        }
     }
 }
 

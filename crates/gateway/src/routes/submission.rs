@@ -12,6 +12,7 @@ use mojave_client::{Client, ClientError, Outcome, Pending};
 use mojave_types::{AccountId, Refusal, SignedRequest, Status, Step};
 use serde::Deserialize;
 use tokio::runtime::Handle;
+use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
@@ -30,6 +31,8 @@ const STREAMS_PER_CONNECTION: usize = 8;
 /// A route is stalled once saved requests are late, and none has ended for this many normal latency limits.
 const STALL_LIMIT_FACTOR: u32 = 2;
 const STALL_POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// A request on a healthy route waits this long for its result alone, which is cheaper. An outage takes longer to detect.
+const UNMONITORED_WAIT: Duration = Duration::from_secs(1);
 
 /// `saved`: committed and irreversible on the sender's shard. `allocated`: the seller's shard has certified the
 /// seats of a purchase, and only their delivery remains; the status is then `saved` with `seats`, unless the final outcome
@@ -102,6 +105,11 @@ impl SentRequest {
                 return None;
             }
         };
+        self.end_permit(result)
+    }
+
+    /// `result` is `None` if it is late.
+    fn end_permit(&mut self, result: Option<SubmitResult>) -> Option<SubmitResult> {
         result.iter().for_each(|result| self.record_last_result(result));
         let mut permit = self.permit.take()?;
         permit.effect = match &result {
@@ -179,22 +187,47 @@ impl SentRequest {
         Pin::new(&mut self.first).output_mut().cloned()
     }
 
-    /// `awaited_stage` is the stage that `wait_for` names, unless that is the last one. `outage` ends the wait early.
-    async fn wait_for_resolution(
+    /// Returns the final result if the route is healthy and the result takes at most [`UNMONITORED_WAIT`].
+    async fn wait_unmonitored(&mut self) -> Option<SubmitResult> {
+        if self.batch.wait_for != WaitFor::Settled || self.batch.is_route_stalled(self.progress_key) {
+            return None;
+        }
+        let deadline = self.batch.deadline.min(self.late_at).min(Instant::now() + UNMONITORED_WAIT);
+        let result = timeout_at(deadline, &mut self.last).await.ok()?;
+        if let Some(Ok(saved)) = self.get_first_result() {
+            self.batch.monitor.record_progress(saved.header().shard);
+        }
+        self.end_permit(Some(result))
+    }
+
+    /// `awaited_stage` is the stage that `wait_for` names, unless that is the last one. An outage ends the wait early.
+    async fn wait_monitored(
         &mut self,
+        first: Shared<Pending<Outcome>>,
         awaited_stage: Option<Shared<Pending<Outcome>>>,
-        outage: impl Future<Output = ApiError>,
-    ) -> Resolution {
-        let deadline = self.batch.deadline;
+    ) -> Result<Result<SubmitResult, ApiError>, Elapsed> {
+        let (batch, key) = (self.batch.clone(), self.progress_key);
         let wait_for_result = async {
             tokio::select! {
                 biased;
                 Some(result) = OptionFuture::from(awaited_stage) => Ok(result),
                 result = self.wait_for_last() => result.ok_or_else(create_full_route_error),
-                error = outage => Err(error),
+                error = batch.wait_for_outage(key, first) => Err(error),
             }
         };
-        let result = timeout_at(deadline, wait_for_result).await;
+        timeout_at(batch.deadline, wait_for_result).await
+    }
+
+    async fn wait_for_resolution(
+        &mut self,
+        first: Shared<Pending<Outcome>>,
+        awaited_stage: Option<Shared<Pending<Outcome>>>,
+    ) -> Resolution {
+        let result = match self.wait_unmonitored().await {
+            Some(result) => Ok(Ok(result)),
+            // Its future is large, and most requests never need it.
+            None => Box::pin(self.wait_monitored(first, awaited_stage)).await,
+        };
         let error = match result {
             Ok(Ok(Ok(outcome))) => {
                 let error = match outcome.status() {
@@ -371,10 +404,9 @@ impl Batch {
             WaitFor::Settled => None,
         };
         let late_at = Instant::now() + permit.get_latency_limit(self.topology.get_normal_latency_limit());
-        let outage = self.wait_for_outage(progress_key, first.clone());
         let mut call = Call(None);
         let sent = call.0.insert(SentRequest {
-            first: maybe_done(first),
+            first: maybe_done(first.clone()),
             last,
             route_slot: permit.route_slot.take(),
             permit: Some(permit),
@@ -384,7 +416,7 @@ impl Batch {
             late_at,
             batch: self.clone(),
         });
-        Ok(sent.wait_for_resolution(awaited_stage, outage).await)
+        Ok(sent.wait_for_resolution(first, awaited_stage).await)
     }
 }
 
@@ -415,7 +447,7 @@ pub fn submit_requests(
     timeout: Duration,
 ) -> BoxStream<'static, (usize, Resolution)> {
     let (topology, started_at) = (services.monitor.get_topology(), Instant::now());
-    let [light_client, busy_client] = services.select_clients();
+    let [light_client, busy_client] = services.select_clients(requests.len());
     let batch = Arc::new(Batch {
         admission: services.admission.clone(),
         monitor: services.monitor.clone(),
@@ -430,12 +462,6 @@ pub fn submit_requests(
         started_at,
         deadline: started_at + timeout,
     });
-    services.status.add_count(
-        "submitted_requests",
-        "Signed requests received.",
-        vec![],
-        requests.len() as u64,
-    );
     if requests.len() == 1 {
         let call = async move {
             let admitted = batch.admit_only_request(&requests[0]).await;

@@ -44,7 +44,7 @@ const RATE_PER_THREAD: f64 = 20_000.0;
 const BOT_RATE_PER_THREAD: f64 = 60_000.0;
 /// An HTTP call costs about twice as much as a direct one.
 const GATEWAY_RATE_PER_THREAD: f64 = 10_000.0;
-const READ_RATE_PER_THREAD: f64 = 30_000.0;
+const READ_RATE_PER_THREAD: f64 = 20_000.0;
 /// A thread wakes at most this often, so that one write and one field inversion serve several requests.
 pub const DEFAULT_TURN_INTERVAL: Micros = 4000;
 const START_POLL_INTERVAL: Duration = Duration::from_millis(2);
