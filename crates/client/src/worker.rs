@@ -199,7 +199,8 @@ impl Worker {
             }
             self.fail_refused_calls();
             if self.calls.len() >= MIN_PACED_CALL_COUNT {
-                let pause = (now + MIN_TURN_INTERVAL).saturating_sub(self.driver.now()).min(MIN_TURN_INTERVAL);
+                let pause =
+                    (now + MIN_TURN_INTERVAL).saturating_sub(self.driver.now()).min(MIN_TURN_INTERVAL);
                 std::thread::sleep(Duration::from_micros(pause));
             }
             if self.calls.len() >= MIN_PACED_CALL_COUNT {
