@@ -35,7 +35,7 @@ pub struct Archive {
     pub(crate) location: ArchiveLocation,
     cache: ListingCache,
     /// It is empty without [`Self::with_uncertified_blocks`].
-    uncertified_blocks: BTreeMap<(ShardId, Height), CertifiedBlock>,
+    pub(crate) uncertified_blocks: BTreeMap<(ShardId, Height), CertifiedBlock>,
     clock: Clock,
     log_limiter: Mutex<RateLimiter>,
 }
@@ -273,6 +273,14 @@ impl ArchiveReader for Archive {
         // The first check covers the read that has found no block at `height`.
         let result = self.require_marker().and_then(|()| self.get_segments(shard).find_next_start(height));
         self.report_error(self.confirm_absence(result, |_| true))
+    }
+
+    fn read_header_path(
+        &self,
+        shard: ShardId,
+        height: Height,
+    ) -> Result<Option<mojave_types::HeaderPath>, ArchiveError> {
+        self.report_error(self.build_header_path(shard, height))
     }
 
     fn read_nodes(&self, root: &Digest, key: VolumeKey) -> Result<Vec<ProvenPages>, ArchiveError> {

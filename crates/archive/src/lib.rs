@@ -5,6 +5,7 @@ mod archive;
 mod archiver;
 mod confirmation;
 mod directory_listing;
+mod header_trees;
 mod location;
 mod objects;
 mod restores;

@@ -1,6 +1,7 @@
 //! The stored formats and their readers, on a real directory and on an S3 server with faults.
 
 mod blocks;
+mod header_trees;
 mod scrubbing;
 mod store;
 mod uncertified_blocks;

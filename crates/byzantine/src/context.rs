@@ -46,7 +46,7 @@ impl Context {
         coalition.members[id.shard.index()].insert(id.index);
         let mut rng = ChaCha8Rng::from_seed(config.seed);
         Self {
-            signer: Signer::new(&network, id.index, secret_key.clone()),
+            signer: Signer::new(&network, id, secret_key.clone()),
             seed: rng.random(),
             now: 0,
             poll_at: None,

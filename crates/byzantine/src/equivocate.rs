@@ -54,14 +54,17 @@ impl Strategy for Equivocate {
             | PeerMessage::TentativeSignature(BlockSignature { height, header_hash, .. }) => {
                 let mut other_hash = *header_hash;
                 other_hash.0[0] ^= 1;
-                let signature = context.secret_key.sign(&context.network.block_domain, &other_hash);
+                let signature =
+                    context.secret_key.sign(context.network.get_block_domain(context.id.shard), &other_hash);
                 // Naming the true hash makes the signature an invalid one instead of a conflicting one.
                 let header_hash = if context.rng.random_bool(0.5) { other_hash } else { *header_hash };
                 let conflicting = BlockSignature { height: *height, header_hash, signature };
                 context.send_faulty(shard, deceived, PeerMessage::BlockSignature(conflicting), 0);
             }
             PeerMessage::BundleSignature(signed) => {
-                let signature = context.secret_key.sign(&context.network.block_domain, &context.network.id);
+                let signature = context
+                    .secret_key
+                    .sign(context.network.get_block_domain(context.id.shard), &context.network.id);
                 let invalid = PeerMessage::BundleSignature(BlockSignature { signature, ..*signed });
                 context.send_faulty(shard, deceived, invalid, 0);
             }

@@ -265,6 +265,15 @@ impl Client {
         self.connection.request_tick(shard, min_time_ms);
     }
 
+    /// Resolves to what [`mojave_types::OutcomeProof::verify_with_path`] needs for a block from before the newest restore.
+    pub fn get_header_path(&self, shard: ShardId, height: Height) -> Pending<mojave_types::HeaderPath> {
+        self.start_call(
+            move |core, now| core.get_header_path(shard, height, now),
+            extract_result!(HeaderPath),
+            true,
+        )
+    }
+
     pub fn get_validator_status(&self, validator: ValidatorId) -> Pending<ValidatorStatus> {
         let extract_status = extract_result!(ValidatorStatus);
         let extract =

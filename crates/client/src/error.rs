@@ -33,6 +33,15 @@ pub enum ClientError {
     BlocksUnavailable { shard: ShardId, height: Height, next_height: Option<Height> },
     #[error("the validators of shard {shard} no longer have the state at height {height}")]
     HeightUnavailable { shard: ShardId, height: Height },
+    /// f+1 validators of one shard sign under a committee record that genesis lacks. The outcome of a write is unknown.
+    #[error(
+        "the validators run restore {generation}, which genesis.json lacks; install the new file unless they are a drill"
+    )]
+    UnknownCommittee { generation: usize },
+    #[error(
+        "the validators of shard {shard} cannot build the path of block {height} from the archive; their logs have the cause"
+    )]
+    HeaderPathUnavailable { shard: ShardId, height: Height },
     #[error("{0}")]
     InvalidArgument(String),
     #[error("the client has stopped")]

@@ -1,7 +1,7 @@
 //! The results of calls.
 
 use mojave_types::{
-    AccountId, Answer, CertifiedBlock, Height, PlanVerdict, Record, ShardId, ValidatorStatus,
+    AccountId, Answer, CertifiedBlock, HeaderPath, Height, PlanVerdict, Record, ShardId, ValidatorStatus,
 };
 
 use crate::{ClientError, Outcome};
@@ -66,6 +66,10 @@ pub enum ClientEvent {
         call: CallId,
         result: Result<Box<ValidatorStatus>, ClientError>,
     },
+    HeaderPath {
+        call: CallId,
+        result: Result<HeaderPath, ClientError>,
+    },
 }
 
 impl ClientEvent {
@@ -78,6 +82,7 @@ impl ClientEvent {
             | Self::LookedUp { call, .. }
             | Self::PlanDecided { call, .. }
             | Self::Blocks { call, .. }
+            | Self::HeaderPath { call, .. }
             | Self::ValidatorStatus { call, .. } => *call,
         }
     }

@@ -198,11 +198,7 @@ impl Worker {
                 }
             }
             self.fail_refused_calls();
-            if self.calls.len() >= MIN_PACED_CALL_COUNT {
-                let pause =
-                    (now + MIN_TURN_INTERVAL).saturating_sub(self.driver.now()).min(MIN_TURN_INTERVAL);
-                std::thread::sleep(Duration::from_micros(pause));
-            }
+            self.fail_unverifiable_calls();
             if self.calls.len() >= MIN_PACED_CALL_COUNT {
                 let pause =
                     (now + MIN_TURN_INTERVAL).saturating_sub(self.driver.now()).min(MIN_TURN_INTERVAL);
@@ -242,6 +238,20 @@ impl Worker {
                     core.cancel(call);
                     self.finish(call, Some(Err(ClientError::CredentialRefused(cause))));
                 }
+            }
+        }
+    }
+
+    /// Fails the calls that wait for a shard whose committee is not in genesis.
+    fn fail_unverifiable_calls(&mut self) {
+        for shard in self.driver.core.network().shards() {
+            let core = &self.driver.core;
+            let Some(generation) = core.find_unknown_generation(shard) else { continue };
+            for call in
+                Vec::from_iter(self.calls.keys().copied().filter(|call| core.is_waiting_for(*call, shard)))
+            {
+                self.driver.core.cancel(call);
+                self.finish(call, Some(Err(ClientError::UnknownCommittee { generation })));
             }
         }
     }

@@ -95,8 +95,8 @@ impl LogReplay {
         Ok(Self {
             size,
             rng: ChaCha20Rng::from_seed(seed),
-            verifier: Verifier::new(network, committee),
-            coins: Coins::without_secret((network.compute_generation_id(), shard), committee),
+            verifier: Verifier::new(network, shard, committee),
+            coins: Coins::without_secret((network.compute_consensus_id(shard), shard), committee),
             dag: Dag::new(size, position.floor),
             commit_round: position.round,
             committer: Committer::new(size, GC_DEPTH, position),

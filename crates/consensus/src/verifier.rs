@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use mojave_crypto::{BatchVerifier, Domain, PublicKey};
-use mojave_types::{Committee, Network};
+use mojave_types::{Committee, Network, ShardId};
 use rand::CryptoRng;
 
 use crate::vertex::Votes;
@@ -14,9 +14,9 @@ pub(crate) struct Verifier {
 }
 
 impl Verifier {
-    pub fn new(network: &Network, committee: &Committee) -> Self {
+    pub fn new(network: &Network, shard: ShardId, committee: &Committee) -> Self {
         let public_keys = committee.validators.iter().map(|validator| validator.public_key).collect();
-        Self { public_keys, domain: Votes::create_domain(network) }
+        Self { public_keys, domain: Votes::create_domain(network, shard) }
     }
 
     /// Verifies the signatures of `ballots` together, and returns whether each is valid.

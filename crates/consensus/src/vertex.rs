@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::coin::CoinShare;
 use mojave_crypto::{Digest, Domain, SecretKey, Signature};
 use mojave_types::{
-    CommitteeSize, Network, ProtocolVersion, Round, ValidatorIndex, ValidatorSet, hash_value,
+    CommitteeSize, Network, ProtocolVersion, Round, ShardId, ValidatorId, ValidatorIndex, ValidatorSet,
+    hash_value,
 };
 
 pub const MAX_BATCHES_PER_VERTEX: usize = 8;
@@ -176,8 +177,8 @@ impl Vertex {
 }
 
 impl Votes {
-    pub(crate) fn create_domain(network: &Network) -> Domain {
-        Domain::new("mojave/vote", &network.compute_generation_id())
+    pub(crate) fn create_domain(network: &Network, shard: ShardId) -> Domain {
+        Domain::new("mojave/vote", &network.compute_consensus_id(shard))
     }
 
     pub(crate) fn compute_digest(&self) -> Digest {
@@ -204,8 +205,8 @@ pub struct Signer {
 }
 
 impl Signer {
-    pub fn new(network: &Network, index: ValidatorIndex, key: SecretKey) -> Self {
-        Self { index, key, domain: Votes::create_domain(network) }
+    pub fn new(network: &Network, id: ValidatorId, key: SecretKey) -> Self {
+        Self { index: id.index, key, domain: Votes::create_domain(network, id.shard) }
     }
 
     pub fn sign_votes(&self, references: Vec<VertexRef>, sequence: u64) -> Votes {

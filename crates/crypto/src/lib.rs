@@ -13,7 +13,7 @@ mod signature;
 mod work;
 
 pub use hash::{Digest, hash_bulk, hash_parts};
-pub use merkle::{MerklePath, MerkleTree, hash_leaf, hash_leaves};
+pub use merkle::{MerklePath, MerkleTree, hash_leaf, hash_leaves, hash_node};
 pub use multi_proof::{MultiProof, PartialTree};
 pub use signature::{BatchVerifier, Domain, PublicKey, SecretKey, Signature, VerificationBackend};
 pub use work::Work;

@@ -46,7 +46,7 @@ fn encode_node(left: &Digest, right: &Digest) -> [u8; 65] {
     bytes
 }
 
-fn hash_node(left: &Digest, right: &Digest) -> Digest {
+pub fn hash_node(left: &Digest, right: &Digest) -> Digest {
     hash_parts(&[&encode_node(left, right)])
 }
 

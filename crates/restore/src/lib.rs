@@ -1,7 +1,7 @@
 //! `mojave restore`: rebuilds the data directories of one host from keys, genesis and the archive. `docs/restore.md` has
 //! the procedure.
 //!
-//! The result depends only on the archive, so the hosts need not talk to each other.
+//! The result depends only on the archive and the nonces, so the hosts need not talk to each other.
 
 mod blocks;
 mod disk_reserve;
@@ -19,8 +19,8 @@ use anyhow::{Context, Result, ensure};
 use mojave_archive::{Archive, ArchiveLocation};
 use mojave_crypto::PublicKey;
 use mojave_execution::Replay;
-use mojave_node::deployment::HostDirectory;
-use mojave_types::{BlockId, Genesis, Network, Restore};
+use mojave_node::deployment::{HostDirectory, RestoreNonces};
+use mojave_types::{BlockId, Genesis, Network, Restore, ShardManifest};
 
 use self::installation::Workspace;
 pub use self::report::{Report, ShardReport};
@@ -38,6 +38,7 @@ pub enum ArchivedRestores {
 pub struct RestoreOptions {
     pub archived_restores: Option<ArchivedRestores>,
     pub directory: HostDirectory,
+    pub nonces: RestoreNonces,
     pub archive: ArchiveLocation,
     /// The key whose snapshots are trusted. Without one, the replay starts at genesis.
     pub snapshot_signer: Option<PublicKey>,
@@ -108,11 +109,13 @@ fn find_unused_generation(archive: &Archive, lost: &Network) -> Result<usize> {
 }
 
 /// Returns `previous` with `restore`, and further restores up to the number `generation`. Those have the same cut, since a
-/// skipped generation keeps no block. They equal the restore of a host whose genesis has that generation.
+/// skipped generation keeps no block. It has no manifest either, so that a host whose genesis has it gets the same list.
 fn append_restore(previous: &[Restore], restore: Restore, generation: usize) -> Vec<Restore> {
-    let repetition = Restore { uncertified_blocks: Vec::new(), ..restore.clone() };
-    let mut restores = [previous, &[restore]].concat();
-    restores.resize(generation, repetition);
+    let mut restores = [previous, std::slice::from_ref(&restore)].concat();
+    restores.resize(generation, Restore { uncertified_blocks: Vec::new(), ..restore.clone() });
+    for skipped in restores.iter_mut().rev().skip(1).take_while(|other| other.heights == restore.heights) {
+        skipped.manifest.clear();
+    }
     restores
 }
 
@@ -132,10 +135,12 @@ pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -
         snapshot_signer,
         max_discarded_block_count,
         archived_restores,
+        nonces,
     } = options;
     let validators = directory.list_validators()?;
     let own = mojave_node::load_network(directory.get_genesis_path())?;
     survivors::require_stopped_network(&own)?;
+    nonces.require_usable(&own, directory)?;
     let (lost, begun) = find_lost_network(location, own, *archived_restores)?;
     let archive = open_archive(location, &lost)?;
     let generation = find_unused_generation(&archive, &lost)?;
@@ -158,6 +163,15 @@ pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -
     let mut restore = replay.build_restore();
     let is_kept = |id: &BlockId| id.height <= replay.get_header(id.shard).height;
     restore.uncertified_blocks = archive.iter_uncertified_ids().filter(is_kept).collect();
+    for shard in lost.shards() {
+        let kept_headers = archive.build_header_tree(std::slice::from_ref(replay.get_header(shard)))?;
+        restore.manifest.push(ShardManifest {
+            kept_headers,
+            is_executed: false,
+            nonces: nonces.list_shard(shard),
+        });
+    }
+    let is_repetition = begun.as_ref() == Some(&restore);
     ensure!(
         limits.is_none_or(|limits| limits == restore.heights),
         "restore {generation} ends at the heights {:?}, but this archive reaches only {:?}",
@@ -177,7 +191,8 @@ pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -
     if report.discarded_block_count <= *max_discarded_block_count {
         survivors::require_stopped_network(&network)?;
         show_progress("writing the data directories")?;
-        let outdated: Vec<_> = validators.into_iter().filter(|id| !survivors.is_restored(*id)).collect();
+        let outdated: Vec<_> =
+            validators.into_iter().filter(|id| !(is_repetition && survivors.is_restored(*id))).collect();
         installation::install_state(directory, &workspace, &network, replay, &outdated)?;
         report.is_restored = true;
     }
@@ -186,14 +201,18 @@ pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -
 
 #[cfg(test)]
 mod tests {
-    use mojave_types::{BlockHeader, Height};
+    use mojave_types::BlockHeader;
+    use mojave_types::testing::build_restore;
 
     use super::*;
 
     #[test]
     fn hosts_agree_whether_or_not_their_genesis_has_the_skipped_generation() {
-        let cut = Restore { heights: vec![Height(5)], shard_times_ms: vec![7], ..Restore::default() };
-        let first = Restore { uncertified_blocks: vec![BlockHeader::default().compute_id()], ..cut.clone() };
-        assert_eq!(append_restore(&[], first.clone(), 2), append_restore(&[first], cut, 2));
+        let uncertified_blocks = vec![BlockHeader::default().compute_id()];
+        let [first, second] = [1, 2].map(|seed| Restore {
+            uncertified_blocks: uncertified_blocks.clone(),
+            ..build_restore(&[5], seed)
+        });
+        assert_eq!(append_restore(&[], second, 2), append_restore(&[first], build_restore(&[5], 2), 2));
     }
 }

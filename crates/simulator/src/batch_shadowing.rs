@@ -33,7 +33,7 @@ fn sign_shadowing_proposal(cluster: &Cluster, author: ValidatorId, original: &Ve
     vertex.parents = network.committee_size.members().iter().map(|index| (index, Digest([9; 32]))).collect();
     vertex.coin_share =
         config.coin_secret.create_share(&create_coin_base((network.id, author.shard), round)).0;
-    let signer = Signer::new(network, author.index, config.secret_key.clone());
+    let signer = Signer::new(network, author, config.secret_key.clone());
     let proposal = signer.sign_vertex(vertex, round.0 << 20);
     Rc::new(encode(&PeerMessage::Consensus(Message::Proposal(Arc::new(proposal)))))
 }

@@ -252,6 +252,7 @@ impl ClientHost {
             }
             ClientEvent::LookedUp { .. }
             | ClientEvent::PlanDecided { .. }
+            | ClientEvent::HeaderPath { .. }
             | ClientEvent::ValidatorStatus { .. } => {}
         }
         Ok(None)

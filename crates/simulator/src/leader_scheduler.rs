@@ -80,8 +80,13 @@ impl LeaderScheduler {
         rng: ChaCha20Rng,
     ) -> Self {
         let size = network.committee_size;
-        let create_signer =
-            |index| Signer::new(network, index, derive_validator_key(ValidatorId { shard, index }));
+        let create_signer = |index| {
+            Signer::new(
+                network,
+                ValidatorId { shard, index },
+                derive_validator_key(ValidatorId { shard, index }),
+            )
+        };
         Self {
             size,
             scope: (network.id, shard),

@@ -133,7 +133,7 @@ impl Shard {
         let (hash, signers) =
             (self.header.compute_hash(), ValidatorSet::full(self.network.committee_size.quorum()));
         let sign = |signer: ValidatorIndex| {
-            self.validators[signer.index()].1.sign(&self.network.block_domain, &hash)
+            self.validators[signer.index()].1.sign(self.network.get_block_domain(self.header.shard), &hash)
         };
         let signatures = signers.iter().map(sign).collect();
         let certificate =

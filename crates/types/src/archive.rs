@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, Signature};
 
 use crate::volume::{ProvenPages, VolumeKey};
-use crate::{AuthenticatedClient, Height, PreparedCertificate, ShardId};
+use crate::{AuthenticatedClient, HeaderPath, Height, PreparedCertificate, ShardId};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ArchiveRequest {
@@ -27,6 +27,11 @@ pub enum ArchiveRequest {
     Snapshot(SnapshotRequest),
     /// Asks for a block of [`ArchiveReply::UncertifiedSignatures`]. It counts only on a connection with an archiver's credential.
     GetUncertifiedBlock(Height),
+    /// Asks for the path of a block among the headers that the newest restore has kept.
+    GetHeaderPath {
+        id: u64,
+        height: Height,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -91,6 +96,11 @@ pub enum ArchiveReply {
     PreparedCertificate(Box<PreparedCertificate>),
     /// It precedes the backlog of a validator that is not ready, while a snapshot or a frame from its committee arrives.
     ReceivingFromPeers,
+    /// `path` is `None` if the validator cannot build it from the archive.
+    HeaderPath {
+        id: u64,
+        path: Option<HeaderPath>,
+    },
 }
 
 /// A validator's statement that its consensus log yields this block, as far as that is decided or can be predicted.
@@ -149,6 +159,10 @@ pub trait ArchiveReader: Send + Sync {
     }
     /// Returns the lowest height above `height` at which a segment starts.
     fn find_next_segment(&self, shard: ShardId, height: Height) -> Result<Option<Height>, ArchiveError>;
+    /// Returns the path of block `height` among the kept headers of the newest restore, if those include that height.
+    fn read_header_path(&self, _shard: ShardId, _height: Height) -> Result<Option<HeaderPath>, ArchiveError> {
+        Ok(None)
+    }
     /// Returns verified index nodes of a volume, consecutive from the one that covers `key`, or none if the volume is not
     /// stored. Only a repair calls it.
     fn read_nodes(&self, root: &Digest, key: VolumeKey) -> Result<Vec<ProvenPages>, ArchiveError>;

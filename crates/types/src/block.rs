@@ -6,7 +6,8 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Entry, Epoch, Height, Network, ShardEvent, ShardId, ValidatorId, ValidatorSet, encode, hash_value,
+    Entry, Epoch, HeaderPath, Height, Network, ShardEvent, ShardId, ValidatorId, ValidatorSet, encode,
+    hash_value,
 };
 
 /// A quantity of money and tickets. Cumulative flows wrap around.
@@ -97,6 +98,15 @@ pub enum ProofError {
     WrongContents,
     #[error("a restore of the network has discarded the block")]
     Discarded,
+    #[error(
+        "the block is from restore {0}, whose manifest is not in this genesis.json; install the new file if that restore is \
+         real, and not if it is a drill"
+    )]
+    UnknownCommittee(usize),
+    #[error(
+        "the block precedes a restore, so its proof needs a path to the headers that the newest restore has kept"
+    )]
+    MissingPath,
 }
 
 /// The most `Certificate::descendants` that a validator creates, or accepts from a peer. Verification itself has no
@@ -115,6 +125,11 @@ pub struct Certificate {
 }
 
 impl Certificate {
+    /// Returns the generation of the committee that must have signed it.
+    pub fn get_signing_generation(&self) -> usize {
+        self.header.epoch.max(self.descendants.last().unwrap_or(&self.header).epoch).get_generation()
+    }
+
     /// Checks everything but the signatures, which it adds to `verifier`. On an error it adds none.
     pub fn prepare_verification<'a>(
         &self,
@@ -133,6 +148,9 @@ impl Certificate {
         {
             return Ok(());
         }
+        let generation = self.get_signing_generation();
+        let domain =
+            network.find_block_domain(shard, generation).ok_or(ProofError::UnknownCommittee(generation))?;
         let expected = network.committee_size.quorum();
         if self.signatures.len() != expected
             || self.signers.len() != expected
@@ -151,12 +169,7 @@ impl Certificate {
             hash = descendant.compute_hash();
         }
         for (signer, signature) in self.signers.iter().zip(&self.signatures) {
-            verifier.push(
-                &committee.validators[signer.index()].public_key,
-                &network.block_domain,
-                hash,
-                signature,
-            );
+            verifier.push(&committee.validators[signer.index()].public_key, domain, hash, signature);
         }
         Ok(())
     }
@@ -164,7 +177,13 @@ impl Certificate {
     pub fn verify(&self, network: &Network, rng: &mut impl CryptoRng) -> Result<(), ProofError> {
         let mut verifier = BatchVerifier::default();
         self.prepare_verification(network, &mut verifier)?;
-        verifier.verify_all(rng).then_some(()).ok_or(ProofError::BadSignature)
+        match self.get_signing_generation() {
+            _ if verifier.verify_all(rng) => Ok(()),
+            generation if generation > network.get_generation() => {
+                Err(ProofError::UnknownCommittee(generation))
+            }
+            _ => Err(ProofError::BadSignature),
+        }
     }
 
     /// Returns how many of its signers have signed its last header in one of `domains`. It checks nothing else.
@@ -197,7 +216,8 @@ impl PreparedCertificate {
 
     /// Returns whether its headers are a chain whose end 2f+1 validators have signed.
     pub fn is_valid(&self, network: &Network) -> bool {
-        let domains = [&network.prepare_domain, &network.block_domain];
+        let block_domain = network.find_block_domain(self.0.header.shard, self.0.get_signing_generation());
+        let domains = Vec::from_iter(block_domain.into_iter().chain([&network.prepare_domain]));
         self.iter_headers()
             .zip(&self.0.descendants)
             .all(|(header, child)| child.parent == header.compute_hash())
@@ -219,7 +239,7 @@ impl ProvenEntry {
     }
 }
 
-/// A certified outcome. It verifies offline against genesis.
+/// A certified outcome. It verifies offline against genesis, and after a restore with a [`HeaderPath`].
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct OutcomeProof {
     pub certificate: Certificate,
@@ -228,8 +248,19 @@ pub struct OutcomeProof {
 
 impl OutcomeProof {
     pub fn verify(&self, network: &Network, rng: &mut impl CryptoRng) -> Result<(), ProofError> {
+        self.verify_with_path(network, None, rng)
+    }
+
+    /// `path` is needed if [`Self::verify`] returns [`ProofError::MissingPath`].
+    pub fn verify_with_path(
+        &self,
+        network: &Network,
+        path: Option<&HeaderPath>,
+        rng: &mut impl CryptoRng,
+    ) -> Result<(), ProofError> {
         self.proven.verify(&self.certificate.header)?;
-        self.certificate.verify(network, rng)
+        self.certificate.verify(network, rng)?;
+        network.verify_kept(&self.certificate.header, path)
     }
 }
 

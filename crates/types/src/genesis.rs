@@ -4,7 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, Domain, PublicKey};
 use serde::{Deserialize, Serialize};
 
+use crate::committee::{CommitteeIdentity, derive_identities};
 use crate::parameters::Strictness;
+use crate::restore::compute_generation_id;
 use crate::{
     AccountId, Amount, BUCKET_COUNT, CommitteeSize, DOCUMENT_VERSION, MAX_COMMITTEE_SIZE, Parameters,
     Population, ProtocolVersion, Restore, ShardId, ValidatorId, hash_value,
@@ -131,6 +133,16 @@ impl Genesis {
         require(size % 3 == 1 && (4..=MAX_COMMITTEE_SIZE).contains(&size), || {
             format!("a committee must have 3f+1 validators (4, 7, 10, ... {MAX_COMMITTEE_SIZE}), got {size}")
         })?;
+        let has_valid_manifest = |Restore { manifest, .. }: &Restore| {
+            [0, shard_count].contains(&manifest.len())
+                && manifest.iter().all(|shard| shard.has_quorum_of_nonces(CommitteeSize(size)))
+        };
+        require(self.restores.iter().all(has_valid_manifest), || {
+            let quorum = CommitteeSize(size).quorum();
+            format!(
+                "the manifest of a restore must have {shard_count} shards, each with the nonces of at least {quorum} members in ascending order"
+            )
+        })?;
         let mut keys = std::collections::BTreeSet::new();
         for (shard, committee) in self.committees.iter().enumerate() {
             require(committee.validators.len() == size, || {
@@ -188,7 +200,8 @@ pub struct Network {
     pub id: Digest,
     pub committee_size: CommitteeSize,
     pub request_domain: Domain,
-    pub block_domain: Domain,
+    /// Indexed by shard and then by generation.
+    pub(crate) identities: Vec<Vec<CommitteeIdentity>>,
     pub plan_domain: Domain,
     /// That of an `UncertifiedSignature`, which therefore counts in no certificate.
     pub uncertified_block_domain: Domain,
@@ -214,15 +227,19 @@ impl Network {
         };
         validate_settings(&genesis.parameters, strictness, genesis.created_at_ms, MAX_REQUEST_TIME_MS)?;
         let id = hash_value("mojave/genesis:", &genesis);
+        let shards = (0..genesis.committees.len() as u16).map(ShardId);
+        let identities = shards.map(|shard| derive_identities(&genesis, id, shard)).collect();
+        let has_manifest = genesis.restores.last().is_some_and(|restore| !restore.manifest.is_empty());
+        let restore_id = if has_manifest { compute_generation_id(id, &genesis.restores) } else { id };
         Ok(Self {
             genesis,
             id,
             committee_size,
             request_domain: Domain::new("mojave/request", &id),
-            block_domain: Domain::new("mojave/block", &id),
+            identities,
             plan_domain: Domain::new("mojave/plan", &id),
-            uncertified_block_domain: Domain::new("mojave/uncertified", &id),
-            prepare_domain: Domain::new("mojave/prepare", &id),
+            uncertified_block_domain: Domain::new("mojave/uncertified", &restore_id),
+            prepare_domain: Domain::new("mojave/prepare", &restore_id),
         })
     }
 

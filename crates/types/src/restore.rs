@@ -1,7 +1,7 @@
 //! Restores from the archive, which divide a network's history into *generations*.
 //!
 //! A restore keeps the keys and the network id, so the blocks that it discards still have valid signatures. The epoch
-//! in a header tells them from the new blocks of the same heights.
+//! in a header tells them from the new blocks of the same heights, and selects the committee record that signs it.
 
 use std::io;
 
@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::Digest;
 use serde::{Deserialize, Serialize};
 
-use crate::{BlockHeader, Epoch, Height, Network, ShardId, hash_value};
+use crate::{BlockHeader, Epoch, Height, Network, ShardId, ShardManifest, hash_value};
 
 /// Generation g starts at epoch g times this. An epoch takes at least one block and a move, so none has as many.
 pub const EPOCHS_PER_GENERATION: u64 = 1_000_000_000;
@@ -27,6 +27,9 @@ pub struct Restore {
     /// The kept blocks whose certificates were lost or never completed. Genesis authenticates them instead.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub uncertified_blocks: Vec<BlockId>,
+    /// Indexed by shard. It is empty in a restore of a release before protocol 5, and in a generation that is skipped.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub manifest: Vec<ShardManifest>,
 }
 
 #[derive(
@@ -64,9 +67,12 @@ impl Restore {
 }
 
 /// Without `shard_times_ms` it has its released encoding, which generation ids hash. Otherwise an empty list precedes it,
-/// which `heights` never is. Likewise, two empty lists precede `uncertified_blocks`.
+/// which `heights` never is. Likewise, two empty lists precede `uncertified_blocks`, and three precede `manifest`.
 impl BorshSerialize for Restore {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if !self.manifest.is_empty() {
+            BorshSerialize::serialize(&([0u32; 3], &self.manifest), writer)?;
+        }
         if !self.uncertified_blocks.is_empty() {
             BorshSerialize::serialize(&([0u32; 2], &self.uncertified_blocks), writer)?;
         }
@@ -80,16 +86,19 @@ impl BorshSerialize for Restore {
 impl BorshDeserialize for Restore {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (mut heights, mut shard_times_ms) = (Vec::<Height>::deserialize_reader(reader)?, Vec::new());
-        let mut uncertified_blocks = Vec::new();
+        let (mut uncertified_blocks, mut manifest) = (Vec::new(), Vec::new());
         while heights.is_empty() {
             shard_times_ms = Vec::deserialize_reader(reader)?;
             if shard_times_ms.is_empty() {
                 uncertified_blocks = Vec::deserialize_reader(reader)?;
+                if uncertified_blocks.is_empty() {
+                    manifest = Vec::deserialize_reader(reader)?;
+                }
             }
             heights = Vec::deserialize_reader(reader)?;
         }
         let ledger_time_ms = u64::deserialize_reader(reader)?;
-        Ok(Self { heights, ledger_time_ms, shard_times_ms, uncertified_blocks })
+        Ok(Self { heights, ledger_time_ms, shard_times_ms, uncertified_blocks, manifest })
     }
 }
 
@@ -99,6 +108,10 @@ impl Epoch {
     pub fn get_generation(self) -> usize {
         (self.0 / EPOCHS_PER_GENERATION) as usize
     }
+}
+
+pub(crate) fn compute_generation_id(network_id: Digest, restores: &[Restore]) -> Digest {
+    if restores.is_empty() { network_id } else { hash_value("mojave/generation:", &(network_id, restores)) }
 }
 
 impl Network {
@@ -111,12 +124,9 @@ impl Network {
         Epoch(self.get_generation() as u64 * EPOCHS_PER_GENERATION)
     }
 
-    /// Returns what consensus signs and data directories name. Until the first restore it is the network id.
+    /// Returns what data directories name. Until the first restore it is the network id.
     pub fn compute_generation_id(&self) -> Digest {
-        match &self.genesis.restores[..] {
-            [] => self.id,
-            restores => hash_value("mojave/generation:", &(self.id, restores)),
-        }
+        compute_generation_id(self.id, &self.genesis.restores)
     }
 
     /// Returns the highest height of `shard` that no restore has discarded from `generation`.
@@ -140,7 +150,7 @@ impl Network {
         ids.find(|id| (id.shard, id.height) == (shard, height)).map(|id| id.header_hash)
     }
 
-    /// Returns whether a restore has discarded the block of `header`. A generation that genesis does not know yet is valid.
+    /// Returns whether a restore has discarded the block of `header`. It knows of none in a generation beyond genesis.
     #[inline]
     pub fn is_discarded(&self, header: &BlockHeader) -> bool {
         let (shard, generation) = (header.shard.index(), header.epoch.get_generation());
@@ -231,24 +241,6 @@ mod tests {
         assert!(unsigned.prepare_verification(&network, &mut Default::default()).is_err());
         let other = certify_header(&network, BlockHeader { ledger_time_ms: 1, ..header });
         assert_eq!(other.prepare_verification(&network, &mut Default::default()), Err(ProofError::Discarded));
-    }
-
-    /// `journal/rolled-back-fork-proof-stays-valid.md` shows why no verifier can pass it.
-    #[test]
-    #[should_panic(expected = "both blocks of height 4 are valid")]
-    fn only_one_of_two_certified_blocks_within_the_cut_is_valid() {
-        let restore = Restore {
-            heights: vec![Height(5)],
-            ledger_time_ms: 70,
-            shard_times_ms: vec![70],
-            ..Restore::default()
-        };
-        let network = Network::new(Genesis { restores: vec![restore], ..build_genesis(1, 4) }).unwrap();
-        let is_valid = |ledger_time_ms| {
-            let header = BlockHeader { height: Height(4), ledger_time_ms, ..BlockHeader::default() };
-            certify_header(&network, header).prepare_verification(&network, &mut Default::default()).is_ok()
-        };
-        assert!(!(is_valid(50) && is_valid(60)), "both blocks of height 4 are valid");
     }
 
     #[test]

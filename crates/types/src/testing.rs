@@ -55,11 +55,45 @@ pub fn build_genesis(shard_count: u16, committee_size: u8) -> Genesis {
 pub fn certify_header(network: &Network, header: BlockHeader) -> Certificate {
     let (shard, hash) = (header.shard, header.compute_hash());
     let signers = ValidatorSet::full(network.committee_size.quorum());
-    let sign = |index| derive_validator_key(ValidatorId { shard, index }).sign(&network.block_domain, &hash);
+    let domain =
+        network.find_block_domain(shard, header.epoch.get_generation()).expect("the committee is known");
+    let sign = |index| derive_validator_key(ValidatorId { shard, index }).sign(domain, &hash);
     Certificate { header, descendants: Vec::new(), signers, signatures: signers.iter().map(sign).collect() }
 }
 
 /// Skips verification, so that a test of execution needs no signatures.
 pub fn assume_verified(item: Item) -> VerifiedItem {
     crate::verified_item::attach_digest(item)
+}
+
+/// Returns a restore of committees of four that keeps `heights`. Its nonces follow from `seed`.
+pub fn build_restore(heights: &[u64], seed: u8) -> crate::Restore {
+    let build_nonce = |index| crate::RestoreNonce { index, value: mojave_crypto::Digest([seed; 32]) };
+    let nonces = ValidatorSet::full(3).iter().map(build_nonce).collect();
+    crate::Restore {
+        heights: heights.iter().copied().map(crate::Height).collect(),
+        manifest: vec![crate::ShardManifest { nonces, ..Default::default() }; heights.len()],
+        ..Default::default()
+    }
+}
+
+/// Returns a hash chain of headers, which differs for each `ledger_time_ms`.
+pub fn build_header_chain(
+    shard: crate::ShardId,
+    heights: std::ops::Range<u64>,
+    ledger_time_ms: u64,
+) -> Vec<BlockHeader> {
+    let mut parent = mojave_crypto::Digest([1; 32]);
+    let build_header = |height| {
+        let header = BlockHeader {
+            shard,
+            height: crate::Height(height),
+            parent,
+            ledger_time_ms,
+            ..BlockHeader::default()
+        };
+        parent = header.compute_hash();
+        header
+    };
+    heights.map(build_header).collect()
 }

@@ -15,7 +15,7 @@ pub struct BlockSignature {
 
 impl BlockSignature {
     pub(crate) fn new(config: &Config, height: Height, header_hash: Digest) -> Self {
-        Self::sign_in_domain(config, &config.network.block_domain, height, header_hash)
+        Self::sign_in_domain(config, config.network.get_block_domain(config.id.shard), height, header_hash)
     }
 
     pub(crate) fn sign_in_domain(

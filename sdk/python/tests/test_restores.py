@@ -7,6 +7,7 @@ from types import SimpleNamespace
 from typing import Any
 
 import pytest
+from mock_gateway import build_subject
 from vectors import NETWORK, VECTORS
 
 import mojave_ledger as mojave
@@ -14,6 +15,12 @@ from mojave_ledger._restores import Cut, Restores
 
 PROOF = bytes.fromhex(VECTORS["certificate"] + VECTORS["entries"][0]["proven_entry"])
 HEIGHT, LEDGER_TIME_MS = 42, 1_800_000_000_123
+RESTORED = VECTORS["restored"]
+
+
+def load_restored_network(directory: Path) -> mojave.Network:
+    (directory / "genesis.json").write_text(RESTORED["genesis_json"], encoding="utf-8")
+    return pickle.loads(pickle.dumps(mojave.Network.load(directory / "genesis.json")))
 
 
 def build_header(shard: int, generation: int, height: int) -> Any:
@@ -31,11 +38,12 @@ def test_restore_that_the_gateway_reports_is_honored(gateway: Any, network: Any)
     assert NETWORK.verify_proof(PROOF).height == HEIGHT
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the network id does not cover restores")
-def test_restore_that_the_gateway_hides_is_honored(gateway: Any) -> None:
-    restored = mojave.Network(bytes.fromhex(VECTORS["genesis"]), [[0, HEIGHT - 1]])
-    with mojave.Ledger(gateway.url, restored.id) as ledger, pytest.raises(mojave.LedgerError, match="discarded"):
-        ledger.network.verify_proof(PROOF)
+def test_verifier_that_was_told_of_no_restore_accepts_the_old_bytes(gateway: Any, tmp_path: Path) -> None:
+    fork_proof = bytes.fromhex(RESTORED["fork_proof"])
+    with mojave.Ledger(gateway.url, NETWORK.id) as ledger:
+        assert ledger.verify_proof(fork_proof).height == HEIGHT
+    with pytest.raises(mojave.LedgerError, match="wrong_network"):
+        mojave.Ledger(gateway.url, load_restored_network(tmp_path))
 
 
 def test_gateway_cannot_take_back_a_pinned_restore(gateway: Any) -> None:
@@ -77,3 +85,39 @@ def test_certified_block_of_a_later_generation_discards_a_cached_certificate() -
 def test_generation_has_no_block_at_or_below_its_first_cut() -> None:
     restores = Restores([Cut([5], []), Cut([9], [])])
     assert [restores.is_discarded(build_header(0, 1, height)) for height in (5, 6, 9, 10)] == [True, False, False, True]
+
+
+def test_block_verifies_only_with_the_manifest_of_its_restore(tmp_path: Path) -> None:
+    restored = load_restored_network(tmp_path)
+    later_proof, drill_proof = (bytes.fromhex(RESTORED[name]) for name in ("later_proof", "drill_proof"))
+    assert restored.verify_proof(later_proof).height == HEIGHT + 2
+    with pytest.raises(mojave.LedgerError, match="signature in the certificate is invalid"):
+        restored.verify_proof(drill_proof)
+    with pytest.raises(mojave.LedgerError, match="from restore 2"):
+        NETWORK.verify_proof(drill_proof)
+    assert NETWORK.verify_proof(PROOF).height == HEIGHT
+
+
+def test_gateway_cannot_install_a_manifest(gateway: Any) -> None:
+    restores = json.loads(RESTORED["genesis_json"])["restores"]
+    gateway.network_fields = {"restores": restores, "committee_records": RESTORED["committee_records"]}
+    with pytest.raises(mojave.LedgerError, match="wrong_network"):
+        mojave.Ledger(gateway.url, NETWORK.id)
+    gateway.network_fields = {"restores": restores}
+    with mojave.Ledger(gateway.url, NETWORK.id) as ledger, pytest.raises(mojave.LedgerError, match="from restore 2"):
+        ledger.verify_proof(bytes.fromhex(RESTORED["later_proof"]))
+
+
+def test_proof_from_before_a_restore_needs_the_path_of_its_own_header(gateway: Any, tmp_path: Path) -> None:
+    restored, path = load_restored_network(tmp_path), bytes.fromhex(RESTORED["path"])
+    forged_path = path[:-1] + bytes([path[-1] ^ 1])
+    for suffix in (b"", forged_path):
+        with pytest.raises(mojave.LedgerError, match="missing_path"):
+            restored.verify_proof(PROOF + suffix)
+    gateway.network_fields = {"committee_records": RESTORED["committee_records"]}
+    gateway.script = [lambda target: (200, {**build_subject(target), "path": RESTORED["path"]})]
+    with mojave.Ledger(gateway.url, restored) as ledger:
+        assert ledger.verify_proof(PROOF + forged_path).proof == PROOF + path
+        assert restored.verify_proof(ledger.verify_proof(PROOF).proof).height == HEIGHT
+        with pytest.raises(mojave.LedgerError, match="discarded"):
+            ledger.verify_proof(bytes.fromhex(RESTORED["fork_proof"]))

@@ -7,7 +7,7 @@ import { type HeaderValues, parseEndpoint } from "./endpoint.js";
 import { LedgerError, RejectedError, TicketRedeemedError } from "./errors.js";
 import { IdClock } from "./id-clock.js";
 import { iterateItems, type Page } from "./items.js";
-import { computeNetworkId, Network } from "./network.js";
+import { computeNetworkId, Network, splitProof } from "./network.js";
 import type { AccountId, Amount, Digest, EventId, Operation, RequestId, TicketId } from "./operations.js";
 import { decodeToken, signPermit } from "./scan-tokens.js";
 import { createRequestId, SignedRequest, type Signer } from "./signing.js";
@@ -128,13 +128,13 @@ export class Ledger {
     }
     const expectedId = network instanceof Network ? network.id : network.toLowerCase();
     const transport = new Transport(parseEndpoint(url, token, headers), expectedId);
-    const { genesis, leads, restores } = await transport.fetchNetwork(timeoutMs);
+    const { genesis, leads, restores, recordHashes } = await transport.fetchNetwork(timeoutMs);
     const actualId = computeNetworkId(genesis);
     if (actualId !== expectedId) {
       throw new LedgerError("wrong_network", `the gateway serves network ${actualId}, expected ${expectedId}`);
     }
     const pinned = network instanceof Network ? network : new Network(genesis);
-    const ledger = new Ledger(transport, pinned.withReportedRestores(restores), timeoutMs);
+    const ledger = new Ledger(transport, pinned.withReportedRestores(restores, recordHashes), timeoutMs);
     ledger.#idClock.updateLeads(leads);
     return ledger;
   }
@@ -234,6 +234,21 @@ export class Ledger {
 
   #listItems<T>(segments: Segments, limit: number, filters: Query = {}): AsyncGenerator<T> {
     return iterateItems((cursor) => this.#getJson<Page<T>>(buildPath(segments), { ...filters, limit, cursor }));
+  }
+
+  /**
+   * Like `Network.verifyProof`, but fetches the path of a block from before a restore.
+   * `Outcome.proof` then includes the path, and verifies offline until the next restore.
+   */
+  async verifyProof(proof: string): Promise<Outcome> {
+    try {
+      return this.network.verifyProof(proof);
+    } catch (error) {
+      if (!(error instanceof LedgerError && error.code === "missing_path")) throw error;
+    }
+    const [{ shard, height }, bareProof] = splitProof(proof);
+    const kept = await this.#getOptional<{ path: string }>(["shards", shard, "kept-headers", String(height)]);
+    return this.network.verifyProof(bareProof + (kept?.path ?? ""));
   }
 
   getAccount(account: AccountId): Promise<Account | null> {

@@ -2,10 +2,11 @@
 
 import { readFileSync } from "node:fs";
 import { decodeValue, encodeValue, Reader, viewBytes } from "./codec.js";
+import { Committees, describeUnknownGeneration, getKeptHash } from "./committees.js";
 import { buildSignedMessage, hashChildren, hashTagged, verifySignature } from "./crypto.js";
 import { LedgerError } from "./errors.js";
 import type { AccountId, Digest } from "./operations.js";
-import { parseCuts, type RestoreDocument, Restores } from "./restores.js";
+import { getGeneration, parseCuts, type RestoreDocument, Restores } from "./restores.js";
 import type { Outcome } from "./views.js";
 import * as wire from "./wire.js";
 
@@ -46,6 +47,15 @@ function checkProof<T>(verify: () => T): T {
   }
 }
 
+/** Returns the header of a well-formed `proof`, and the proof without its path. */
+export function splitProof(proof: string): [wire.BlockHeader, string] {
+  const reader = new Reader(parseHex(proof));
+  const { header } = wire.certificate.read(reader);
+  wire.entry.read(reader);
+  wire.merklePath.read(reader);
+  return [header, proof.slice(0, 2 * reader.offset)];
+}
+
 /** Built from an encoded genesis. Its `id` is the hash of those bytes. */
 export class Network {
   readonly id: Digest;
@@ -57,6 +67,7 @@ export class Network {
   readonly maxIdLeadMs: number;
   readonly #genesis: wire.Genesis;
   #restores: Restores;
+  #committees: Committees;
   /** By certificate, oldest first. */
   readonly #certifiedHeaders = new Map<string, wire.BlockHeader>();
 
@@ -65,6 +76,7 @@ export class Network {
     this.#restores = new Restores([restoredHeights.map((heights) => ({ heights, timesMs: [] }))]);
     this.id = computeNetworkId(genesis);
     this.#genesis = decodeValue(wire.genesis, viewBytes(genesis));
+    this.#committees = new Committees(this.#genesis, this.id);
     this.registrar = this.#genesis.registrar;
     this.feeAccount = this.#genesis.fee_account;
     this.feeBps = this.#genesis.parameters.fee_bps;
@@ -82,12 +94,21 @@ export class Network {
     if (genesis.format_version !== 1n) throw new RangeError(`format_version must be 1, got ${genesis.format_version}`);
     const network = new Network(encodeValue(wire.genesis, { protocol_version: 1, ...genesis }));
     network.#restores = new Restores([parseCuts(genesis.restores ?? [], genesis.committees.length)]);
+    network.#committees = new Committees(network.#genesis, network.id, genesis.restores);
     return network;
   }
 
   /** Returns a copy that also refuses what `restores`, from a gateway's /v1/network, have discarded. */
-  withReportedRestores(restores: readonly RestoreDocument[]): Network {
+  withReportedRestores(restores: readonly RestoreDocument[], recordHashes: readonly Digest[] = []): Network {
+    if (JSON.stringify(recordHashes) !== JSON.stringify(this.#committees.getNewestRecordHashes())) {
+      throw new LedgerError(
+        "wrong_network",
+        "the gateway's genesis.json has another restore than the pinned one; pin the newest genesis.json " +
+          "with Network.load, unless the gateway is outdated or serves a drill",
+      );
+    }
     const network = new Network(encodeValue(wire.genesis, this.#genesis));
+    network.#committees = this.#committees;
     try {
       network.#restores = this.#restores.addCuts(parseCuts(restores, this.#genesis.committees.length));
     } catch {
@@ -118,10 +139,13 @@ export class Network {
         throw new RangeError("a header does not match the parent hash of its successor");
       headerHash = hashHeader(descendant);
     }
-    const message = buildSignedMessage("mojave/block", this.id, headerHash);
+    const generation = Math.max(getGeneration(header), getGeneration(descendants.at(-1) ?? header));
+    const signingId = this.#committees.getSigningId(header.shard, generation);
+    const message = buildSignedMessage("mojave/block", signingId, headerHash);
     if (
       !members.every((member, index) => verifySignature(member.public_key, message, parseHex(signatures[index] ?? "")))
     ) {
+      if (!this.#committees.isKnown(generation)) throw new RangeError(describeUnknownGeneration(generation));
       throw new RangeError("a signature in the certificate is invalid");
     }
     this.#restores.addCertifiedHeader(header);
@@ -133,7 +157,7 @@ export class Network {
     return header;
   }
 
-  /** Verifies `Outcome.proof` offline. Throws the code `invalid_proof`. */
+  /** Verifies `Outcome.proof` offline. Throws the code `invalid_proof`, or `missing_path` if it precedes a restore. */
   verifyProof(proof: string): Outcome {
     return checkProof(() => {
       const reader = new Reader(parseHex(proof));
@@ -155,9 +179,13 @@ export class Network {
       const { sender, request_id, digest, status, seats } = wire.entry.read(reader);
       const leaf = reader.data.subarray(0, reader.offset);
       const path = wire.merklePath.read(reader);
+      const headerPath = reader.offset < reader.data.length ? wire.headerPath.read(reader) : null;
       reader.requireEnd();
       if (computeMerkleRoot(leaf, path) !== header.entries_root)
         throw new RangeError("the entry is not in the certified block");
+      const tree = this.#committees.findKeptHeaders(header);
+      if (tree && getKeptHash(tree, header.height, headerPath) !== hashHeader(header))
+        throw new RangeError("a restore of the network has discarded the block");
       return {
         sender,
         request_id,

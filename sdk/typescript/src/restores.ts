@@ -22,7 +22,7 @@ export function parseCuts(restores: readonly RestoreDocument[], shardCount: numb
   });
 }
 
-function getGeneration(header: BlockHeader): number {
+export function getGeneration(header: BlockHeader): number {
   return Number(header.epoch / EPOCHS_PER_GENERATION);
 }
 

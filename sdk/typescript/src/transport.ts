@@ -190,19 +190,20 @@ export class Transport {
 
   async fetchNetwork(
     timeoutMs: number,
-  ): Promise<{ genesis: Buffer; leads: LedgerLead[]; restores: RestoreDocument[] }> {
+  ): Promise<{ genesis: Buffer; leads: LedgerLead[]; restores: RestoreDocument[]; recordHashes: string[] }> {
     const timer = new RetryTimer(timeoutMs);
     const {
       genesis,
       ledger_leads: leads = [],
       restores = [],
+      committee_records: recordHashes = [],
     } = await repeatCall(timer, TRANSIENT_CODES, () =>
-      this.#getDocument<{ genesis?: unknown; ledger_leads?: LedgerLead[]; restores?: RestoreDocument[] }>(
+      this.#getDocument<{ genesis?: unknown; ledger_leads?: LedgerLead[]; restores?: RestoreDocument[]; committee_records?: string[] }>(
         "/v1/network",
         timer.getRemainingMs(),
       ),
     );
-    if (typeof genesis === "string") return { genesis: Buffer.from(genesis, "hex"), leads, restores };
+    if (typeof genesis === "string") return { genesis: Buffer.from(genesis, "hex"), leads, restores, recordHashes };
     throw new LedgerError("invalid_response", "the response to /v1/network has no genesis");
   }
 

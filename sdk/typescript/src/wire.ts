@@ -347,3 +347,46 @@ export const merklePath = codec.defineStruct({
   siblings: codec.defineList(digest),
 });
 export type MerklePath = codec.Decoded<typeof merklePath>;
+
+export const headerPath = codec.defineStruct({
+  height: height,
+  header_hash: digest,
+  siblings: codec.defineList(digest),
+});
+export type HeaderPath = codec.Decoded<typeof headerPath>;
+
+export const headerTree = codec.defineStruct({
+  first_height: height,
+  last: headerPath,
+});
+export type HeaderTree = codec.Decoded<typeof headerTree>;
+
+export const validatorIndex = codec.u8;
+export type ValidatorIndex = codec.Decoded<typeof validatorIndex>;
+
+export const restoreNonce = codec.defineStruct({
+  index: validatorIndex,
+  value: digest,
+});
+export type RestoreNonce = codec.Decoded<typeof restoreNonce>;
+
+export const shardManifest = codec.defineStruct({
+  kept_headers: headerTree,
+  is_executed: codec.flag,
+  nonces: codec.defineList(restoreNonce),
+});
+export type ShardManifest = codec.Decoded<typeof shardManifest>;
+
+export const committeeLink = codec.defineUnion({
+  restore: { value: codec.defineList(shardManifest) },
+});
+export type CommitteeLink = codec.Decoded<typeof committeeLink>;
+
+export const committeeRecord = codec.defineStruct({
+  shard: shardId,
+  committee: committee,
+  first_height: height,
+  previous: digest,
+  link: committeeLink,
+});
+export type CommitteeRecord = codec.Decoded<typeof committeeRecord>;

@@ -7,7 +7,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { Ledger, Network } from "mojave-ledger";
 import { Restores } from "../dist/restores.js";
-import { startGateway } from "./mock-gateway.js";
+import { buildSubject, startGateway } from "./mock-gateway.js";
 import { network, vectors } from "./vectors.js";
 
 const proof = vectors.certificate + vectors.entries[0].proven_entry;
@@ -67,4 +67,45 @@ test("generation has no block at or below its first cut", () => {
     [5n, 6n, 9n, 10n].map((height) => restores.isDiscarded(buildHeader(0, 1n, height))),
     [true, false, false, true],
   );
+});
+
+function loadRestoredNetwork(context) {
+  const directory = mkdtempSync(join(tmpdir(), "mojave-"));
+  context.after(() => rmSync(directory, { recursive: true }));
+  writeFileSync(join(directory, "genesis.json"), vectors.restored.genesis_json);
+  return Network.load(join(directory, "genesis.json"));
+}
+
+test("block verifies only with the manifest of its restore", (context) => {
+  const restored = loadRestoredNetwork(context);
+  assert.equal(restored.verifyProof(vectors.restored.later_proof).height, HEIGHT + 2);
+  assert.throws(() => restored.verifyProof(vectors.restored.drill_proof), /signature in the certificate is invalid/);
+  assert.throws(() => network.verifyProof(vectors.restored.drill_proof), /from restore 2/);
+  assert.equal(network.verifyProof(proof).height, HEIGHT);
+});
+
+test("gateway can neither install nor hide a manifest", async (context) => {
+  const gateway = await startGateway(context, []);
+  await assert.rejects(Ledger.connect(gateway.url, loadRestoredNetwork(context)), { code: "wrong_network" });
+  const { restores } = JSON.parse(vectors.restored.genesis_json);
+  gateway.networkFields = { restores, committee_records: vectors.restored.committee_records };
+  await assert.rejects(Ledger.connect(gateway.url, network.id), { code: "wrong_network" });
+  gateway.networkFields = { restores };
+  const ledger = await Ledger.connect(gateway.url, network.id);
+  await assert.rejects(ledger.verifyProof(vectors.restored.later_proof), /from restore 2/);
+});
+
+test("proof from before a restore needs the path of its own header", async (context) => {
+  const restored = loadRestoredNetwork(context);
+  const { path, committee_records, fork_proof: forkProof } = vectors.restored;
+  const forgedPath = path.slice(0, -1) + (path.endsWith("0") ? "1" : "0");
+  for (const suffix of ["", forgedPath]) {
+    assert.throws(() => restored.verifyProof(proof + suffix), { code: "missing_path" });
+  }
+  const gateway = await startGateway(context, [(target) => [200, { ...buildSubject(target), path }]]);
+  gateway.networkFields = { committee_records };
+  const ledger = await Ledger.connect(gateway.url, restored);
+  assert.equal((await ledger.verifyProof(proof + forgedPath)).proof, proof + path);
+  assert.equal(restored.verifyProof((await ledger.verifyProof(proof)).proof).height, HEIGHT);
+  await assert.rejects(ledger.verifyProof(forkProof), /discarded/);
 });

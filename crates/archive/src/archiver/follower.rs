@@ -156,6 +156,9 @@ impl BlockFollower {
         if let Some(cause) = self.driver.take_credential_refusal() {
             return Err(cause.into());
         }
+        if let Some(generation) = self.driver.core.find_unknown_generation(self.context.shard) {
+            return Err(OutdatedGenesis(generation).into());
+        }
         match self.driver.core.next_event() {
             Some(ClientEvent::Blocks { result: Err(ClientError::BlocksUnavailable { .. }), .. }) => Ok(None),
             Some(ClientEvent::Blocks { result, .. }) => {

@@ -1,5 +1,6 @@
 //! The archiver. Per shard, one thread follows the blocks, another stores whatever validators report as unarchived, a third
-//! scrubs the stored blocks, a fourth fills gaps, and a fifth stores uncertified blocks. It keeps no state outside the archive.
+//! scrubs the stored blocks, a fourth fills gaps, a fifth stores uncertified blocks, and a sixth the trees of headers. It
+//! keeps no state outside the archive.
 
 mod announcer;
 mod block_repairs;
@@ -30,6 +31,7 @@ use self::uncertified_blocks::UncertifiedBlocks;
 use self::volume_copies::VolumeCopies;
 use crate::archive::Archive;
 use crate::confirmation::authenticate_archiver;
+use crate::header_trees::HeaderTreeWriter;
 use crate::restores::OutdatedGenesis;
 use crate::scrubbing::{SCRUB_INTERVAL, Scrubber};
 
@@ -146,6 +148,21 @@ fn prepare_scrub_round(
     }
 }
 
+/// Returns one step of the work on the trees of headers.
+fn prepare_tree_step(context: Arc<ShardContext>, task: Task) -> impl FnMut() -> Result<()> + Send {
+    let mut writer =
+        HeaderTreeWriter::new(context.archive.clone(), context.credential.clone(), context.shard);
+    task.record_result(true);
+    move || {
+        let end_height = context.repair_end_height.load(Ordering::Relaxed);
+        if [0, u64::MAX].contains(&end_height) || !writer.run_step(Height(end_height))? {
+            std::thread::sleep(BACKLOG_INTERVAL);
+        }
+        task.record_result(true);
+        Ok(())
+    }
+}
+
 /// Returns one round of the repair of gaps.
 fn prepare_gap_round(
     context: Arc<ShardContext>,
@@ -245,6 +262,14 @@ pub fn run_archiver(
         let task = status.add_task(format!("store_uncertified_blocks_{shard}"), Duration::MAX);
         let run_round = prepare_uncertified_round(context.clone(), emulation, task.clone())?;
         spawn_worker("uncertified", shard, task, sender.clone(), run_round)?;
+        let task = status.add_task(format!("store_header_trees_{shard}"), Duration::MAX);
+        spawn_worker(
+            "headers",
+            shard,
+            task.clone(),
+            sender.clone(),
+            prepare_tree_step(context.clone(), task),
+        )?;
         // A round lasts as long as the copy of a volume does.
         let task = status.add_task(format!("store_backlog_{shard}"), Duration::MAX);
         let run_round = prepare_backlog_round(context, emulation, task.clone())?;

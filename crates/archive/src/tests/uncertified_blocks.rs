@@ -92,7 +92,7 @@ fn restore_reads_a_block_with_2f_plus_1_prepare_signatures_and_its_ancestors() {
     let blocks = fixture.build_blocks(1..2);
     fixture.archive.get_segments(SHARD).store_segment(&credential, Height(1), &blocks).unwrap();
     let parent = decode::<CertifiedBlock>(&blocks[0]).unwrap().certificate.header;
-    let (prepare, block) = (&fixture.network.prepare_domain, &fixture.network.block_domain);
+    let (prepare, block) = (&fixture.network.prepare_domain, fixture.network.get_block_domain(SHARD));
 
     let ancestor = fixture.store_child_in_domains(&parent, 10, &[]);
     fixture.store_child_in_domains(&ancestor, 10, &[prepare, prepare]);

@@ -77,7 +77,8 @@ fn compose_message(
         Flood::BlockSignatures => {
             let (height, header_hash) =
                 (Height(range.draw_counter(height.0, u64::MAX, rng)), Digest(rng.random()));
-            let signature = context.secret_key.sign(&context.network.block_domain, &header_hash);
+            let signature =
+                context.secret_key.sign(context.network.get_block_domain(context.id.shard), &header_hash);
             return PeerMessage::BlockSignature(BlockSignature { height, header_hash, signature });
         }
         Flood::GetCertificate => {

@@ -50,6 +50,7 @@ mod plan;
 mod planner;
 mod protocol;
 mod restore;
+mod restore_nonces;
 mod status;
 mod validator;
 
@@ -87,6 +88,7 @@ define_commands! {
     Planner => planner,
     Archiver => archiver,
     Archive => archive,
+    RestoreNonces => restore_nonces,
     Restore => restore,
     Host => host,
     Validator => validator,

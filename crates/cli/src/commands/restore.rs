@@ -3,10 +3,10 @@
 use std::path::PathBuf;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use mojave_archive::ArchiveLocation;
 use mojave_crypto::PublicKey;
-use mojave_node::deployment::HostDirectory;
+use mojave_node::deployment::{HostDirectory, RestoreNonces};
 use mojave_restore::{
     ArchivedRestores, ProgressSink, REPLAY_DEFECT, ReplayStart, Report, RestoreOptions, ShardReport,
     restore_host,
@@ -26,6 +26,9 @@ pub struct Arguments {
     /// The directory with genesis.json and validators/SHARD-INDEX/validator.key
     #[arg(long, value_name = "DIR")]
     directory: PathBuf,
+    /// The output of `mojave restore-nonces` on the hosts of at least 2f+1 validators of each committee. All hosts need the same
+    #[arg(long, value_name = "FILE")]
+    nonces: PathBuf,
     /// A directory, or s3://BUCKET/PREFIX with the AWS_* variables [default: archive in --directory]
     #[arg(long, value_name = "DIR|URL", env = "MOJAVE_ARCHIVE")]
     archive: Option<ArchiveLocation>,
@@ -140,7 +143,11 @@ fn describe_report(report: &Report) -> String {
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
+    let read_nonces =
+        || RestoreNonces::parse(&encoding_rs::UTF_8.decode(&std::fs::read(&arguments.nonces)?).0);
     let options = RestoreOptions {
+        nonces: read_nonces()
+            .with_context(|| format!("cannot read nonces from {}", arguments.nonces.display()))?,
         archive: choose_location(arguments.archive, &arguments.directory)?,
         directory: HostDirectory(arguments.directory),
         archived_restores: arguments

@@ -3,36 +3,76 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use mojave_archive::{Archive, ArchiveLocation};
+use mojave_types::archive::ArchiveReader;
+use mojave_types::{BlockHeader, HeaderPath, OutcomeProof, ProofError};
 use serde_json::json;
 
 use crate::session::{NetworkArguments, describe_entry, read_proof};
 
 /// Check the proof of an outcome against genesis, offline
+///
+/// A proof from before a restore also needs the path of its block, which is fetched from the archive or the validators.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The JSON file that --proof writes, or a file with the hexadecimal proof from the gateway or an SDK
     file: PathBuf,
+    /// Read the path of a block from before a restore from this archive [default: archive in --network if it exists, or else ask the validators]
+    #[arg(long, value_name = "DIR|URL", env = "MOJAVE_ARCHIVE")]
+    archive: Option<ArchiveLocation>,
+    /// Write the valid proof with that path to this file, which verifies offline until the next restore
+    #[arg(long, value_name = "FILE")]
+    output: Option<PathBuf>,
     #[command(flatten)]
     network: NetworkArguments,
+}
+
+fn fetch_header_path(arguments: &Arguments, header: &BlockHeader) -> Result<Option<HeaderPath>> {
+    let local_path = std::path::absolute(arguments.network.get_directory().join("archive"))?;
+    match arguments.archive.clone().or(local_path.is_dir().then_some(ArchiveLocation::Directory(local_path)))
+    {
+        Some(location) => {
+            let archive =
+                Archive::open(&location, arguments.network.load_network()?)?.without_later_restores();
+            Ok(archive.read_header_path(header.shard, header.height)?)
+        }
+        None => {
+            let client = arguments.network.clone().connect()?.client;
+            Ok(Some(client.get_header_path(header.shard, header.height).wait()?))
+        }
+    }
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let network = arguments.network.load_network()?;
     let path = &arguments.file;
-    let (proof, request) =
+    let mut document =
         read_proof(path).with_context(|| format!("cannot read a proof from {}", path.display()))?;
-    proof.verify(&network, &mut rand::rng()).with_context(|| {
+    let proof = OutcomeProof { certificate: document.certificate.clone(), proven: document.proven.clone() };
+    let verify =
+        |path: &Option<HeaderPath>| proof.verify_with_path(&network, path.as_ref(), &mut rand::rng());
+    let mut result = verify(&document.header_path);
+    if result == Err(ProofError::MissingPath) {
+        document.header_path =
+            fetch_header_path(&arguments, &proof.certificate.header).with_context(|| {
+                format!("cannot tell whether the proof is valid: {}", ProofError::MissingPath)
+            })?;
+        result = verify(&document.header_path);
+    }
+    result.with_context(|| {
         format!("the proof is NOT valid on network {:?} ({})", network.genesis.name, network.id)
     })?;
     let entry = &proof.proven.entry;
     ensure!(
-        request.as_ref().is_none_or(|request| request.compute_digest() == entry.digest),
+        document.request.as_ref().is_none_or(|request| request.compute_digest() == entry.digest),
         "the proof is NOT valid for the request in the file: it certifies the digest {}",
         entry.digest
     );
 
+    arguments.output.iter().try_for_each(|path| document.write(path))?;
+
     let (mut text, mut json) = describe_entry(entry, &proof.certificate.header)?;
-    let operation = request.map(|request| request.operation);
+    let operation = document.request.map(|request| request.operation);
     if let Some(operation) = &operation {
         text += &format!("operation {}\n", serde_json::to_string(operation)?);
     }

@@ -8,6 +8,7 @@ use rand::RngExt;
 
 use super::ClientCore;
 use super::follower::Follower;
+use super::header_paths::HeaderPathCall;
 use super::procedures::Procedure;
 use super::reads::Target;
 use crate::{CallId, ClientError};
@@ -150,6 +151,20 @@ impl ClientCore {
         Ok(call)
     }
 
+    /// Obtains the path of block `height` among the headers that the newest restore has kept. The call has no timeout.
+    pub fn get_header_path(
+        &mut self,
+        shard: ShardId,
+        height: Height,
+        now: Micros,
+    ) -> Result<CallId, ClientError> {
+        let is_listed = self.context.network.find_kept_headers(shard, height).is_some();
+        require(is_listed, || format!("no restore lists block {height} of shard {shard}"))?;
+        let call = self.allocate_call(now)?;
+        self.header_path_calls.insert(call, HeaderPathCall::start(call, shard, height, &mut self.context));
+        Ok(call)
+    }
+
     /// Asks `validator`, once, for its unverifiable report on itself.
     pub fn get_validator_status(
         &mut self,
@@ -170,6 +185,7 @@ impl ClientCore {
         self.reads.calls.remove(call);
         self.procedures.remove(&call);
         self.followers.remove(&call);
+        self.header_path_calls.remove(&call);
         self.status_calls.remove(&call);
     }
 

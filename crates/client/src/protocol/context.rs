@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use mojave_types::{
-    BlockHeader, ClientMessage, Height, Micros, Network, RateLimiter, Refusal, RequestId, SenderRanks,
-    ShardId, ValidatorId, ValidatorIndex, ValidatorSet, compute_backoff, encode_into,
+    BlockHeader, Certificate, ClientMessage, Height, Micros, Network, RateLimiter, Refusal, RequestId,
+    SenderRanks, ShardId, ValidatorId, ValidatorIndex, ValidatorSet, compute_backoff, encode_into,
 };
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};
@@ -44,6 +44,8 @@ pub struct ShardState {
     pub read_health: Health,
     /// The validators that were silent or failed when asked for blocks, in any call. They are asked last.
     pub avoided_block_sources: ValidatorSet,
+    /// The generation beyond genesis of which each validator has sent a certificate that does not verify.
+    unknown_generations: BTreeMap<ValidatorIndex, usize>,
     pub liveness: Liveness,
     /// From the newest verified header, which has `newest_height`.
     pub eligible: ValidatorSet,
@@ -99,6 +101,7 @@ impl Context {
             write_health: create_health(),
             read_health: create_health(),
             avoided_block_sources: ValidatorSet::default(),
+            unknown_generations: BTreeMap::new(),
             liveness: Liveness::new(size),
             eligible: size.members(),
             newest_height: Height(0),
@@ -389,5 +392,24 @@ impl Context {
         } else {
             ClientError::Timeout { last_refusal }
         }
+    }
+}
+
+impl Context {
+    /// Records that `certificate` does not verify, in case a restore is the cause.
+    pub fn record_unverified_certificate(&mut self, from: ValidatorId, certificate: &Certificate) {
+        let generation = certificate.get_signing_generation();
+        if generation > self.network.get_generation() {
+            self.shards[from.shard.index()].unknown_generations.insert(from.index, generation);
+        }
+    }
+
+    pub fn find_unknown_generation(&self, shard: ShardId) -> Option<usize> {
+        let generations = &self.shards[shard.index()].unknown_generations;
+        generations
+            .values()
+            .copied()
+            .min()
+            .filter(|_| generations.len() >= self.network.committee_size.weak_quorum())
     }
 }

@@ -166,7 +166,9 @@ impl Follower {
             let Some(block) = block.filter(|block| {
                 let header = &block.certificate.header;
                 (header.shard, header.height) == (self.shard, self.next_height)
-                    && block.verify(&context.network, &mut context.rng).is_ok()
+                    && (block.verify(&context.network, &mut context.rng))
+                        .inspect_err(|_| context.record_unverified_certificate(from, &block.certificate))
+                        .is_ok()
             }) else {
                 context.report_invalid_reply(from);
                 self.handle_failure(from, context);

@@ -7,6 +7,7 @@ mod calls;
 mod certificates;
 mod context;
 mod follower;
+mod header_paths;
 mod health;
 mod latency;
 mod liveness;
@@ -28,7 +29,9 @@ use std::sync::Arc;
 pub use certificates::CertificateCache;
 use context::Context;
 use follower::Follower;
+use header_paths::HeaderPathCall;
 use liveness::PING_ID;
+use mojave_types::archive::ArchiveReply;
 use mojave_types::{
     Answer, BucketId, Height, Micros, Network, Query, Refusal, RequestId, ServerMessage, ShardId, ValidatorId,
 };
@@ -63,6 +66,7 @@ pub struct ClientCore {
     /// Each has one read in `reads`, under its own id, and a start time.
     procedures: BTreeMap<CallId, (Procedure, Micros)>,
     followers: BTreeMap<CallId, Follower>,
+    header_path_calls: BTreeMap<CallId, HeaderPathCall>,
     /// The validator and the start time of each call. Start times ascend with the id.
     status_calls: BTreeMap<CallId, (ValidatorId, Micros)>,
     /// The internal read of a header for the id clock.
@@ -84,6 +88,7 @@ impl ClientCore {
             reads: Reads::default(),
             procedures: BTreeMap::new(),
             followers: BTreeMap::new(),
+            header_path_calls: BTreeMap::new(),
             status_calls: BTreeMap::new(),
             ledger_time_reads: Vec::new(),
             rerouting_deadlines: BTreeMap::new(),
@@ -106,7 +111,11 @@ impl ClientCore {
 
     pub fn count_in_flight(&self) -> usize {
         let internal_count = self.context.routes.get_refreshes().len() + self.ledger_time_reads.len();
-        self.submissions.len() + self.reads.calls.len() + self.followers.len() + self.status_calls.len()
+        self.submissions.len()
+            + self.reads.calls.len()
+            + self.followers.len()
+            + self.status_calls.len()
+            + self.header_path_calls.len()
             - internal_count
     }
 
@@ -115,11 +124,17 @@ impl ClientCore {
         self.followers.get(&call).map(|follower| &follower.unavailable_heights)
     }
 
+    /// Returns a generation beyond genesis, once f+1 validators of `shard` have sent certificates of such that do not verify.
+    pub fn find_unknown_generation(&self, shard: ShardId) -> Option<usize> {
+        self.context.find_unknown_generation(shard)
+    }
+
     /// Returns whether `call` needs an answer of `shard` next.
     pub(crate) fn is_waiting_for(&self, call: CallId, shard: ShardId) -> bool {
         self.submissions.get_awaited_shard(call, &self.context) == Some(shard)
             || self.reads.calls.get_shard(call) == Some(shard)
             || self.followers.get(&call).is_some_and(|follower| follower.shard == shard)
+            || self.header_path_calls.get(&call).is_some_and(|call| call.shard == shard)
             || self.status_calls.get(&call).is_some_and(|(validator, _)| validator.shard == shard)
     }
 
@@ -267,6 +282,15 @@ impl ClientCore {
                 }
             }
             ServerMessage::ReadDropped { id } => self.reads.handle_dropped(from, id),
+            ServerMessage::Archive(ArchiveReply::HeaderPath { id, path }) => {
+                let call = CallId(id);
+                if let Some(state) = self.header_path_calls.get_mut(&call)
+                    && let Some(result) = state.handle_reply(from, path, context)
+                {
+                    self.header_path_calls.remove(&call);
+                    context.events.push_back(ClientEvent::HeaderPath { call, result });
+                }
+            }
             ServerMessage::Malformed | ServerMessage::Archive(_) => {}
         }
     }
@@ -339,6 +363,9 @@ impl ClientCore {
             Timer::Ping(validator) => context.check_ping(validator),
             Timer::Probe(id) => self.reads.handle_probe_timer(id, context),
             Timer::ReadBatch(id) => self.reads.handle_batch_timer(id, context),
+            Timer::HeaderPath(call) => {
+                self.header_path_calls.get_mut(&call).into_iter().for_each(|call| call.handle_timer(context))
+            }
             Timer::Follower(call) => {
                 if let Some(Err(error)) =
                     self.followers.get_mut(&call).map(|follower| follower.handle_timer(context))

@@ -17,6 +17,7 @@ pub enum Timer {
     Probe(u64),
     ReadBatch(u64),
     Follower(CallId),
+    HeaderPath(CallId),
 }
 
 impl Timer {

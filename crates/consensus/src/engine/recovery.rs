@@ -83,17 +83,17 @@ impl Consensus {
         let Config { network, id, secret_key, coin_secret, compute_batch_weight, .. } = config;
         let size = network.committee_size;
         let committee = network.get_committee(id.shard).expect("the validator's shard is in genesis");
-        let signer = Signer::new(&network, id.index, secret_key);
+        let signer = Signer::new(&network, id, secret_key);
         let genesis_position = Position::create_genesis(size, network.genesis.protocol_version);
         Self {
-            verifier: Verifier::new(&network, committee),
+            verifier: Verifier::new(&network, id.shard, committee),
             store: Store::new(
                 size,
                 id.index,
                 PayloadBudget::new(size, id.index, compute_batch_weight),
                 log_end,
             ),
-            coins: Coins::new((network.compute_generation_id(), id.shard), committee, coin_secret),
+            coins: Coins::new((network.compute_consensus_id(id.shard), id.shard), committee, coin_secret),
             claims: Claims::new(size),
             inbox: Inbox::default(),
             intake: BatchIntake::new(size),

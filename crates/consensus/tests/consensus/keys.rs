@@ -58,6 +58,8 @@ impl Keys {
     }
 
     pub fn create_signer(&self, index: usize) -> Signer {
-        Signer::new(&self.network, ValidatorIndex(index as u8), self.secret_keys[index].clone())
+        let id =
+            mojave_types::ValidatorId { shard: mojave_types::ShardId(0), index: ValidatorIndex(index as u8) };
+        Signer::new(&self.network, id, self.secret_keys[index].clone())
     }
 }

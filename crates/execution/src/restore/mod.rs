@@ -103,7 +103,7 @@ impl Replay {
         let shard_times_ms: Vec<_> = headers.clone().map(|header| header.ledger_time_ms).collect();
         let ledger_time_ms = shard_times_ms.iter().copied().min().unwrap_or_default();
         let heights = headers.map(|header| header.height).collect();
-        Restore { heights, ledger_time_ms, shard_times_ms, uncertified_blocks: Vec::new() }
+        Restore { heights, ledger_time_ms, shard_times_ms, ..Restore::default() }
     }
 
     /// Returns them oldest first.

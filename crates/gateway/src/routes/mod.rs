@@ -8,6 +8,7 @@ mod holdings;
 mod monitoring;
 mod parameters;
 mod requests;
+mod restores;
 mod sales;
 mod submission;
 mod tickets;
@@ -67,6 +68,7 @@ pub fn build_router(services: Arc<Services>, monitor_routes: Router) -> Router {
         routes!(books::list_event_changes),
         routes!(history::get_index_status),
         routes!(monitoring::get_network),
+        routes!(restores::get_kept_header),
         routes!(monitoring::get_overview),
     ];
     let mut document = ApiDocument::openapi();

@@ -22,6 +22,8 @@ pub struct Network {
     ledger_leads: Vec<LedgerLead>,
     /// The restores in the gateway's genesis.json, oldest first. The network id does not cover them.
     restores: Vec<Restore>,
+    /// The hash of the record under which each shard's committee signs. It is empty until a restore with a manifest.
+    committee_records: Vec<Digest>,
 }
 
 /// The last block that a restore has kept of each shard. Certificates of later blocks of earlier generations are invalid.
@@ -66,6 +68,11 @@ pub async fn get_network(services: State) -> Json<Network> {
         genesis: Encoded::new(genesis),
         ledger_leads: leads.collect(),
         restores: restores.collect(),
+        committee_records: network
+            .shards()
+            .filter_map(|shard| network.find_record_hash(shard))
+            .map(Digest)
+            .collect(),
     })
 }
 

@@ -237,7 +237,7 @@ fn list_invalid_proofs(network: &Network, valid: &OutcomeProof) -> Json {
         ("another committee", &|proof| {
             let sign = |index| {
                 derive_validator_key(ValidatorId { shard: ShardId(0), index })
-                    .sign(&network.block_domain, &header.compute_hash())
+                    .sign(network.get_block_domain(header.shard), &header.compute_hash())
             };
             proof.certificate.signatures = proof.certificate.signers.iter().map(sign).collect();
         }),
@@ -254,6 +254,37 @@ fn list_invalid_proofs(network: &Network, valid: &OutcomeProof) -> Json {
         json!({"name": name, "proof": encode_hex(&proof)})
     };
     mutations.map(describe).to_vec().into()
+}
+
+/// Returns a genesis with two restores that have kept the block of `kept`, and proofs from before and after them.
+fn describe_restored_network(network: &Network, kept: &OutcomeProof) -> Json {
+    let header = &kept.certificate.header;
+    let child = BlockHeader { height: header.height + 1, parent: header.compute_hash(), ..header.clone() };
+    let mut tree = HeaderTree::new(header);
+    tree.push(&child);
+    let path = tree.build_path(header.height, |_| Ok::<_, ()>(HeaderTree::new(header))).unwrap();
+    let restore_twice = |seed| {
+        let mut restores =
+            [0, seed].map(|seed| mojave_types::testing::build_restore(&[0, child.height.0], seed));
+        restores[1].manifest[1].kept_headers = tree.clone();
+        Network::new(mojave_types::Genesis { restores: restores.into(), ..network.genesis.clone() }).unwrap()
+    };
+    let (restored, drill) = (restore_twice(1), restore_twice(2));
+    let encode_proof = |network: &Network, header| {
+        encode_hex(&OutcomeProof {
+            certificate: certify_header(network, header),
+            proven: kept.proven.clone(),
+        })
+    };
+    let later = BlockHeader { height: child.height + 1, epoch: restored.get_first_epoch(), ..header.clone() };
+    json!({
+        "genesis_json": serde_json::to_string(&restored.genesis).unwrap(),
+        "committee_records": Vec::from_iter(restored.shards().map(|shard| restored.find_record_hash(shard))),
+        "path": encode_hex(&path),
+        "fork_proof": encode_proof(network, BlockHeader { ledger_time_ms: 1, ..header.clone() }),
+        "later_proof": encode_proof(&restored, later.clone()),
+        "drill_proof": encode_proof(&drill, later),
+    })
 }
 
 fn build_vectors() -> Json {
@@ -294,6 +325,7 @@ fn build_vectors() -> Json {
         "certificate": encode_hex(&certificate),
         "entries": entries.iter().enumerate().map(describe_entry).collect::<Vec<_>>(),
         "other_valid_proofs": list_other_valid_proofs(&network, &proof),
+        "restored": describe_restored_network(&network, &proof),
         "invalid_proofs": list_invalid_proofs(&network, &proof),
     })
 }

@@ -7,6 +7,7 @@ mod directory;
 mod exchange;
 mod hosts;
 mod placement;
+mod restore_nonces;
 
 pub use ceremony::{CeremonyProgress, advance_ceremony, assemble_genesis, generate_validator_keys};
 pub use dealer::{TestNetwork, derive_test_network, rederive_test_network, refuse_derived_keys};
@@ -14,3 +15,5 @@ pub use directory::HostDirectory;
 pub use exchange::ExchangeDirectory;
 pub use hosts::{Host, HostsFile};
 pub use placement::{Assignment, Placement};
+pub use restore_nonces::RestoreNonces;
+pub(crate) use restore_nonces::delete_nonce;

@@ -123,6 +123,7 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
         inputs.forward_standard_input(has_commands.then_some(line_sender))?;
     }
     let data_directory = &options.data_directory;
+    crate::deployment::delete_nonce(data_directory)?;
     let mut cleanup = EarlyCleanup {
         id,
         committee_size: network.committee_size,

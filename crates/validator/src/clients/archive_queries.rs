@@ -19,11 +19,17 @@ const MAX_PAGES_PER_REPLY: usize = 4;
 const HISTORY_READ_COST: Cost = 1_200_000;
 const ALL_HISTORY: Reader = Reader::History(ClientClass::All);
 
-/// A `ClientMessage::GetBlocks` for a block that this validator lacks.
-pub(crate) struct ArchiveQuery {
-    id: u64,
-    first_height: Height,
-    next_local_height: Option<Height>,
+pub(crate) enum ArchiveQuery {
+    /// A `ClientMessage::GetBlocks` for a block that this validator lacks.
+    Blocks {
+        id: u64,
+        first_height: Height,
+        next_local_height: Option<Height>,
+    },
+    HeaderPath {
+        id: u64,
+        height: Height,
+    },
 }
 
 pub(crate) struct ArchiveQueries {
@@ -37,7 +43,9 @@ pub(crate) struct ArchiveQueries {
 fn read_archived_blocks(
     archive: &dyn ArchiveReader,
     shard: ShardId,
-    ArchiveQuery { id, first_height, next_local_height }: ArchiveQuery,
+    id: u64,
+    first_height: Height,
+    next_local_height: Option<Height>,
 ) -> Option<ServerMessage> {
     if let Some(confirmed) = archive.read_blocks(shard, first_height).ok()? {
         return Some(ServerMessage::Blocks { id, blocks: confirmed.blocks });
@@ -107,9 +115,10 @@ impl ArchiveQueries {
             let next_height = blocks.is_empty().then(|| stored.find_next_block(first_height));
             let result = match next_height {
                 None => FileResult::ClientReply(client, ServerMessage::Blocks { id, blocks }),
-                Some(next_local_height) if has_archive => {
-                    FileResult::MissingBlock(client, ArchiveQuery { id, first_height, next_local_height })
-                }
+                Some(next_local_height) if has_archive => FileResult::MissingBlock(
+                    client,
+                    ArchiveQuery::Blocks { id, first_height, next_local_height },
+                ),
                 Some(next_height) => {
                     FileResult::ClientReply(client, ServerMessage::BlocksUnavailable { id, next_height })
                 }
@@ -158,7 +167,18 @@ impl ArchiveQueries {
         while let Some((client, query)) = self.archive_reads.start_job(outbox, now) {
             let (archive, shard) = (self.archive.clone(), self.shard);
             outbox.run(JobQueue::Archive, move || {
-                let reply = archive.and_then(|archive| read_archived_blocks(&*archive, shard, query));
+                let reply = match query {
+                    ArchiveQuery::Blocks { id, first_height, next_local_height } => {
+                        archive.and_then(|archive| {
+                            read_archived_blocks(&*archive, shard, id, first_height, next_local_height)
+                        })
+                    }
+                    ArchiveQuery::HeaderPath { id, height } => {
+                        let path =
+                            archive.and_then(|archive| archive.read_header_path(shard, height).ok()?);
+                        Some(ServerMessage::Archive(ArchiveReply::HeaderPath { id, path }))
+                    }
+                };
                 JobResult::ArchiveQuery { client, reply: reply.map(Box::new) }
             });
         }

@@ -159,6 +159,9 @@ impl ClientService {
             ClientMessage::Archive(ArchiveRequest::GetPages { root, key }) => {
                 read_pages(client, root, key, context)
             }
+            ClientMessage::Archive(ArchiveRequest::GetHeaderPath { id, height }) => {
+                self.archive_queries.push_archive_query(client, ArchiveQuery::HeaderPath { id, height }, now)
+            }
             // The shell handles these, since only it knows whether the client is an archiver.
             ClientMessage::Archive(
                 ArchiveRequest::Announce(_)

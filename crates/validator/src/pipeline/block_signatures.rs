@@ -103,7 +103,7 @@ impl BlockSignatures {
                 let domain = if self.preparing.contains(*signer) {
                     &network.prepare_domain
                 } else {
-                    &network.block_domain
+                    network.get_block_domain(config.id.shard)
                 };
                 verifier.push(public_key, domain, *hash, &self.by_signer[signer].signature);
             }

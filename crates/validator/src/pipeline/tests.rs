@@ -77,7 +77,7 @@ impl Test {
     fn send_signature(&mut self, sender: u8, signer: u8) {
         let header_hash = self.headers[1].compute_hash();
         let signature = derive_validator_key(get_validator_id(0, signer))
-            .sign(&self.config.network.block_domain, &header_hash);
+            .sign(self.config.network.get_block_domain(self.config.id.shard), &header_hash);
         self.certification.handle_signature(
             ValidatorIndex(sender),
             BlockSignature { height: Height(1), header_hash, signature },

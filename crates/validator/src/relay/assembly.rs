@@ -73,7 +73,7 @@ impl Assembly {
         let mut has_invalid_signature = false;
         for (signer, signature) in certificate.signers.iter().zip(&certificate.signatures) {
             let public_key = &committee.validators[signer.index()].public_key;
-            if !public_key.verify(&network.block_domain, &hash, signature) {
+            if !public_key.verify(network.get_block_domain(bundle.source()), &hash, signature) {
                 self.signatures[signer.index()].retain(|signature| signature.header_hash != hash);
                 self.suspects.insert(signer);
                 has_invalid_signature = true;

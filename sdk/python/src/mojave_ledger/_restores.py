@@ -25,8 +25,12 @@ def parse_cuts(document: dict[str, Any], shard_count: int) -> list[Cut]:
     return cuts
 
 
+def get_generation(header: _wire.BlockHeader) -> int:
+    return header.epoch // _EPOCHS_PER_GENERATION
+
+
 def _is_outside_cuts(header: _wire.BlockHeader, cuts: Sequence[Cut]) -> bool:
-    shard, generation = header.shard, header.epoch // _EPOCHS_PER_GENERATION
+    shard, generation = header.shard, get_generation(header)
     if 0 < generation <= len(cuts) and header.height <= cuts[generation - 1].heights[shard]:
         return True
     return any(
@@ -48,12 +52,12 @@ class Restores:
 
     def add_certified_header(self, header: _wire.BlockHeader) -> None:
         """A block of a later generation proves that those of earlier ones are discarded from its height on."""
-        key = header.shard, header.epoch // _EPOCHS_PER_GENERATION
+        key = header.shard, get_generation(header)
         if key[1] > 0 and header.height < self._first_heights.get(key, header.height + 1):
             self._first_heights = {**self._first_heights, key: header.height}
 
     def is_discarded(self, header: _wire.BlockHeader) -> bool:
         return any(_is_outside_cuts(header, cuts) for cuts in self._cut_lists) or any(
-            shard == header.shard and generation > header.epoch // _EPOCHS_PER_GENERATION and header.height >= height
+            shard == header.shard and generation > get_generation(header) and header.height >= height
             for (shard, generation), height in self._first_heights.items()
         )

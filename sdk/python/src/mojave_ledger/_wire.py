@@ -462,3 +462,65 @@ class MerklePath:
     """The siblings of one leaf, lowest first."""
     index: U32
     siblings: list[Digest]
+
+
+@dataclass(frozen=True, slots=True)
+class HeaderPath:
+    """The siblings of one header's leaf, lowest first."""
+    height: Height
+    header_hash: Digest
+    siblings: list[Digest]
+
+
+@dataclass(frozen=True, slots=True)
+class HeaderTree:
+    """The tree of a hash chain of headers. The path of the last one determines its root, and suffices to extend it."""
+    first_height: Height
+    """It is above 1 if the archive lacks the previous block."""
+    last: HeaderPath
+
+
+ValidatorIndex = U8
+"""A validator's index within its committee."""
+
+
+@dataclass(frozen=True, slots=True)
+class RestoreNonce:
+    """A random value that a validator has drawn for one restore. It takes restored state only under a manifest with that value."""
+    index: ValidatorIndex
+    value: Digest
+
+
+@dataclass(frozen=True, slots=True)
+class ShardManifest:
+    """One shard's part of the manifest of a restore."""
+    kept_headers: HeaderTree
+    """They end with the last kept block."""
+    is_executed: bool
+    """Whether execution has reached the cut, so that channels continue. Otherwise entries were replayed, and they start again."""
+    nonces: list[RestoreNonce]
+    """Those of at least 2f+1 validators, in ascending order of index."""
+
+
+@dataclass(frozen=True, slots=True)
+class RestoreCommitteeLink:
+    """The manifest of a restore, indexed by shard. A verifier accepts it only from its user."""
+    value: list[ShardManifest]
+
+
+CommitteeLink = (
+    RestoreCommitteeLink
+)
+"""The authority by which a committee follows the previous one."""
+
+
+@dataclass(frozen=True, slots=True)
+class CommitteeRecord:
+    """The identity of a committee that does not follow from genesis alone."""
+    shard: ShardId
+    committee: Committee
+    """The members' keys, and those of their coin shares."""
+    first_height: Height
+    previous: Digest
+    """The hash of the previous committee's record, or the network id if it has none."""
+    link: CommitteeLink

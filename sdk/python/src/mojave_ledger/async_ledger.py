@@ -12,6 +12,7 @@ from ._background import ProcessKey, get_process_key
 from ._base import BaseLedger
 from ._batcher import MAX_BATCH_SIZE, Batcher
 from ._codec import convert_json
+from ._committees import KeptHeader
 from ._endpoint import parse_endpoint
 from ._id_clock import IdClock
 from ._items import Items
@@ -21,7 +22,7 @@ from ._submission import Submission, SubmitResult, WaitFor, require_wait_for
 from ._transport import Transport
 from .availability import Availability, convert_availability
 from .errors import LedgerError, RejectedError, TicketRedeemedError
-from .network import Network, compute_network_id
+from .network import Network, compute_network_id, split_proof
 from .operations import AccountId, Amount, Digest, EventId, RequestId, ScanTicket, TicketId
 from .signing import SignedRequest, Signer
 from .views import (
@@ -229,6 +230,20 @@ class AsyncLedger(BaseLedger):
             return [convert_json(view, item) for item in page["items"]], page["next_cursor"]
 
         return Items(fetch_page)
+
+    async def verify_proof(self, proof: bytes) -> Outcome:
+        """Like `Network.verify_proof`, but fetches the path of a block from before a restore.
+
+        `Outcome.proof` then includes the path, and verifies offline until the next restore.
+        """
+        try:
+            return self.network.verify_proof(proof)
+        except LedgerError as error:
+            if error.code != "missing_path":
+                raise
+        header, proof = split_proof(proof)
+        kept = await self._get_optional(KeptHeader, "shards", header.shard, "kept-headers", header.height)
+        return self.network.verify_proof(proof + (bytes.fromhex(kept.path) if kept else b""))
 
     async def get_account(self, account: AccountId) -> Account | None:
         return await self._get_optional(Account, "accounts", account)

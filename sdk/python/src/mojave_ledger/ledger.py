@@ -84,6 +84,9 @@ class Ledger(BaseLedger):
     def scan_ticket(self, scanner: Signer, event: EventId, token: str, gate: int) -> Outcome:
         return run_coroutine(self._client.scan_ticket(scanner, event, token, gate))
 
+    def verify_proof(self, proof: bytes) -> Outcome:
+        return run_coroutine(self._client.verify_proof(proof))
+
     def get_account(self, account: AccountId) -> Account | None:
         return run_coroutine(self._client.get_account(account))
 

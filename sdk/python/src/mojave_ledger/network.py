@@ -12,8 +12,9 @@ from typing import Any, Self
 
 from . import _wire
 from ._codec import Reader, convert_json, decode_value, encode_value, read_value
+from ._committees import Committees, describe_unknown_generation, get_kept_hash
 from ._ed25519 import verify_signature
-from ._restores import Cut, Restores, parse_cuts
+from ._restores import Cut, Restores, get_generation, parse_cuts
 from .errors import LedgerError
 from .operations import Digest
 from .signing import build_signed_message
@@ -43,16 +44,27 @@ def _compute_merkle_root(leaf: bytes, reader: Reader) -> Digest:
     return node.hex()
 
 
+def split_proof(proof: bytes) -> tuple[_wire.BlockHeader, bytes]:
+    """Returns the header of a well-formed `proof`, and the proof without its path."""
+    reader = Reader(proof)
+    header = read_value(_wire.Certificate, reader).header
+    read_value(_wire.Entry, reader)
+    read_value(_wire.MerklePath, reader)
+    return header, proof[: reader.offset]
+
+
 class Network:
     """Built from an encoded genesis. Its `id` is the hash of those bytes.
 
-    `restored_heights` has, for each restore of the network, the last block that it has kept of each shard.
+    `restored_heights` has, for each restore of the network, the last block that it has kept of each shard. Only `load`
+    reads the manifests of restores.
     """
 
     def __init__(self, genesis: bytes, restored_heights: Sequence[Sequence[int]] = ()) -> None:
         self._restores = Restores([Cut(heights, []) for heights in restored_heights])
         self.id: Digest = compute_network_id(genesis)
         self._genesis = decode_value(_wire.Genesis, genesis)
+        self._committees = Committees(self._genesis, self.id)
         self.registrar = self._genesis.registrar
         self.fee_account = self._genesis.fee_account
         self.fee_bps = self._genesis.parameters.fee_bps
@@ -60,11 +72,17 @@ class Network:
         self.parameters = self._genesis.parameters
         self._get_signed_header = functools.lru_cache(_CERTIFICATE_CACHE_SIZE)(self._verify_certificate)
 
-    def __reduce__(self) -> tuple[type[Self], tuple[bytes], dict[str, Restores]]:
-        return type(self), (encode_value(self._genesis),), {"_restores": self._restores}
+    def __reduce__(self) -> tuple[type[Self], tuple[bytes], dict[str, object]]:
+        return type(self), (encode_value(self._genesis),), {"_restores": self._restores, "_committees": self._committees}
 
     def _with_reported_restores(self, document: dict[str, Any]) -> Self:
         """Returns a copy that also refuses what the restores in a response to /v1/network have discarded."""
+        if document.get("committee_records", []) != self._committees.get_newest_record_hashes():
+            raise LedgerError(
+                "wrong_network",
+                "the gateway's genesis.json has another restore than the pinned one; pin the newest genesis.json "
+                "with Network.load, unless the gateway is outdated or serves a drill",
+            )
         network = copy.deepcopy(self)
         try:
             network._restores.add_cuts(parse_cuts(document, len(self._genesis.committees)))
@@ -81,6 +99,7 @@ class Network:
         try:
             network = cls(encode_value(convert_json(_wire.Genesis, document)))
             network._restores.add_cuts(parse_cuts(document, len(network._genesis.committees)))
+            network._committees = Committees(network._genesis, network.id, document.get("restores", []))
             return network
         except KeyError as error:
             raise ValueError(f"{path} has no field {error}") from None
@@ -107,9 +126,13 @@ class Network:
             if descendant.parent != header_hash.hex():
                 raise ValueError("a header does not match the parent hash of its successor")
             header_hash = _hash_header(descendant)
-        message = build_signed_message(b"mojave/block", self.id, header_hash)
+        generation = max(map(get_generation, [header, *certificate.descendants[-1:]]))
+        signing_id = self._committees.get_signing_id(header.shard, generation)
+        message = build_signed_message(b"mojave/block", signing_id, header_hash)
         for signer, signature in zip(signers, certificate.signatures, strict=True):
             if not verify_signature(bytes.fromhex(signer.public_key), message, bytes.fromhex(signature)):
+                if not self._committees.is_known(generation):
+                    raise ValueError(describe_unknown_generation(generation))
                 raise ValueError("a signature in the certificate is invalid")
         self._restores.add_certified_header(header)
         return header
@@ -122,7 +145,7 @@ class Network:
             raise LedgerError("invalid_proof", str(error)) from None
 
     def verify_proof(self, proof: bytes) -> Outcome:
-        """Verifies `Outcome.proof` offline. Raises the code `invalid_proof`."""
+        """Verifies `Outcome.proof` offline. Raises the code `invalid_proof`, or `missing_path` if it precedes a restore."""
         reader = Reader(proof)
         try:
             read_value(_wire.Certificate, reader)
@@ -137,9 +160,13 @@ class Network:
             reader = Reader(proven_entry)
             entry = read_value(_wire.Entry, reader)
             root = _compute_merkle_root(proven_entry[: reader.offset], reader)
+            path = read_value(_wire.HeaderPath, reader) if reader.offset < len(proven_entry) else None
             reader.require_end()
             if root != header.entries_root:
                 raise ValueError("the entry is not in the certified block")
+            tree = self._committees.find_kept_headers(header)
+            if tree and get_kept_hash(tree, header.height, path) != _hash_header(header).hex():
+                raise ValueError("a restore of the network has discarded the block")
         except ValueError as error:
             raise LedgerError("invalid_proof", str(error)) from None
         rejection = entry.status.value if isinstance(entry.status, _wire.RejectedStatus) else None

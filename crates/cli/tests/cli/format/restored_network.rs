@@ -6,7 +6,7 @@ use mojave_fixtures::get_fixture_path;
 use mojave_types::ProtocolVersion;
 
 use super::{LOCALNET_ARGUMENTS, assert_disks_were_intact, read_archived_blocks, run_tar, stop_localnet};
-use crate::support::{Background, Shell, lock_machine, wait_until};
+use crate::support::{Background, Shell, create_command, lock_machine, wait_until};
 
 #[test]
 fn restored_network_opens_and_is_restored_again_before_and_after_an_activation() {
@@ -15,7 +15,12 @@ fn restored_network_opens_and_is_restored_again_before_and_after_an_activation()
     run_tar(shell.0, &get_fixture_path(4, "restored-network.tar.xz"), &["--no-same-owner", "-x"]);
     for generation in 1..=3 {
         if generation > 1 {
-            assert_eq!(shell.run("restore --directory mojave-network")["generation"], generation);
+            let mut draw = create_command(shell.0, &["restore-nonces", "--directory", "mojave-network"]);
+            std::fs::write(shell.0.join("nonces.txt"), draw.output().unwrap().stdout).unwrap();
+            assert_eq!(
+                shell.run("restore --nonces nonces.txt --directory mojave-network")["generation"],
+                generation
+            );
         }
         shell.run("verify kept.json");
         shell.run("verify restored.json");

@@ -162,7 +162,10 @@ impl Submissions {
         for (reply, certificate) in replies.into_iter().zip(certificates) {
             match certificate {
                 Some(certificate) => self.apply_reply(reply, certificate, context),
-                None => context.report_invalid_reply(reply.from),
+                None => {
+                    context.record_unverified_certificate(reply.from, &reply.certificate);
+                    context.report_invalid_reply(reply.from);
+                }
             }
         }
     }
@@ -176,6 +179,10 @@ impl Submissions {
     /// `certificate` is the verified one for the header of `reply`.
     fn apply_reply(&mut self, reply: Reply, certificate: Arc<Certificate>, context: &mut Context) {
         let Reply { from, entries, proof, .. } = reply;
+        // Restored validators prove every record again, in a block of their own.
+        if context.network.verify_kept(&certificate.header, None).is_err() {
+            return context.report_invalid_reply(from);
+        }
         context.observe_header(&certificate.header);
         let Some(verified) = VerifiedEntries::verify(certificate, entries, proof) else {
             return context.report_invalid_reply(from);

@@ -5,6 +5,7 @@ mod data_directories;
 mod foreign_objects;
 mod generations;
 mod late_archive;
+mod manifests;
 mod returned_payouts;
 mod slow_survivor;
 
@@ -13,13 +14,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use mojave_archive::testing::Faults;
 use mojave_types::archive::ArchiveError;
-use mojave_types::{AccountId, Network, ProofError};
+use mojave_types::{AccountId, Network, ProofError, ValidatorId};
 
 use super::*;
 
 const WALLET_COUNT: u32 = 16;
 const INITIAL_BALANCE: u64 = 1_000_000;
-const RESTORE: &str = "restore --archive storage/bucket/ledger --directory";
 
 impl Fixture {
     fn create_with_wallets() -> Self {
@@ -112,8 +112,26 @@ impl Fixture {
         Archive::open(&ArchiveLocation::Directory(self.get_path("storage/bucket/ledger")), network).unwrap()
     }
 
+    /// Writes `nonces.txt`, unless every validator still has its nonce.
+    fn draw_nonces(&self) {
+        let get_path = |(host, id): (usize, ValidatorId)| {
+            self.get_path(&format!("h{host}/validators/{id}/restore-nonce.json"))
+        };
+        if !(1..=4).cycle().zip(self.client.network().validators()).map(get_path).all(|path| path.exists()) {
+            let draw = |host| self.deployment.run_command(&format!("restore-nonces --directory h{host}"));
+            fs::write(self.get_path("nonces.txt"), (1..=4).map(draw).collect::<String>()).unwrap();
+        }
+    }
+
+    /// Returns the command that restores the directory with which `arguments` start.
+    fn prepare_restore(&self, arguments: &str) -> String {
+        self.draw_nonces();
+        format!("restore --nonces nonces.txt --archive storage/bucket/ledger --directory {arguments}")
+    }
+
     fn restore_hosts(&self, hosts: std::ops::RangeInclusive<usize>, options: &str) -> serde_json::Value {
-        let restore_host = |host| Shell(&self.get_path("")).run(&format!("{RESTORE} h{host} {options}"));
+        let restore_host =
+            |host| Shell(&self.get_path("")).run(&self.prepare_restore(&format!("h{host} {options}")));
         let reports: Vec<_> = hosts.map(restore_host).collect();
         assert!(
             reports.iter().all(|report| report["generation_id"] == reports[0]["generation_id"]),
@@ -177,7 +195,7 @@ fn network_without_any_disk_is_restored_twice_and_pays_each_resent_request_once(
             fixture
                 .deployment
                 .run_command(&format!("plan submit 4 6 --to {destination} --no-wait --network h1"));
-            fixture.deployment.assert_command_fails(&format!("{RESTORE} h1"), "validators are running");
+            fixture.deployment.assert_command_fails(&fixture.prepare_restore("h1"), "validators are running");
             fixture.kill_hosts();
         });
         (fixture.archiver, fixture.hosts) = (None, Vec::new());
@@ -253,7 +271,7 @@ fn rollback_needs_consent_and_its_blocks_are_refused_afterwards() {
     (1..=4).for_each(|host| fixture.delete_data(host, "1-"));
 
     // Shard 0 has the credit, and the archive has lost the debit.
-    let restore = format!("{RESTORE} h1");
+    let restore = fixture.prepare_restore("h1");
     fixture.list_segments(1)[kept_counts[1]..].iter().for_each(|path| fs::write(path, "damaged").unwrap());
     fixture.deployment.assert_command_fails(&restore, "is missing or damaged in the archive");
     fixture.list_segments(1)[kept_counts[1]..].iter().for_each(|path| fs::remove_file(path).unwrap());
@@ -300,9 +318,12 @@ fn store_that_is_slow_or_down_is_not_taken_for_the_end_of_the_history() {
     fixture.hosts.drain(..).for_each(HostProcess::stop_gracefully);
     fixture.archiver = None;
     (1..=4).for_each(|host| fixture.delete_data(host, ""));
+    fixture.draw_nonces();
     let restore_host = |host: usize| {
-        let mut command =
-            create_command(&fixture.get_path(""), &["restore", "--directory", &format!("h{host}")]);
+        let mut command = create_command(
+            &fixture.get_path(""),
+            &["restore", "--nonces", "nonces.txt", "--directory", &format!("h{host}")],
+        );
         command.envs(fixture.list_variables()).output().unwrap()
     };
     let store = fixture.test_store.as_ref().unwrap();
@@ -346,9 +367,10 @@ fn snapshot_of_a_trusted_key_replaces_the_blocks_before_it() {
     second_parts.retain(|path| path.parent().unwrap().ends_with("parts") && !first_objects.contains(path));
     second_parts.iter().for_each(|path| fs::write(path, "damaged").unwrap());
     let other_key = fixture.client.network().genesis.planner_key;
-    fixture
-        .deployment
-        .assert_command_fails(&format!("{RESTORE} h1 --snapshot-signer {other_key}"), "block 1 is missing");
+    fixture.deployment.assert_command_fails(
+        &fixture.prepare_restore(&format!("h1 --snapshot-signer {other_key}")),
+        "block 1 is missing",
+    );
     let report = fixture
         .restore_hosts(1..=4, &format!("--snapshot-signer {}", first_report["signer"].as_str().unwrap()));
     assert!(report["start"]["snapshot_errors"][0].as_str().unwrap().contains("is damaged"));

@@ -49,8 +49,11 @@ fn snapshot_that_the_store_fails_to_transfer_is_retried_and_never_skipped() {
     // The S3 client makes three attempts.
     fail_requests(3);
     let snapshot = fixture.run_with_archive(SNAPSHOT).unwrap();
-    let restore =
-        format!("restore --directory h1 --snapshot-signer {}", snapshot["signer"].as_str().unwrap());
+    fixture.draw_nonces();
+    let restore = format!(
+        "restore --nonces nonces.txt --directory h1 --snapshot-signer {}",
+        snapshot["signer"].as_str().unwrap()
+    );
     fail_requests(u64::MAX);
     let message = fixture.run_with_archive(&restore).unwrap_err();
     assert!(message.contains("503") && !message.contains("--max-discarded-blocks"), "{message}");
@@ -163,7 +166,9 @@ fn damaged_uncertified_block_is_not_discarded_without_consent() {
     let path = paths.iter().find(|path| path.to_str().unwrap().contains(".uncertified-")).unwrap();
     fs::write(path, "damaged").unwrap();
 
-    fixture.deployment.assert_command_fails(&format!("{RESTORE} h3"), "is missing or damaged in the archive");
+    fixture
+        .deployment
+        .assert_command_fails(&fixture.prepare_restore("h3"), "is missing or damaged in the archive");
     fixture.restore_hosts(3..=3, "--max-discarded-blocks 1000");
     let text = fs::read_to_string(fixture.get_path("h3/restore-1-discarded.jsonl")).unwrap();
     let expected_key = serde_json::json!(fixture.requests[2].request.key);
@@ -204,11 +209,13 @@ fn blocks_that_only_an_unusable_snapshot_has_are_not_discarded_without_consent()
     (0..2).flat_map(|shard| fixture.list_segments(shard)).for_each(|path| fs::remove_file(path).unwrap());
     fixture.restore_hosts(2..=2, &signer_option);
 
-    fixture.deployment.assert_command_fails(&format!("{RESTORE} h1"), "block 1 is missing");
+    fixture.deployment.assert_command_fails(&fixture.prepare_restore("h1"), "block 1 is missing");
     let paths = list_files(&fixture.get_path("storage"));
     fs::write(paths.iter().find(|path| path.parent().unwrap().ends_with("parts")).unwrap(), "damaged")
         .unwrap();
-    fixture.deployment.assert_command_fails(&format!("{RESTORE} h1 {signer_option}"), "block 1 is missing");
+    fixture
+        .deployment
+        .assert_command_fails(&fixture.prepare_restore(&format!("h1 {signer_option}")), "block 1 is missing");
     fixture.restore_hosts(1..=1, &format!("{signer_option} --max-discarded-blocks 1000"));
 }
 
@@ -226,7 +233,7 @@ fn blocks_of_a_damaged_manifest_are_not_discarded_without_consent() {
     let paths = list_files(&fixture.get_path("storage"));
     fs::write(paths.iter().find(|path| path.parent().unwrap().ends_with("manifest")).unwrap(), "damaged")
         .unwrap();
-    fixture.deployment.assert_command_fails(&format!("{RESTORE} h1"), "has a damaged manifest");
+    fixture.deployment.assert_command_fails(&fixture.prepare_restore("h1"), "has a damaged manifest");
     fixture.restore_hosts(1..=1, "--max-discarded-blocks 1000");
 }
 
@@ -243,7 +250,7 @@ fn snapshot_without_a_manifest_needs_consent_only_if_its_blocks_are_lost() {
     fixture.restore_hosts(2..=2, "");
 
     (0..2).flat_map(|shard| fixture.list_segments(shard)).for_each(|path| fs::remove_file(path).unwrap());
-    fixture.deployment.assert_command_fails(&format!("{RESTORE} h1"), "has a damaged manifest or none");
+    fixture.deployment.assert_command_fails(&fixture.prepare_restore("h1"), "has a damaged manifest or none");
     fixture.restore_hosts(1..=1, "--max-discarded-blocks 2");
 }
 

@@ -65,7 +65,7 @@ fn blocks_in_a_damaged_data_directory_are_not_discarded_without_consent() {
     }
     (0..2).for_each(|shard| fs::remove_file(fixture.get_data_path(3, shard).join("identity")).unwrap());
     for host in 1..=3 {
-        let restore = format!("{RESTORE} h{host}");
+        let restore = fixture.prepare_restore(&format!("h{host}"));
         fixture.deployment.assert_command_fails(&restore, "this host has them, but the archive does not");
     }
 }
@@ -129,7 +129,7 @@ fn restore_says_for_which_shards_it_cannot_rule_out_a_loss() {
             fs::remove_dir_all(destination.join("data")).unwrap();
         }
     }
-    let text = fixture.deployment.run_command(&format!("{RESTORE} h1"));
+    let text = fixture.deployment.run_command(&fixture.prepare_restore("h1"));
     let warnings: Vec<_> =
         text.split("Shard ").skip(1).map(|part| part.contains("cannot rule out")).collect();
     assert_eq!(warnings, [false, true], "{text}");
@@ -168,7 +168,7 @@ fn prepare_log_replacement(
         disk.log.request_sync();
         wait_until("the log is durable", || disk.log.get_durable_end() == disk.log.get_end());
         drop(disk);
-        let line = format!("{RESTORE} h{host} --json");
+        let line = fixture.prepare_restore(&format!("h{host} --json"));
         let output = create_command(&fixture.get_path(""), &split_words(&line)).output().unwrap();
         let report: serde_json::Value = serde_json::from_slice(&output.stdout)
             .unwrap_or_else(|_| panic!("{}", String::from_utf8_lossy(&output.stderr)));
@@ -236,14 +236,14 @@ fn data_directory_without_its_key_file_is_not_skipped() {
     let _lock = lock_machine();
     let fixture = Fixture::create_stopped_after_transfer();
     fs::remove_file(fixture.get_data_path(1, 0).with_file_name("validator.key")).unwrap();
-    fixture.deployment.assert_command_fails(&format!("{RESTORE} h1"), "validator.key is missing");
+    fixture.deployment.assert_command_fails(&fixture.prepare_restore("h1"), "validator.key is missing");
 }
 
 #[test]
 fn restore_with_an_unwritable_standard_output_exits_with_74() {
     let _lock = lock_machine();
     let fixture = Fixture::create_stopped_after_transfer();
-    let mut command = create_command(&fixture.get_path(""), &split_words(&format!("{RESTORE} h1")));
+    let mut command = create_command(&fixture.get_path(""), &split_words(&fixture.prepare_restore("h1")));
     let output = command.stdout(fs::File::create("/dev/full").unwrap()).output().unwrap();
     assert_eq!(output.status.code(), Some(74), "{output:?}");
     assert!(String::from_utf8_lossy(&output.stderr).contains("Restore 1 has the id"), "{output:?}");

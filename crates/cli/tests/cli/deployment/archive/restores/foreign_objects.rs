@@ -17,7 +17,7 @@ fn drill_on_the_production_archive_is_adopted_by_neither_the_archiver_nor_a_rest
     fixture.settle_transfer(0, 1);
     fixture.stop_archived_network();
     (1..=4).for_each(|host| fixture.delete_data(host, ""));
-    fixture.deployment.assert_command_fails(&format!("{RESTORE} h1"), "--archived-restores ignore");
+    fixture.deployment.assert_command_fails(&fixture.prepare_restore("h1"), "--archived-restores ignore");
     assert_eq!(fixture.restore_hosts(1..=4, "--archived-restores ignore")["generation"], 2);
     fixture.start_restored_network();
     fixture.assert_each_request_is_paid_once();

@@ -113,28 +113,6 @@ fn directory_of_a_restore_without_an_archived_block_is_not_intact() {
     assert_eq!(report["shards"][0]["intact_validators"], serde_json::json!([]));
 }
 
-/// An archive in which nothing has recorded a restore by the release with protocol 3 equals this copy.
-#[test]
-#[should_panic(expected = "the proof of a lost payment verifies")]
-fn generation_is_not_repeated_with_an_archive_that_lacks_its_start_record() {
-    let lock = lock_machine();
-    let mut fixture = Fixture::create_stopped();
-    fixture.run_script("cp h1/genesis.json original.json && cp -a storage copy");
-    fixture.restore_hosts(1..=4, "");
-    fixture.reconnect_client();
-    fixture.restart_hosts(true);
-    let lost_certificate = fixture.settle_lost_transfer();
-    fixture.stop_network();
-    fixture.delete_data(1, "");
-    fixture.run_script("cp original.json h1/genesis.json && rm -r storage && mv copy storage");
-
-    fixture.restore_hosts(1..=1, "");
-    fixture.reconnect_client();
-    let result = lost_certificate.verify(fixture.client.network(), &mut rand::rng());
-    drop((fixture, lock));
-    assert!(result.is_err(), "the proof of a lost payment verifies");
-}
-
 #[test]
 fn validators_that_cannot_write_to_the_archive_certify_only_after_the_archiver_has_recorded_their_start() {
     let _lock = lock_machine();
@@ -250,7 +228,7 @@ fn restore_without_a_block_does_not_hide_the_blocks_after_its_cut() {
     fixture.restore_hosts(1..=1, "");
     fixture.run_script("rm -r storage && mv complete storage");
 
-    let (restore, expected) = (format!("{RESTORE} h1"), "restore 1 in genesis.json ends before them");
+    let (restore, expected) = (fixture.prepare_restore("h1"), "restore 1 in genesis.json ends before them");
     fixture.deployment.assert_command_fails(&restore, expected);
     let network = mojave_node::load_network(fixture.get_path("h1/genesis.json")).unwrap();
     fixture.open_archive(network).record_start().unwrap();

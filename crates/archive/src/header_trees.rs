@@ -1,0 +1,182 @@
+//! The Merkle tree of each shard's headers, which the archiver stores at regular heights.
+//!
+//! The stored trees follow from the segments. With them, a restore and a path read a few hundred blocks instead of all.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use borsh::BorshDeserialize;
+use mojave_types::{BlockHeader, ClientCredential, HeaderPath, HeaderTree, Height, ShardId};
+
+use crate::archive::Archive;
+use crate::confirmation::{decode_confirmed, encode_confirmed};
+use crate::objects::ignore_damage;
+
+/// A tree is stored at each height that precedes a multiple of this power of two.
+const INTERVAL_BLOCKS: u64 = 256;
+const MAX_OBJECT_BYTES: u64 = 1 << 16;
+/// How long the archiver waits for the repair of a gap, before it starts a new tree after it.
+const GAP_TIMEOUT: Duration = Duration::from_secs(600);
+
+/// Returns the heights up to `height` at which a tree may be stored, in descending order.
+fn iter_stored_heights(height: Height) -> impl Iterator<Item = Height> {
+    (1..=height.0.saturating_add(1) / INTERVAL_BLOCKS).rev().map(|index| Height(index * INTERVAL_BLOCKS - 1))
+}
+
+impl Archive {
+    fn get_tree_name(&self, shard: ShardId, height: Height) -> String {
+        let generation = self.objects.network.find_generation(shard, height);
+        format!("headers/{}/{:06}/{:012}-{generation}", shard.0, height.0 / 1_000_000, height.0)
+    }
+
+    fn read_stored_tree(&self, shard: ShardId, height: Height) -> Result<Option<HeaderTree>> {
+        let name = self.get_tree_name(shard, height);
+        let bytes = ignore_damage(self.objects.read(&name, MAX_OBJECT_BYTES))?;
+        let confirmed = bytes.and_then(|bytes| decode_confirmed(&self.objects.network, &name, &bytes));
+        Ok(confirmed.map(|confirmed| confirmed.value))
+    }
+
+    /// Returns the last stored tree up to `height`, or the empty one.
+    fn find_stored_tree(&self, shard: ShardId, height: Height) -> Result<HeaderTree> {
+        let mut trees = iter_stored_heights(height).map(|height| self.read_stored_tree(shard, height));
+        trees.find_map(Result::transpose).unwrap_or(Ok(HeaderTree::default()))
+    }
+
+    /// Returns consecutive headers from `height`, or none if that block is missing or damaged. They are not verified.
+    fn read_headers(&self, shard: ShardId, height: Height) -> Result<Vec<BlockHeader>> {
+        if let Some(block) = self.uncertified_blocks.get(&(shard, height)) {
+            return Ok(vec![block.certificate.header.clone()]);
+        }
+        let segment = ignore_damage(self.get_segments(shard).read_blocks(height, &|_| true))?;
+        let blocks = self
+            .confirm_absence(Ok(segment), Option::is_none)?
+            .into_iter()
+            .flat_map(|segment| segment.blocks);
+        let headers = blocks.map_while(|block| BlockHeader::deserialize(&mut block.as_slice()).ok());
+        Ok(headers
+            .zip(height.0..)
+            .map_while(|(header, height)| (header.height.0 == height).then_some(header))
+            .collect())
+    }
+
+    /// Returns the tree of the longest known hash chain that ends with `newest_headers`, which are consecutive and need not be
+    /// archived.
+    pub fn build_header_tree(&self, newest_headers: &[BlockHeader]) -> Result<HeaderTree> {
+        let BlockHeader { shard, height: end_height, .. } =
+            *newest_headers.first().context("no header is given")?;
+        let mut tree = self.find_stored_tree(shard, Height(end_height.0.saturating_sub(1)))?;
+        let mut next_height = tree.last.height + 1;
+        while next_height < end_height {
+            let headers = self.read_headers(shard, next_height)?;
+            headers
+                .iter()
+                .take_while(|header| header.height < end_height)
+                .for_each(|header| tree.push(header));
+            next_height = match headers.last() {
+                Some(header) => header.height + 1,
+                None => {
+                    let uncertified =
+                        self.uncertified_blocks.range((shard, next_height)..(shard, end_height));
+                    let starts = uncertified.map(|((_, height), _)| *height).take(1);
+                    starts
+                        .chain(self.get_segments(shard).find_next_start(next_height)?)
+                        .min()
+                        .unwrap_or(end_height)
+                }
+            };
+        }
+        newest_headers.iter().for_each(|header| tree.push(header));
+        Ok(tree)
+    }
+
+    pub(crate) fn build_header_path(&self, shard: ShardId, height: Height) -> Result<Option<HeaderPath>> {
+        let Some(kept) = self.objects.network.find_kept_headers(shard, height) else { return Ok(None) };
+        let (mut tree, mut headers) = (HeaderTree::default(), Vec::new().into_iter());
+        let path = kept.build_path(height, |height| {
+            let stored_height =
+                iter_stored_heights(height).next().filter(|stored| *stored >= kept.first_height);
+            if let Some(stored_height) = stored_height.filter(|stored| *stored > tree.last.height) {
+                let stored = self.read_stored_tree(shard, stored_height)?;
+                tree = stored.with_context(|| {
+                    format!("the archiver has not stored the tree of block {stored_height} yet")
+                })?;
+                headers = Default::default();
+            }
+            while tree.last.height < height {
+                let next_height = kept.first_height.max(tree.last.height + 1);
+                if headers.len() == 0 {
+                    headers = self.read_headers(shard, next_height)?.into_iter();
+                }
+                tree.push(
+                    &headers.next().with_context(|| format!("block {next_height} is missing or damaged"))?,
+                );
+            }
+            anyhow::Ok(tree.clone())
+        });
+        let path =
+            path.with_context(|| format!("cannot build the path of block {height} of shard {shard}"))?;
+        ensure!(
+            kept.contains(&path),
+            "the archived headers of shard {shard} are not those that the restore has kept"
+        );
+        Ok(Some(path))
+    }
+}
+
+/// Stores the trees of one shard, from the last stored one on.
+pub(crate) struct HeaderTreeWriter {
+    archive: Arc<Archive>,
+    credential: ClientCredential,
+    shard: ShardId,
+    tree: Option<HeaderTree>,
+    gap_found_at: Option<Instant>,
+}
+
+impl HeaderTreeWriter {
+    pub fn new(archive: Arc<Archive>, credential: ClientCredential, shard: ShardId) -> Self {
+        Self { archive, credential, shard, tree: None, gap_found_at: None }
+    }
+
+    /// Reads one segment, if a tree is due before `end_height`, which no archived block has reached. Returns whether it has.
+    pub fn run_step(&mut self, end_height: Height) -> Result<bool> {
+        let (archive, credential, shard) = (&self.archive, &self.credential, self.shard);
+        let mut tree = self.tree.clone().map_or_else(|| archive.find_stored_tree(shard, end_height), Ok)?;
+        self.tree = Some(tree.clone());
+        let next_height = tree.last.height + 1;
+        if next_height.0 | (INTERVAL_BLOCKS - 1) >= end_height.0 {
+            return Ok(false);
+        }
+        // Up to the cut of a restore, the trees must be prefixes of the one in its manifest, even if a gap was repaired since.
+        let network = &archive.objects.network;
+        let manifest =
+            network.genesis.restores.last().and_then(|restore| restore.manifest.get(shard.index()));
+        let first_kept_height = manifest.map_or(Height(0), |manifest| manifest.kept_headers.first_height);
+        if tree.first_height < first_kept_height {
+            tree = HeaderTree::default();
+        }
+        let next_height = first_kept_height.max(tree.last.height + 1);
+        let mut headers = archive.read_headers(shard, next_height)?;
+        if headers.is_empty() {
+            let mut start_height = next_height;
+            let is_overdue = self.gap_found_at.get_or_insert_with(Instant::now).elapsed() >= GAP_TIMEOUT;
+            while is_overdue
+                && headers.is_empty()
+                && let Some(height) = archive.get_segments(shard).find_next_start(start_height)?
+            {
+                (start_height, headers) = (height, archive.read_headers(shard, height)?);
+            }
+        }
+        for header in &headers {
+            tree.push(header);
+            if header.height.0 % INTERVAL_BLOCKS == INTERVAL_BLOCKS - 1 {
+                let name = archive.get_tree_name(shard, header.height);
+                let (_, pieces) = encode_confirmed(network, credential, &name, &tree);
+                archive.objects.write(&name, pieces.into_iter().collect())?;
+            }
+            self.gap_found_at = None;
+        }
+        self.tree = Some(tree);
+        Ok(!headers.is_empty())
+    }
+}

@@ -1,0 +1,23 @@
+//! `mojave restore-nonces`.
+
+use std::path::PathBuf;
+
+use anyhow::Result;
+use mojave_node::deployment::{HostDirectory, RestoreNonces};
+
+use crate::standard_output::print_result;
+
+/// Draw a nonce for each validator of this host, as the first step of a restore
+///
+/// Put the output of all hosts into one file, and pass that to `mojave restore --nonces`. The nonces are not secret. They make
+/// the restore unique, so that no proof of a drill or of another restore verifies in it.
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// The directory with validators/SHARD-INDEX/validator.key
+    #[arg(long, value_name = "DIR")]
+    directory: PathBuf,
+}
+
+pub fn run(arguments: Arguments) -> Result<()> {
+    print_result(RestoreNonces::draw(&HostDirectory(arguments.directory))?.to_string())
+}
