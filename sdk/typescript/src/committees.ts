@@ -13,7 +13,8 @@ export interface TrustedRestore {
 
 function computeRoot({ height, header_hash: headerHash, siblings }: wire.HeaderPath): Digest {
   return siblings.reduce(
-    (node, sibling, level) => ((height >> BigInt(level)) & 1n ? hashChildren(sibling, node) : hashChildren(node, sibling)),
+    (node, sibling, level) =>
+      (height >> BigInt(level)) & 1n ? hashChildren(sibling, node) : hashChildren(node, sibling),
     hashTagged("\x00", Buffer.from(headerHash, "hex")),
   );
 }

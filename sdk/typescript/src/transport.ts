@@ -198,10 +198,12 @@ export class Transport {
       restores = [],
       committee_records: recordHashes = [],
     } = await repeatCall(timer, TRANSIENT_CODES, () =>
-      this.#getDocument<{ genesis?: unknown; ledger_leads?: LedgerLead[]; restores?: RestoreDocument[]; committee_records?: string[] }>(
-        "/v1/network",
-        timer.getRemainingMs(),
-      ),
+      this.#getDocument<{
+        genesis?: unknown;
+        ledger_leads?: LedgerLead[];
+        restores?: RestoreDocument[];
+        committee_records?: string[];
+      }>("/v1/network", timer.getRemainingMs()),
     );
     if (typeof genesis === "string") return { genesis: Buffer.from(genesis, "hex"), leads, restores, recordHashes };
     throw new LedgerError("invalid_response", "the response to /v1/network has no genesis");

@@ -54,7 +54,7 @@ class Committees:
         return generation < len(self._record_hashes)
 
     def get_signing_id(self, shard: int, generation: int) -> Digest:
-        """Returns what the blocks of `generation` are signed under. Only a restore without a manifest may be unknown."""
+        """Returns what the blocks of `generation` are signed under. No unknown restore may follow a manifest."""
         if not self.is_known(generation) and self._manifest:
             raise ValueError(describe_unknown_generation(generation))
         record_hashes = self._record_hashes[generation] if self.is_known(generation) else []

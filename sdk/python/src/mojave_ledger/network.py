@@ -73,7 +73,11 @@ class Network:
         self._get_signed_header = functools.lru_cache(_CERTIFICATE_CACHE_SIZE)(self._verify_certificate)
 
     def __reduce__(self) -> tuple[type[Self], tuple[bytes], dict[str, object]]:
-        return type(self), (encode_value(self._genesis),), {"_restores": self._restores, "_committees": self._committees}
+        return (
+            type(self),
+            (encode_value(self._genesis),),
+            {"_restores": self._restores, "_committees": self._committees},
+        )
 
     def _with_reported_restores(self, document: dict[str, Any]) -> Self:
         """Returns a copy that also refuses what the restores in a response to /v1/network have discarded."""
@@ -145,7 +149,7 @@ class Network:
             raise LedgerError("invalid_proof", str(error)) from None
 
     def verify_proof(self, proof: bytes) -> Outcome:
-        """Verifies `Outcome.proof` offline. Raises the code `invalid_proof`, or `missing_path` if it precedes a restore."""
+        """Verifies `Outcome.proof` offline. Raises the code `invalid_proof`, or `missing_path` after a restore."""
         reader = Reader(proof)
         try:
             read_value(_wire.Certificate, reader)
