@@ -8,3 +8,5 @@
 - **Limit:** Those validators still do not wait, because a network of that release may have no archiver any more. If none may write to the archive and no archiver has started since, nothing records the generation.
   A second restore with the original `genesis.json` and no disks then has the inputs of the first, so [no fix is possible](second-restore-repeats-generation.md). `generation_is_not_repeated_with_an_archive_that_lacks_its_start_record` is expected to fail.
 - **Test:** `generation_that_the_release_with_protocol_3_has_restored_is_not_repeated`
+
+Superseded by [committee records](committee-records.md).

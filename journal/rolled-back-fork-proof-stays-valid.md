@@ -20,3 +20,5 @@ archived chain had ended, so its blocks are. `Network::is_discarded` and both SD
 
 **Tests.** `fork_of_old_disks_is_discarded_below_the_last_kept_height` in `crates/cli/tests/cli/deployment/archive/restores/generations.rs`,
 `block_at_a_kept_height_is_discarded_if_its_time_or_generation_is_later` in `crates/types/src/restore.rs`, and the SDKs' tests of restores. `only_one_of_two_certified_blocks_within_the_cut_is_valid` is expected to fail.
+
+Superseded by [committee records](committee-records.md).

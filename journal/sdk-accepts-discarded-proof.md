@@ -14,3 +14,5 @@ which reaches clients that connected before the restore. The cache of certificat
 receives the same bytes as it did before the restore, when accepting them was right. Only a trusted input can differ, and that is the new `genesis.json`. A new network id would be one too, but it voids every signed request.
 
 **Tests.** `sdk/python/tests/test_restores.py` and `sdk/typescript/test/restores.test.js`. Python's `test_restore_that_the_gateway_hides_is_honored` is expected to fail; TypeScript has no such test.
+
+Superseded by [committee records](committee-records.md).

@@ -33,3 +33,5 @@ which must get the same result, so no fix is possible while hosts restore indepe
 `crates/cli/tests/cli/deployment/archive/restores/generations.rs`. `crates/cli/tests/cli/format/restored_network.rs` opens a network that the executable of `b705c03`
 has restored, and restores it before and after the activation of protocol 4. With that executable itself, the same also passed after a rolling upgrade, after a
 restore that only upgraded hosts started, and after one whose blocks were never archived.
+
+Superseded by [committee records](committee-records.md).

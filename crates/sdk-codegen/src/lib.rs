@@ -15,8 +15,16 @@ pub const COMMAND: &str = "cargo run --release -p mojave-sdk-codegen";
 const SOURCE_DIRECTORIES: [&str; 2] = ["crates/crypto/src", "crates/types/src"];
 /// These types and their parts are the SDKs' public API.
 const PUBLIC_ROOTS: &[&str] = &["Request", "Digest"];
-const INTERNAL_ROOTS: &[&str] =
-    &["SignedRequest", "Genesis", "Certificate", "Entry", "MerklePath", "CommitteeRecord", "HeaderPath"];
+const INTERNAL_ROOTS: &[&str] = &[
+    "SignedRequest",
+    "Genesis",
+    "Certificate",
+    "Entry",
+    "MerklePath",
+    "CommitteeRecord",
+    "ShardManifest",
+    "HeaderPath",
+];
 const CONSTANTS: &[&str] = &[
     "MAX_SEATS_PER_PURCHASE",
     "MAX_ACCOUNTS_PER_ADMISSION",

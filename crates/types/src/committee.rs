@@ -37,14 +37,6 @@ impl ShardManifest {
     }
 }
 
-/// The authority by which a committee follows the previous one.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
-#[serde(tag = "type", content = "value", rename_all = "snake_case")]
-pub enum CommitteeLink {
-    /// The manifest of a restore, indexed by shard. A verifier accepts it only from its user.
-    Restore(Vec<ShardManifest>),
-}
-
 /// The identity of a committee that does not follow from genesis alone.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct CommitteeRecord {
@@ -54,7 +46,8 @@ pub struct CommitteeRecord {
     pub first_height: Height,
     /// The hash of the previous committee's record, or the network id if it has none.
     pub previous: Digest,
-    pub link: CommitteeLink,
+    /// The tagged hash of the authority by which it follows that committee, which is the manifest of a restore.
+    pub link: Digest,
 }
 
 /// What one committee signs its blocks under.
@@ -77,7 +70,7 @@ pub(crate) fn derive_identities(
             committee: genesis.committees[shard.index()].clone(),
             first_height: restore.heights[shard.index()].saturating_add(1),
             previous: record_hashes[record_hashes.len() - 1].unwrap_or(network_id),
-            link: CommitteeLink::Restore(restore.manifest.clone()),
+            link: hash_value("mojave/manifest:", &restore.manifest),
         };
         record_hashes.push((!restore.manifest.is_empty()).then(|| hash_value("mojave/committee:", &record)));
     }

@@ -1,6 +1,6 @@
 /** The committee records that follow from a genesis.json, and the headers that its newest restore has kept. */
 
-import { decodeValue, encodeValue, viewBytes } from "./codec.js";
+import { decodeValue, defineList, encodeValue, viewBytes } from "./codec.js";
 import { hashChildren, hashTagged } from "./crypto.js";
 import { LedgerError } from "./errors.js";
 import type { Digest } from "./operations.js";
@@ -47,13 +47,14 @@ export class Committees {
       this.#manifest = manifest.map((shard) =>
         decodeValue(wire.shardManifest, viewBytes(encodeValue(wire.shardManifest, shard))),
       );
+      const link = hashTagged("mojave/manifest:", encodeValue(defineList(wire.shardManifest), this.#manifest));
       const hashRecord = (committee: wire.Committee, shard: number): Digest => {
         const record: wire.CommitteeRecord = {
           shard,
           committee,
           first_height: (heights[shard] ?? 0n) + 1n,
           previous: this.getSigningId(shard, this.#recordHashes.length - 1),
-          link: { type: "restore", value: this.#manifest },
+          link,
         };
         return hashTagged("mojave/committee:", encodeValue(wire.committeeRecord, record));
       };

@@ -37,7 +37,8 @@ class Committees:
             self._manifest = [convert_json(_wire.ShardManifest, shard) for shard in restore.get("manifest", [])]
             if len(self._manifest) not in (0, len(genesis.committees)):
                 raise ValueError(f"the manifest of a restore must have {len(genesis.committees)} shards")
-            link = _wire.RestoreCommitteeLink(self._manifest)
+            encoded_shards = [len(self._manifest).to_bytes(4, "little"), *map(encode_value, self._manifest)]
+            link = hashlib.sha256(b"mojave/manifest:" + b"".join(encoded_shards)).hexdigest()
             records = [
                 _wire.CommitteeRecord(shard, genesis.committees[shard], restore["heights"][shard] + 1, previous, link)
                 for shard in range(len(self._manifest))
