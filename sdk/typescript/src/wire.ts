@@ -348,6 +348,15 @@ export const merklePath = codec.defineStruct({
 });
 export type MerklePath = codec.Decoded<typeof merklePath>;
 
+export const committeeRecord = codec.defineStruct({
+  shard: shardId,
+  committee: committee,
+  first_height: height,
+  previous: digest,
+  link: digest,
+});
+export type CommitteeRecord = codec.Decoded<typeof committeeRecord>;
+
 export const headerPath = codec.defineStruct({
   height: height,
   header_hash: digest,
@@ -376,17 +385,3 @@ export const shardManifest = codec.defineStruct({
   nonces: codec.defineList(restoreNonce),
 });
 export type ShardManifest = codec.Decoded<typeof shardManifest>;
-
-export const committeeLink = codec.defineUnion({
-  restore: { value: codec.defineList(shardManifest) },
-});
-export type CommitteeLink = codec.Decoded<typeof committeeLink>;
-
-export const committeeRecord = codec.defineStruct({
-  shard: shardId,
-  committee: committee,
-  first_height: height,
-  previous: digest,
-  link: committeeLink,
-});
-export type CommitteeRecord = codec.Decoded<typeof committeeRecord>;

@@ -20,7 +20,7 @@ pub struct KeptHeader {
 ///
 /// A proof from before that restore verifies only with the path of its block. It is valid until the next restore.
 #[utoipa::path(get, path = "/v1/shards/{shard}/kept-headers/{height}", tag = "network",
-    params(("shard" = u16, Path, maximum = 65535), ("height" = u64, Path, maximum = 9007199254740991u64)),
+    params(("shard" = u16, Path, maximum = 65535), ("height" = u64, Path)),
     responses((status = OK, description = "The path", body = KeptHeader), ErrorResponses))]
 pub async fn get_kept_header(
     services: State,

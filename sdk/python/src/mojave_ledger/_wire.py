@@ -465,6 +465,19 @@ class MerklePath:
 
 
 @dataclass(frozen=True, slots=True)
+class CommitteeRecord:
+    """The identity of a committee that does not follow from genesis alone."""
+    shard: ShardId
+    committee: Committee
+    """The members' keys, and those of their coin shares."""
+    first_height: Height
+    previous: Digest
+    """The hash of the previous committee's record, or the network id if it has none."""
+    link: Digest
+    """The tagged hash of the authority by which it follows that committee, which is the manifest of a restore."""
+
+
+@dataclass(frozen=True, slots=True)
 class HeaderPath:
     """The siblings of one header's leaf, lowest first."""
     height: Height
@@ -500,27 +513,3 @@ class ShardManifest:
     """Whether execution has reached the cut, so that channels continue. Otherwise entries were replayed, and they start again."""
     nonces: list[RestoreNonce]
     """Those of at least 2f+1 validators, in ascending order of index."""
-
-
-@dataclass(frozen=True, slots=True)
-class RestoreCommitteeLink:
-    """The manifest of a restore, indexed by shard. A verifier accepts it only from its user."""
-    value: list[ShardManifest]
-
-
-CommitteeLink = (
-    RestoreCommitteeLink
-)
-"""The authority by which a committee follows the previous one."""
-
-
-@dataclass(frozen=True, slots=True)
-class CommitteeRecord:
-    """The identity of a committee that does not follow from genesis alone."""
-    shard: ShardId
-    committee: Committee
-    """The members' keys, and those of their coin shares."""
-    first_height: Height
-    previous: Digest
-    """The hash of the previous committee's record, or the network id if it has none."""
-    link: CommitteeLink

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use mojave_archive::testing::Faults;
 use mojave_types::archive::ArchiveError;
-use mojave_types::{AccountId, Network, ProofError, ValidatorId};
+use mojave_types::{AccountId, Network, ProofError};
 
 use super::*;
 
@@ -114,12 +114,16 @@ impl Fixture {
 
     /// Writes `nonces.txt`, unless every validator still has its nonce.
     fn draw_nonces(&self) {
-        let get_path = |(host, id): (usize, ValidatorId)| {
-            self.get_path(&format!("h{host}/validators/{id}/restore-nonce.json"))
+        let list_validators = |host| {
+            let directory = mojave_node::deployment::HostDirectory(self.get_path(&format!("h{host}")));
+            Vec::from_iter(
+                directory.list_validators().into_iter().flatten().map(|id| directory.get_key_path(id)),
+            )
         };
-        if !(1..=4).cycle().zip(self.client.network().validators()).map(get_path).all(|path| path.exists()) {
+        if !(1..=4).flat_map(list_validators).all(|path| path.with_file_name("restore-nonce.json").exists()) {
+            let hosts = (1..=4).filter(|host| !list_validators(*host).is_empty());
             let draw = |host| self.deployment.run_command(&format!("restore-nonces --directory h{host}"));
-            fs::write(self.get_path("nonces.txt"), (1..=4).map(draw).collect::<String>()).unwrap();
+            fs::write(self.get_path("nonces.txt"), hosts.map(draw).collect::<String>()).unwrap();
         }
     }
 
