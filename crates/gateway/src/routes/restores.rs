@@ -24,9 +24,11 @@ pub struct KeptHeader {
     responses((status = OK, description = "The path", body = KeptHeader), ErrorResponses))]
 pub async fn get_kept_header(
     services: State,
-    Path((shard, height)): Path<(u16, u64)>,
+    Path((shard, height)): Path<(u16, i64)>,
 ) -> ApiResult<KeptHeader> {
-    let (shard, height) = (ShardId(shard), Height(height));
+    let describe_error =
+        |_| ApiError::new(Code::InvalidParameter, format!("height must be at least 0, got {height}"));
+    let (shard, height) = (ShardId(shard), Height(height.try_into().map_err(describe_error)?));
     if services.client.network().find_kept_headers(shard, height).is_none() {
         return Err(ApiError::new(
             Code::NotFound,

@@ -233,11 +233,13 @@ fn every_integer_parameter_has_the_bounds_of_its_schema() {
         }
     }
     let expected = [
+        "height",
         "limit",
         "max_age_ms",
         "number",
         "page",
         "seat",
+        "shard",
         "since_ms",
         "time_ms",
         "timeout_ms",
