@@ -39,6 +39,13 @@ pub struct ChannelPull {
     pub is_reply: bool,
 }
 
+/// Per author, all batches are valid in the decided commits that start at a height from its `starts` to before `end`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct ValidHeights {
+    pub starts: Vec<Height>,
+    pub end: Height,
+}
+
 /// Why a bundle was sent, which decides when its recipient proposes it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum BundlePurpose {
@@ -82,6 +89,9 @@ pub enum PeerMessage {
         signature: BlockSignature,
         is_tentative: bool,
     },
+    /// Asks for `ValidHeights`. Both need wire version 4.
+    GetValidHeights,
+    ValidHeights(ValidHeights),
 }
 
 impl PeerMessage {
@@ -93,6 +103,8 @@ impl PeerMessage {
             | Self::BlockSignature(_)
             | Self::TentativeSignature(_)
             | Self::PrepareSignature { .. }
+            | Self::GetValidHeights
+            | Self::ValidHeights(_)
             | Self::GetCertificate { .. }
             | Self::Certificate(_) => is_from_member,
             Self::Bundle { .. } | Self::ChannelPull(_) | Self::BundleSignature(_) => !is_from_member,
@@ -103,7 +115,11 @@ impl PeerMessage {
     /// Returns the wire version that the recipient needs, unless every supported one decodes or ignores the message.
     pub fn find_min_wire_version(&self) -> Option<u16> {
         use mojave_consensus::Message::{Clock, ClockQuery};
-        matches!(self, Self::Consensus(ClockQuery | Clock { .. })).then_some(CLOCK_WIRE_VERSION)
+        matches!(
+            self,
+            Self::Consensus(ClockQuery | Clock { .. }) | Self::GetValidHeights | Self::ValidHeights(_)
+        )
+        .then_some(CLOCK_WIRE_VERSION)
     }
 
     pub fn lane(&self) -> Lane {
@@ -114,6 +130,8 @@ impl PeerMessage {
             | Self::BlockSignature(_)
             | Self::TentativeSignature(_)
             | Self::PrepareSignature { .. }
+            | Self::GetValidHeights
+            | Self::ValidHeights(_)
             | Self::GetCertificate { .. }
             | Self::Certificate(_) => Lane::Control,
             Self::Bundle { .. } | Self::ChannelPull(_) | Self::BundleSignature(_) => Lane::Data,

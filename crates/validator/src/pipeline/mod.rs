@@ -182,6 +182,13 @@ impl Pipeline {
                 < MAX_PENDING_FLUSHES
     }
 
+    /// Takes the number of decided commits that wait for execution, and asks peers for what speeds them up.
+    pub fn observe_backlog(&mut self, commit_count: usize, outbox: &mut Outbox, now: Micros) {
+        self.certification.observe_backlog(commit_count);
+        let height = self.executor().get_height();
+        self.verification.range_verdicts.poll_query(height, commit_count, outbox, now);
+    }
+
     pub fn has_commit(&self) -> bool {
         self.commit.is_some()
     }
@@ -194,6 +201,7 @@ impl Pipeline {
     fn run_commit(
         &mut self,
         commit: &Commit,
+        is_decided: bool,
         outbox: &mut Outbox,
         now: Micros,
     ) -> Option<(Vec<VerifiedItems>, Vec<PendingBlock>)> {
@@ -202,6 +210,7 @@ impl Pipeline {
             return None;
         }
         let protocol = self.executor().get_protocol();
+        self.verification.decided_height = is_decided.then(|| self.executor().get_height());
         let batches = self.verification.get_valid_items(&commit.batches, protocol, outbox, now);
         let batches = batches.map_err(|retry_at| self.execute_at = retry_at).ok()?;
         self.state.poll_records(&batches, outbox).then_some(())?;
@@ -223,7 +232,7 @@ impl Pipeline {
         executor.get_protocol().has_tentative_blocks.then_some(())?;
         let (previous_header, previous_position) =
             (executor.get_header().clone(), executor.get_position().map(<[u8]>::to_vec));
-        let (items, blocks) = self.run_commit(&commit, outbox, now)?;
+        let (items, blocks) = self.run_commit(&commit, false, outbox, now)?;
         self.speculation.start(Tentative {
             commit,
             items,
@@ -244,16 +253,24 @@ impl Pipeline {
         now: Micros,
     ) -> Option<Vec<VerifiedItems>> {
         let commit = self.commit.take()?;
+        let tentative_start =
+            self.speculation.get_tentative().map(|tentative| tentative.previous_header.height);
+        let start_height = tentative_start.unwrap_or(self.executor().get_height());
         let result = match self.speculation.resolve(Some(&commit)) {
             Some(tentative) => Some((tentative.items, tentative.blocks)),
             None if matches!(self.speculation.stage, Stage::Refuted(_)) => None,
-            None => self.run_commit(&commit, outbox, now),
+            None => self.run_commit(&commit, true, outbox, now),
         };
         let Some((batches, blocks)) = result else {
             self.commit = Some(commit);
             return None;
         };
         self.verification.release_batches(&commit.batches, now);
+        self.verification.record_commit(
+            (start_height, self.executor().get_height()),
+            &commit.batches,
+            &batches,
+        );
         if matches!(self.speculation.stage, Stage::Replaying(_)) {
             self.speculation.observe_replay(self.state.executor.get_header(), outbox);
             return Some(batches);

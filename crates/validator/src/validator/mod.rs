@@ -198,6 +198,14 @@ impl Validator {
             PeerMessage::BatchesVerified(digests) => {
                 verification.verdicts.handle_verdicts(from.index, &digests)
             }
+            PeerMessage::GetValidHeights => {
+                verification.range_verdicts.send_claim(from.index, outbox);
+                cost::MESSAGE
+            }
+            PeerMessage::ValidHeights(claim) => {
+                verification.range_verdicts.handle_claim(from.index, claim);
+                0
+            }
             PeerMessage::BundleSignature(signature) => {
                 self.relay.handle_signature(from, signature, &state.executor, now)
             }

@@ -111,7 +111,7 @@ impl Validator {
         self.readiness.update(&status, self.consensus.get_clock_state(), &self.pipeline, &self.sync);
         self.consensus.set_execution_lag(self.readiness.is_behind);
         self.relay.set_active_round(status.is_active.then_some(status.round));
-        self.pipeline.certification.observe_backlog(status.pending_commit_count);
+        self.pipeline.observe_backlog(status.pending_commit_count, &mut self.outbox, now);
         if status.is_ready && !status.lacks_commits && status.pending_commit_count == 0 {
             self.sync.finish_catch_up(now);
             if !self.sync.is_syncing() {

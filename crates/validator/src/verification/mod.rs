@@ -7,6 +7,7 @@
 mod early_batches;
 #[cfg(test)]
 mod tests;
+mod valid_heights;
 mod verdicts;
 
 use std::sync::Arc;
@@ -15,12 +16,14 @@ use hashbrown::HashMap;
 use mojave_consensus::Batch;
 use mojave_crypto::Digest;
 use mojave_types::{
-    Item, Micros, ProtocolConfig, UnverifiedItems, ValidatorIndex, ValidatorSet, VerifiedItem, VerifiedItems,
+    Height, Item, Micros, ProtocolConfig, UnverifiedItems, ValidatorIndex, ValidatorSet, VerifiedItem,
+    VerifiedItems, VerifierQuorum,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use self::early_batches::EarlyBatches;
+use self::valid_heights::RangeVerdicts;
 use self::verdicts::Verdicts;
 use crate::commit_time::CommitTime;
 use crate::config::Config;
@@ -60,6 +63,9 @@ pub(crate) struct Verification {
     pinned_batches: Vec<(ValidatorIndex, Batch)>,
     deferred: DeferredBatches,
     pub verdicts: Verdicts,
+    pub range_verdicts: RangeVerdicts,
+    /// The height before the commit that is passed to `get_valid_items`, if that is decided.
+    pub decided_height: Option<Height>,
     pub commit_time: CommitTime,
     /// Batches decoded since the last `take_decoded`.
     decoded: Vec<UnverifiedItems>,
@@ -93,6 +99,8 @@ impl Verification {
             pinned_batches: Vec::new(),
             deferred: DeferredBatches::default(),
             verdicts: Verdicts::new(size),
+            range_verdicts: RangeVerdicts::new(size),
+            decided_height: None,
             decoded: Vec::new(),
             eligible: size.members(),
             misbehaving: ValidatorSet::default(),
@@ -104,6 +112,27 @@ impl Verification {
         let before = self.eligible.iter().filter(|index| *index < author);
         let count = self.config.network.committee_size.max_faulty();
         after.chain(before).take(count).any(|index| index == self.config.id.index)
+    }
+
+    /// Returns a quorum if f+1 validators claim that a batch of the next commit is valid. `author` does so by proposing it.
+    fn find_quorum(&self, author: ValidatorIndex, digest: &Digest) -> Option<VerifierQuorum> {
+        let mut verifiers = self.verdicts.list_verifiers(digest);
+        verifiers.0 |=
+            self.decided_height.map_or(0, |height| self.range_verdicts.list_verifiers(author, height).0);
+        verifiers.insert(author);
+        VerifierQuorum::new(verifiers, self.config.network.committee_size)
+    }
+
+    /// Notes a decided commit between `heights`, of whose `batches` the `lists` were executed.
+    pub fn record_commit(
+        &mut self,
+        heights: (Height, Height),
+        batches: &[(ValidatorIndex, Batch)],
+        lists: &[VerifiedItems],
+    ) {
+        let invalid =
+            batches.iter().zip(lists).filter(|((_, batch), items)| items.len() != count_items(batch));
+        self.range_verdicts.record_commit(heights, invalid.map(|((author, _), _)| *author));
     }
 
     fn is_large(&self, item_count: usize) -> bool {
@@ -334,7 +363,9 @@ impl Verification {
         let mut retry_at = None;
         let (mut inline_batches, mut inline_lists, mut inline_count) = (Vec::new(), Vec::new(), 0);
         for &(author, ref batch) in batches {
-            if self.early_batches[author.index()].remove_committed(batch) {
+            if self.early_batches[author.index()].remove_committed(batch)
+                && self.find_quorum(author, &batch.digest()).is_none()
+            {
                 inline_count += self.prepare_batch(author, batch, outbox, now);
             }
         }
@@ -343,7 +374,7 @@ impl Verification {
             self.verify_deferred(now);
         }
         for &(author, ref batch) in batches {
-            let lacks_verdicts = self.verdicts.find_quorum(author, &batch.digest()).is_none();
+            let lacks_verdicts = self.find_quorum(author, &batch.digest()).is_none();
             // Verdicts on a batch that is replayed or fetched late will not come.
             self.create_slot(author, batch, lacks_verdicts, 0, outbox);
             let Some((items, received_at)) = self.find_unverified(batch).filter(|_| lacks_verdicts) else {
@@ -388,9 +419,7 @@ impl Verification {
     ) -> Option<VerifiedItems> {
         match self.get_prepared(digest)? {
             PreparedBatch::Valid(items) => Some(items.clone()),
-            PreparedBatch::Unverified(items) => {
-                Some(items.accept(self.verdicts.find_quorum(author, digest)?))
-            }
+            PreparedBatch::Unverified(items) => Some(items.accept(self.find_quorum(author, digest)?)),
             PreparedBatch::Filtered(items) if !protocol.voids_invalid_batches => Some(items.clone()),
             PreparedBatch::Invalid if !protocol.voids_invalid_batches => None,
             PreparedBatch::Undecodable | PreparedBatch::Invalid | PreparedBatch::Filtered(_) => {

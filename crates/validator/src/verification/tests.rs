@@ -257,3 +257,43 @@ fn waiting_for_withheld_verdicts_does_not_raise_the_verdict_timeout() {
     }
     assert_eq!(test.verification.get_verdict_timeout(&batch), expected);
 }
+
+#[test]
+fn signatures_are_skipped_only_in_a_decided_commit_within_the_range_of_f_other_validators() {
+    let (peer, height) = (ValidatorIndex(3), Some(Height(5)));
+    for (claimant, decided_height, is_skipped) in [
+        (peer, height, true),
+        (OTHER_AUTHOR, height, false),
+        (peer, None, false),
+        (peer, Some(Height(9)), false),
+    ] {
+        let mut test = Test::new();
+        let batch = test.create_batch(0, 5, 0);
+        let claim = crate::message::ValidHeights { starts: vec![Height(5); 4], end: Height(9) };
+        test.verification.range_verdicts.handle_claim(claimant, claim);
+        test.verification.decided_height = decided_height;
+        let verification_count = count_verifications();
+        assert_eq!(test.commit_batch(OTHER_AUTHOR, &batch, ProtocolVersion::LATEST), Ok(5));
+        assert_eq!(count_verifications() == verification_count, is_skipped);
+    }
+}
+
+#[test]
+fn void_batch_is_outside_the_own_range() {
+    let mut test = Test::new();
+    for (height, forged_count) in [(1, 0), (2, 1), (3, 0)] {
+        let batches = [(OTHER_AUTHOR, test.create_batch(height, 2, forged_count))];
+        let protocol = ProtocolVersion::LATEST.get_config();
+        let lists = test.verification.get_valid_items(&batches, protocol, &mut test.outbox, START).unwrap();
+        test.verification.record_commit((Height(height), Height(height + 1)), &batches, &lists);
+    }
+    test.verification.range_verdicts.send_claim(VERIFIED_AUTHOR, &mut test.outbox);
+    let claim = test.outbox.take_effects().into_iter().find_map(|effect| match effect {
+        Effect::SendPeer { message: PeerMessage::ValidHeights(claim), .. } => Some(claim),
+        _ => None,
+    });
+    assert_eq!(
+        claim.map(|claim| (claim.starts, claim.end)),
+        Some(([2, 2, 3, 2].map(Height).into(), Height(4)))
+    );
+}

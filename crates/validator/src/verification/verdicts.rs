@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use hashbrown::HashMap;
 use mojave_crypto::Digest;
-use mojave_types::{CommitteeSize, Micros, ValidatorIndex, ValidatorSet, VerifierQuorum};
+use mojave_types::{CommitteeSize, Micros, ValidatorIndex, ValidatorSet};
 
 use crate::cost::{self, Cost};
 use crate::message::PeerMessage;
@@ -14,7 +14,6 @@ use crate::outbox::Outbox;
 const MAX_VERDICTS_PER_PEER: usize = 256;
 
 pub(crate) struct Verdicts {
-    size: CommitteeSize,
     verifiers: HashMap<Digest, ValidatorSet>,
     /// The batches of each peer's verdicts, oldest first.
     digests: Vec<VecDeque<Digest>>,
@@ -24,7 +23,7 @@ pub(crate) struct Verdicts {
 
 impl Verdicts {
     pub fn new(size: CommitteeSize) -> Self {
-        Self { size, verifiers: HashMap::new(), digests: vec![VecDeque::new(); size.0], unsent: None }
+        Self { verifiers: HashMap::new(), digests: vec![VecDeque::new(); size.0], unsent: None }
     }
 
     pub fn handle_verdicts(&mut self, from: ValidatorIndex, digests: &[Digest]) -> Cost {
@@ -46,11 +45,8 @@ impl Verdicts {
         2 * cost::TABLE_ENTRY * digests.len() as Cost
     }
 
-    /// Returns a quorum if f+1 validators claim that the batch is valid. `author` does so by proposing it.
-    pub fn find_quorum(&self, author: ValidatorIndex, digest: &Digest) -> Option<VerifierQuorum> {
-        let mut verifiers = self.verifiers.get(digest).copied().unwrap_or_default();
-        verifiers.insert(author);
-        VerifierQuorum::new(verifiers, self.size)
+    pub fn list_verifiers(&self, digest: &Digest) -> ValidatorSet {
+        self.verifiers.get(digest).copied().unwrap_or_default()
     }
 
     pub fn push_own(&mut self, digest: Digest, deadline: Micros) {
