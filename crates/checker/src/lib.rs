@@ -17,6 +17,7 @@ mod logs;
 mod mesh;
 mod model;
 mod observations;
+mod order_rates;
 mod ownership;
 mod passes;
 mod porcupine;

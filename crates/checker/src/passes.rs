@@ -11,6 +11,7 @@ use crate::facts::{BucketFact, KeyFact};
 use crate::logs::{BlockPrefix, Position};
 use crate::model::GenesisState;
 use crate::observations::scan_history;
+use crate::order_rates::{SlotRequest, check_slots};
 use crate::receipts::{HopEnd, match_receipt};
 use crate::replay::replay_partition;
 use crate::requests::RequestJoin;
@@ -26,9 +27,10 @@ impl Context<'_> {
         let (key_facts, bucket_facts) = (Sorter::new(0, mesh, resources), Sorter::new(1, mesh, resources));
         self.scan_input(input, &key_facts, &bucket_facts)?;
         self.join_requests(key_facts, &bucket_facts)?;
-        let hop_ends = Sorter::new(2, mesh, resources);
-        self.replay_buckets(&genesis, &books, bucket_facts, &hop_ends)?;
+        let (hop_ends, slot_requests) = (Sorter::new(2, mesh, resources), Sorter::new(3, mesh, resources));
+        self.replay_buckets(&genesis, &books, bucket_facts, &hop_ends, &slot_requests)?;
         self.match_receipts(hop_ends)?;
+        self.check_order_rates(slot_requests)?;
         books.merge_on_first(mesh)?;
         self.causality.merge_on_first(mesh)?;
         if mesh.get_index() == 0 {
@@ -97,19 +99,32 @@ impl Context<'_> {
         books: &Books,
         bucket_facts: Sorter<BucketFact>,
         hop_ends: &Sorter<HopEnd>,
+        slot_requests: &Sorter<SlotRequest>,
     ) -> io::Result<()> {
-        let receive = |_, message: Vec<u8>| hop_ends.receive_run(&message);
+        let receive = |_, message: Vec<u8>| match message.first() {
+            Some(id) if *id == hop_ends.id => hop_ends.receive_run(&message),
+            _ => slot_requests.receive_run(&message),
+        };
         self.mesh.exchange(receive, |outbox| {
             run_tasks(
                 self.count_threads(),
                 bucket_facts.list_partitions(self.mesh).into_iter(),
                 |partitions| {
-                    let mut writer = hop_ends.create_writer(outbox);
+                    let (mut ends, mut slots) =
+                        (hop_ends.create_writer(outbox), slot_requests.create_writer(outbox));
                     for partition in partitions {
-                        replay_partition(self, genesis, books, &bucket_facts, partition, &mut writer)?;
-                        writer.require_healthy()?;
+                        replay_partition(
+                            self,
+                            genesis,
+                            books,
+                            &bucket_facts,
+                            partition,
+                            &mut ends,
+                            &mut slots,
+                        )?;
+                        ends.require_healthy().and(slots.require_healthy())?;
                     }
-                    writer.finish()
+                    ends.finish().and(slots.finish())
                 },
             )
         })
@@ -119,6 +134,15 @@ impl Context<'_> {
         run_tasks(self.count_threads(), hop_ends.list_partitions(self.mesh).into_iter(), |partitions| {
             for partition in partitions {
                 hop_ends.take_partition(partition)?.visit_groups(|ends| match_receipt(self, ends))?;
+            }
+            Ok(())
+        })
+    }
+
+    fn check_order_rates(&self, requests: Sorter<SlotRequest>) -> io::Result<()> {
+        run_tasks(self.count_threads(), requests.list_partitions(self.mesh).into_iter(), |partitions| {
+            for partition in partitions {
+                check_slots(self, requests.take_partition(partition)?)?;
             }
             Ok(())
         })

@@ -12,6 +12,7 @@ use crate::Context;
 use crate::facts::{BucketFact, Signer, get_last_key, split_bucket_key};
 use crate::logs::{BlockIndex, Position};
 use crate::model::{Bucket, Conditions, Effect, GenesisState, Neighbors, Records, answer_query};
+use crate::order_rates::{SlotRequest, create_slot_key};
 use crate::ownership::{Activity, Switch};
 use crate::receipts::{HopEnd, HopRole, hash_receipt};
 use crate::report::ViolationKind;
@@ -34,16 +35,18 @@ struct Replay<'a, 'w> {
     /// may carry the watermark of either.
     carried_time_ms: (u64, u64),
     hop_ends: &'a mut SortWriter<'w, HopEnd>,
+    slot_requests: &'a mut SortWriter<'w, SlotRequest>,
 }
 
 /// Replays the buckets of `partition`, and writes both ends of every hop.
-pub fn replay_partition(
+pub fn replay_partition<'w>(
     context: &Context,
     genesis: &GenesisState,
     books: &Books,
     facts: &Sorter<BucketFact>,
     partition: usize,
-    hop_ends: &mut SortWriter<HopEnd>,
+    hop_ends: &mut SortWriter<'w, HopEnd>,
+    slot_requests: &mut SortWriter<'w, SlotRequest>,
 ) -> io::Result<()> {
     let mut reader = facts.take_partition(partition)?;
     // These need a replay even if they have no facts.
@@ -66,6 +69,7 @@ pub fn replay_partition(
             switches: context.ownership.get_switches(id),
             carried_time_ms: (0, 0),
             hop_ends,
+            slot_requests,
         };
         replay.run(&mut reader)?;
     }
@@ -98,11 +102,7 @@ impl Replay<'_, '_> {
     }
 
     /// Calls `apply` with the conditions of the hop at `position`.
-    fn apply_hop(
-        &mut self,
-        position: Position,
-        apply: impl FnOnce(&mut Bucket, &Conditions) -> Effect,
-    ) -> Effect {
+    fn apply_hop<T>(&mut self, position: Position, apply: impl FnOnce(&mut Bucket, &Conditions) -> T) -> T {
         let (system, header) = (self.context.system, self.context.logs.get_header(position.block));
         let conditions = Conditions {
             time_ms: header.ledger_time_ms,
@@ -254,6 +254,26 @@ impl Replay<'_, '_> {
         if expires_at_ms.is_some_and(|expires_at_ms| self.get_account_time_ms(position.block) > expires_at_ms)
         {
             return Effect::reject(RejectCode::Expired);
+        }
+        if let Some(order) = operation.get_primary_order()
+            && is_permitted != Some(false)
+            && self.context.system.limited_events.contains(&order.event)
+            && self.apply_hop(position, |bucket, conditions| {
+                bucket.needs_slot(entry.account, &order, conditions)
+            })
+        {
+            let request = SlotRequest {
+                event: order.event,
+                account: entry.account,
+                seat_count: order.seats.count_seats() as u8,
+                max_total: order.max_total,
+                names_held_seats: order.get_held_seats().is_some(),
+                is_oversubscribed: entry.status == Status::Rejected(RejectCode::Oversubscribed),
+            };
+            self.slot_requests.push(create_slot_key(header.shard, position), &request);
+            if request.is_oversubscribed {
+                return Effect::reject(RejectCode::Oversubscribed);
+            }
         }
         self.apply_hop(position, |bucket, conditions| {
             bucket.execute_operation(entry.key, operation, is_permitted.unwrap_or(true), conditions)

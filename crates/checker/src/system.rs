@@ -1,6 +1,6 @@
 //! Rebuilds from the shards' events what all of them replicate: each epoch's configuration and the cancelled events.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use mojave_types::{
     CONTROL_SHARD, Epoch, EventId, Network, ProtocolConfig, ShardEvent, ShardId, SystemConfig,
@@ -14,6 +14,8 @@ pub struct SystemLog {
     configs: BTreeMap<Epoch, SystemConfig>,
     /// The first position at which each shard knows of each cancellation.
     cancellations: BTreeMap<(ShardId, EventId), Position>,
+    /// The events for which any shard has ever received an order rate.
+    pub limited_events: BTreeSet<EventId>,
 }
 
 impl SystemLog {
@@ -21,7 +23,11 @@ impl SystemLog {
     pub fn verify(network: &Network, logs: &Logs, findings: &Findings) -> Option<Self> {
         let config =
             SystemConfig { protocol_version: network.genesis.protocol_version, ..SystemConfig::default() };
-        let mut system = Self { configs: [(Epoch(0), config)].into(), cancellations: BTreeMap::new() };
+        let mut system = Self {
+            configs: [(Epoch(0), config)].into(),
+            cancellations: BTreeMap::new(),
+            limited_events: BTreeSet::new(),
+        };
         // The control shard's chain is the first.
         for pair in logs.chains.iter().flat_map(|chain| chain.windows(2)) {
             if let Err(message) = system.add_block(logs, logs.get_header(pair[0]).epoch, pair[1]) {
@@ -40,6 +46,8 @@ impl SystemLog {
         for event in &logs.get_block(block).events {
             if let ShardEvent::SystemConfigChanged(config) = event {
                 configs.push(config);
+            } else if let ShardEvent::OrderRateReceived { rate, .. } = event {
+                self.limited_events.insert(rate.event);
             } else if let ShardEvent::EventCancelled { event, entry_index } = *event
                 && self
                     .cancellations

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use mojave_control::ControlState;
 use mojave_ledger::{
     EventRow, TicketRow, list_unsold_seats, load_buyer, load_reserves, read_availability, read_event,
-    read_event_summary, read_sale, read_seat_map,
+    read_event_summary, read_order_limits, read_sale, read_seat_map,
 };
 use mojave_state::keys::RowKey;
 use mojave_state::{FrozenRecord, State};
@@ -88,6 +88,7 @@ fn count_other_rows(answer: &Answer) -> usize {
         | Answer::UnsoldSeats(_)
         | Answer::PayoutBatch { .. }
         | Answer::Sale(_)
+        | Answer::OrderLimits(_)
         | Answer::Buyer(_)
         | Answer::Reserves(_)
         | Answer::Header(_)
@@ -263,6 +264,7 @@ impl VersionHistory {
                 Answer::PayoutBatch { batch, pages }
             }
             Query::Sale(event) => Answer::Sale(read_sale(reader, event)),
+            Query::OrderLimits(event) => Answer::OrderLimits(read_order_limits(reader, event)),
             Query::Buyer { event, account } => {
                 let time_ms = get_time_ms(reader, event.issuer);
                 Answer::Buyer(load_buyer(reader, event, account, time_ms))

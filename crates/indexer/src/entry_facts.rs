@@ -108,6 +108,7 @@ pub(crate) fn find_event(entry: &Entry) -> Option<EventId> {
             | AdmitAccounts { event_number, .. }
             | UpdateSeats { event_number, .. }
             | SetRows { event_number, .. }
+            | SetOrderLimits { event_number, .. }
             | ReleaseEscrow { event_number } => {
                 Some(EventId { issuer: entry.account, number: *event_number })
             }
@@ -129,6 +130,7 @@ pub(crate) fn find_event(entry: &Entry) -> Option<EventId> {
             | Cancellation { event }
             | SeatHold { event, .. }
             | SeatRelease { event, .. }
+            | SeatGrant { event, .. }
             | Recalled { event, .. }
             | RecallReturn { event, .. } => Some(*event),
             Scan { ticket, .. } | Recall { ticket, .. } => Some(ticket.event),

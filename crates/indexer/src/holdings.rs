@@ -92,7 +92,8 @@ fn find_new_state(entry: &Entry) -> Option<HoldingState> {
             | HoldFunds { .. }
             | CaptureFunds { .. }
             | RecallTicket { .. }
-            | ReleaseEscrow { .. } => None,
+            | ReleaseEscrow { .. }
+            | SetOrderLimits { .. } => None,
         },
         Step::Receipt(body) => match body {
             Ticket { .. } => is_settled.then_some(State::Held),
@@ -111,6 +112,7 @@ fn find_new_state(entry: &Entry) -> Option<HoldingState> {
             | Cancellation { .. }
             | SeatHold { .. }
             | SeatRelease { .. }
+            | SeatGrant { .. }
             | Capture { .. }
             | Captured { .. }
             | RecallReturn { .. } => None,

@@ -43,7 +43,7 @@ pub(crate) fn get_hop_index(step: &Step) -> Option<u8> {
             | Recalled { .. }
             | RecallReturn { .. },
         ) => Some(REPLY_HOP),
-        Step::Receipt(Royalty { .. } | Fee { .. }) | Step::Replay => None,
+        Step::Receipt(Royalty { .. } | Fee { .. } | SeatGrant { .. }) | Step::Replay => None,
     }
 }
 

@@ -113,7 +113,8 @@ pub fn list_entry_tickets(entry: &Entry) -> Vec<TicketId> {
                 | Operation::ReleaseSeats { .. }
                 | Operation::HoldFunds { .. }
                 | Operation::CaptureFunds { .. }
-                | Operation::ReleaseEscrow { .. },
+                | Operation::ReleaseEscrow { .. }
+                | Operation::SetOrderLimits { .. },
             ..
         }
         | Step::Replay => Vec::new(),

@@ -38,6 +38,7 @@ pub(crate) fn has_emitted_return(entry: &Entry) -> Option<bool> {
         | Scan { .. }
         | SeatHold { .. }
         | SeatRelease { .. }
+        | SeatGrant { .. }
         | Captured { .. }
         | Recalled { .. }
         | RecallReturn { .. } => Some(false),

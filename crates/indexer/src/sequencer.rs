@@ -20,7 +20,9 @@ pub(crate) struct PreparedBlock {
 
 impl PreparedBlock {
     pub fn new(mut block: CertifiedBlock) -> Self {
-        block.entries.retain(|entry| entry.step != Step::Replay);
+        block.entries.retain(|entry| {
+            !matches!(entry.step, Step::Replay | Step::Receipt(mojave_types::ReceiptBody::SeatGrant { .. }))
+        });
         // A request's further entries in the block were emitted by its first one, or by the same hop.
         let mut keys = HashSet::with_capacity(block.entries.len());
         let first_receipts = (block.entries.iter().enumerate())

@@ -215,16 +215,17 @@ impl ManagedSale {
         Ok(sale)
     }
 
-    /// Returns the seats that `account` has newly on hold.
+    /// Returns the seats that `account` has newly on hold, and the end of that hold.
     pub fn hold_seats(
         &self,
         state: &mut impl LedgerState,
         account: AccountId,
         choice: &SeatChoice,
         max_total: Amount,
-    ) -> Result<Vec<u32>, RejectCode> {
+    ) -> Result<(Vec<Seat>, u64), RejectCode> {
         let until_ms =
             self.issuer_time_ms + u64::from(self.sale.rules.hold_ms.ok_or(RejectCode::NotAuthorized)?);
+        let hold_count = self.check_hold_limit(state, account)?;
         let mut buyer = load_buyer(state, self.event, account, self.issuer_time_ms);
         let seats = self.choose_seats(state, &mut buyer, choice)?;
         require(sum_face_prices(&seats) <= max_total.into(), RejectCode::PriceTooHigh)?;
@@ -234,11 +235,14 @@ impl ManagedSale {
         update_seat_blocks(state, self.event, &numbers, self.issuer_time_ms, |block, mask| {
             block.add_hold(mask, until_ms)
         });
-        buyer.holds.extend(seats.into_iter().map(|seat| HeldSeat { seat, until_ms }));
+        buyer.holds.extend(seats.iter().map(|&seat| HeldSeat { seat, until_ms }));
         state.request_block_at(until_ms);
         buyer.holds.sort_by_key(|hold| hold.seat.number);
         state.write_sale_row(SaleKey::Buyer(self.event, account), &buyer);
-        Ok(numbers)
+        if let Some(hold_count) = hold_count {
+            state.write_sale_row(SaleKey::HoldCount(self.event, account), &hold_count);
+        }
+        Ok((seats, until_ms))
     }
 
     pub fn release_seats(

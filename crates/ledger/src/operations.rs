@@ -2,8 +2,8 @@
 
 use mojave_crypto::PublicKey;
 use mojave_types::{
-    Account, EventId, FundsHold, Operation, ReceiptBody, RejectCode, Request, ScanPermit, SignedRequest,
-    Status, TicketState,
+    Account, Amount, EventId, FundsHold, Operation, ReceiptBody, RejectCode, Request, ScanPermit,
+    SignedRequest, Status, TicketState,
 };
 
 use crate::events::{cancel_event, issue_tickets};
@@ -14,6 +14,7 @@ use crate::refunds::{release_escrow, start_recall};
 use crate::requests::Sender;
 use crate::reserves::hold_funds;
 use crate::rows::TicketRow;
+use crate::seat_grants::remove_grants;
 use crate::state::LedgerState;
 use crate::step::{AddressedReceipt, Environment, require, to_change};
 use crate::tickets::{
@@ -82,6 +83,11 @@ fn apply_operation<S: LedgerState>(
         }
         Operation::Purchase { seller, event, ref seats, max_total } => {
             sender.check_funds(state, environment, max_total)?;
+            if let Some(numbers) =
+                request.operation.get_primary_order().and_then(|order| order.get_held_seats())
+            {
+                remove_grants(state, sender.id, event, numbers, max_total);
+            }
             return emit_receipt(
                 seller,
                 ReceiptBody::Order { event, seats: seats.clone(), payment: max_total },
@@ -134,6 +140,10 @@ fn apply_operation<S: LedgerState>(
             ManagedSale::load_uncancelled(state, environment, get_own_event(event_number))?
                 .set_rules(state, rules)?;
         }
+        Operation::SetOrderLimits { event_number, limits } => {
+            ManagedSale::load_uncancelled(state, environment, get_own_event(event_number))?
+                .set_order_limits(state, limits)?;
+        }
         Operation::AdmitAccounts { event_number, ref accounts, is_admitted } => {
             let managed = ManagedSale::load_uncancelled(state, environment, get_own_event(event_number))?;
             managed.admit_accounts(state, accounts, is_admitted);
@@ -154,6 +164,7 @@ fn apply_operation<S: LedgerState>(
             );
         }
         Operation::ReleaseSeats { event, ref seats } => {
+            remove_grants(state, sender.id, event, seats, Amount::MAX);
             return emit_receipt(event.issuer, ReceiptBody::SeatRelease { event, seats: seats.clone() });
         }
         Operation::HoldFunds { to, amount, until_ms } => {

@@ -9,6 +9,7 @@ use crate::quotas::charge_received_ticket;
 use crate::refunds::{accept_refund_claim, finish_recall, restore_escrow, take_recalled_ticket};
 use crate::reserves::capture_funds;
 use crate::rows::TicketRow;
+use crate::seat_grants::add_grants;
 use crate::state::LedgerState;
 use crate::step::{AddressedReceipt, Environment, require, to_change};
 use crate::tickets::{add_ticket, check_token_key, load_redeemable_ticket};
@@ -140,11 +141,25 @@ pub fn apply_receipt<S: LedgerState>(
                 Ok(Vec::new())
             }))
         }
-        ReceiptBody::SeatHold { event, ref seats, max_total } => ReceiptEffects::finish(
-            check_seller(state, handle)
+        ReceiptBody::SeatHold { event, ref seats, max_total } => {
+            let hold = check_seller(state, handle)
                 .and_then(|_| ManagedSale::load_uncancelled(state, environment, event))
-                .and_then(|managed| managed.hold_seats(state, sender, seats, max_total)),
-        ),
+                .and_then(|managed| managed.hold_seats(state, sender, seats, max_total));
+            let (seats, until_ms) = match hold {
+                Ok(hold) => hold,
+                Err(code) => return ReceiptEffects::finish(Err(code)),
+            };
+            let mut effects = ReceiptEffects::finish(Ok(list_numbers(&seats)));
+            if environment.protocol.has_order_rates {
+                let body = ReceiptBody::SeatGrant { event, seats, until_ms };
+                effects.receipts.push(AddressedReceipt { account: sender, body });
+            }
+            effects
+        }
+        ReceiptBody::SeatGrant { event, ref seats, until_ms } => {
+            add_grants(state, account, event, seats, until_ms);
+            ReceiptEffects::new(Status::Saved, 0)
+        }
         ReceiptBody::SeatRelease { event, ref seats } => ReceiptEffects::finish(
             ManagedSale::load(state, environment, event)
                 .and_then(|managed| managed.release_seats(state, sender, seats))

@@ -75,7 +75,8 @@ fn is_key_operation(operation: &Operation) -> bool {
         | Operation::HoldFunds { .. }
         | Operation::CaptureFunds { .. }
         | Operation::RecallTicket { .. }
-        | Operation::ReleaseEscrow { .. } => false,
+        | Operation::ReleaseEscrow { .. }
+        | Operation::SetOrderLimits { .. } => false,
     }
 }
 
@@ -96,6 +97,18 @@ impl<Handle> Sender<Handle> {
             amount <= load_available_funds(state, environment, self.id, &self.account),
             RejectCode::InsufficientFunds,
         )
+    }
+
+    /// Returns whether an order with `max_total` passes all checks on its sender.
+    #[inline]
+    pub fn can_pay(
+        &self,
+        state: &mut impl LedgerState,
+        environment: &Environment<'_>,
+        signed: &SignedRequest,
+        max_total: Amount,
+    ) -> bool {
+        self.check_permission(signed).and_then(|()| self.check_funds(state, environment, max_total)).is_ok()
     }
 
     #[inline]

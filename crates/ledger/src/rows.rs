@@ -134,18 +134,27 @@ pub enum SaleKey {
     OpenRecall(EventId, u32),
     /// The seat of a recall in transit, which its return does not name.
     RecalledSeat(AccountId, RequestId),
+    OrderLimits(EventId),
+    /// The holds that the account was granted under `max_holds_per_account`.
+    HoldCount(EventId, AccountId),
+    SeatGrants(AccountId, EventId),
 }
 
 impl SaleKey {
     /// Returns the account under which the row is stored.
     pub fn get_owner(self) -> AccountId {
         match self {
-            Self::Reserves(account) | Self::DailyUsage(account) | Self::RecalledSeat(account, _) => account,
+            Self::Reserves(account)
+            | Self::DailyUsage(account)
+            | Self::RecalledSeat(account, _)
+            | Self::SeatGrants(account, _) => account,
             Self::Sale(event)
             | Self::EscrowAdvance(event)
             | Self::AnnouncedCancellation(event)
             | Self::MergeableBoundaries(event)
             | Self::OpenRecall(event, _)
+            | Self::OrderLimits(event)
+            | Self::HoldCount(event, _)
             | Self::Buyer(event, _)
             | Self::SeatBlock(event, _)
             | Self::SearchNode(event, ..) => event.issuer,

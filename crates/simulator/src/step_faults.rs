@@ -44,6 +44,7 @@ fn find_step(message: ChannelMessage) -> Option<Counter> {
         | ChannelMessage::Load(_)
         | ChannelMessage::UpcomingSale(_)
         | ChannelMessage::Demand(_)
+        | ChannelMessage::OrderRate(_)
         | ChannelMessage::SupportedVersions(_)
         | ChannelMessage::EventCancelled(_)
         | ChannelMessage::Outcome { .. }

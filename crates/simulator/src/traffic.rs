@@ -99,7 +99,8 @@ impl Traffic {
             | Operation::HoldFunds { .. }
             | Operation::CaptureFunds { .. }
             | Operation::RecallTicket { .. }
-            | Operation::ReleaseEscrow { .. } => {}
+            | Operation::ReleaseEscrow { .. }
+            | Operation::SetOrderLimits { .. } => {}
         }
     }
 

@@ -35,6 +35,7 @@ const SYSTEM_STATE_TABLE: u8 = 0x14;
 const CANCELLED_EVENT_TABLE: u8 = 0x15;
 const PENDING_CANCELLATION_TABLE: u8 = 0x16;
 const SEALS_TABLE: u8 = 0x18;
+const ORDER_RATES_TABLE: u8 = 0x1c;
 const EXPIRY_TICKS_TABLE: u8 = 0x1e;
 const RESTORE_TABLE: u8 = 0x1f;
 
@@ -295,6 +296,10 @@ impl RowKey {
 
     pub fn for_expiry_ticks() -> Self {
         Self::for_table(Partition::SHARD, EXPIRY_TICKS_TABLE)
+    }
+
+    pub fn for_order_rates() -> Self {
+        Self::for_table(Partition::SHARD, ORDER_RATES_TABLE)
     }
 
     pub fn for_cancelled_event(event: EventId) -> Self {

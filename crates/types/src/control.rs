@@ -245,6 +245,10 @@ pub enum ShardEvent {
     CheckpointCertified(CheckpointRoot),
     /// On the destination. Every later commit needs the bucket as it was staged, whose manifest has this root.
     BucketStaged { id: MoveId, manifest_root: Digest },
+    /// On every shard, in the block in which it learns of the rate. It applies from entry `entry_index` on.
+    OrderRateReceived { rate: crate::OrderRate, entry_index: u32 },
+    /// From this block on, the timer of the shard's order rates is `lead_ms` ahead of ledger time.
+    TimerLeadChanged { lead_ms: u64 },
 }
 
 /// Release 0.1.0 identified the chunk list of an exported bucket by it. Later releases attest to zeros.

@@ -92,6 +92,10 @@ pub enum RejectCode {
     HoldNotFound,
     #[error("the escrow is needed for refunds, or its escrow_until_ms has not come")]
     EscrowLocked,
+    #[error("the event has more orders than its order rate; a new request may succeed")]
+    Oversubscribed,
+    #[error("the account has been granted the event's max_holds_per_account")]
+    HoldLimitExceeded,
 }
 
 /// The state of a request after one hop.
@@ -233,6 +237,8 @@ pub enum ReceiptBody {
     Recalled { event: EventId, seat: Seat },
     /// Returns the money of a recall to the issuer and rejects the request.
     RecallReturn { event: EventId, amount: Amount, escrowed: Amount, code: RejectCode },
+    /// Tells the sender's bucket of a granted hold. Like `Royalty`, it is outside the route.
+    SeatGrant { event: EventId, seats: Vec<Seat>, until_ms: u64 },
 }
 
 #[deny(clippy::wildcard_enum_match_arm)]
@@ -259,6 +265,7 @@ impl ReceiptBody {
             | Self::SeatHold { .. }
             | Self::SeatRelease { .. }
             | Self::Capture { .. }
+            | Self::SeatGrant { .. }
             | Self::Recalled { .. } => 0,
         }
     }
@@ -267,7 +274,7 @@ impl ReceiptBody {
     #[inline]
     pub fn is_outside_route(&self) -> bool {
         match self {
-            Self::Royalty { .. } | Self::Fee { .. } => true,
+            Self::Royalty { .. } | Self::Fee { .. } | Self::SeatGrant { .. } => true,
             Self::Open { .. }
             | Self::Credit { .. }
             | Self::Ticket { .. }
@@ -311,6 +318,7 @@ impl ReceiptBody {
             | Self::Capture { .. }
             | Self::Captured { .. }
             | Self::Recall { .. }
+            | Self::SeatGrant { .. }
             | Self::Recalled { .. } => None,
         }
     }
@@ -338,6 +346,7 @@ impl ReceiptBody {
             | Self::Capture { .. }
             | Self::Captured { .. }
             | Self::Recall { .. }
+            | Self::SeatGrant { .. }
             | Self::RecallReturn { .. } => None,
         }
     }

@@ -55,6 +55,7 @@ impl Operation {
             | Self::CaptureFunds { .. }
             | Self::RecallTicket { .. }
             | Self::ReleaseEscrow { .. } => ProtocolVersion::V3,
+            Self::SetOrderLimits { .. } => ProtocolVersion::V5,
             Self::OpenAccount { .. }
             | Self::Transfer { .. }
             | Self::IssueTickets { .. }
@@ -98,7 +99,8 @@ impl Operation {
             | Self::UpdateSeats { .. }
             | Self::SetRows { .. }
             | Self::HoldFunds { .. }
-            | Self::ReleaseEscrow { .. } => None,
+            | Self::ReleaseEscrow { .. }
+            | Self::SetOrderLimits { .. } => None,
         }
     }
 
@@ -130,7 +132,8 @@ impl Operation {
             | Self::HoldSeats { .. }
             | Self::ReleaseSeats { .. }
             | Self::HoldFunds { .. }
-            | Self::ReleaseEscrow { .. } => false,
+            | Self::ReleaseEscrow { .. }
+            | Self::SetOrderLimits { .. } => false,
         }
     }
 
@@ -185,7 +188,8 @@ impl Operation {
             | Self::HoldFunds { .. }
             | Self::CaptureFunds { .. }
             | Self::RecallTicket { .. }
-            | Self::ReleaseEscrow { .. } => Ok(()),
+            | Self::ReleaseEscrow { .. }
+            | Self::SetOrderLimits { .. } => Ok(()),
         }
     }
 }

@@ -89,6 +89,8 @@ pub enum Query {
         event: EventId,
         page: u32,
     },
+    /// Send it only from protocol 5.
+    OrderLimits(EventId),
 }
 
 impl Query {
@@ -102,7 +104,12 @@ impl Query {
     pub fn get_weight(&self) -> usize {
         const LARGE_QUERY_WEIGHT: usize = 32;
         match self {
-            Self::Account(_) | Self::Record { .. } | Self::Ticket { .. } | Self::Header | Self::Sale(_) => 1,
+            Self::Account(_)
+            | Self::Record { .. }
+            | Self::Ticket { .. }
+            | Self::Header
+            | Self::Sale(_)
+            | Self::OrderLimits(_) => 1,
             Self::Tickets { .. }
             | Self::Event(_)
             | Self::UnsoldSeats { .. }
@@ -132,6 +139,7 @@ impl Query {
             Self::Event(event)
             | Self::UnsoldSeats { event, .. }
             | Self::Sale(event)
+            | Self::OrderLimits(event)
             | Self::NextEvent(event)
             | Self::Availability { event, .. }
             | Self::Buyer { event, .. }
@@ -278,6 +286,7 @@ pub enum Answer {
     NextEvent(Option<EventSummary>),
     Demand(DemandView),
     Availability(Option<Availability>),
+    OrderLimits(Option<crate::OrderLimits>),
 }
 
 /// The progress of a shard's two channels with one peer.

@@ -5,8 +5,8 @@ use mojave_crypto::{Digest, PublicKey, SecretKey, Signature};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, EventId, Network, PayoutSlot, RequestId, RequestKey, SaleRules, ScanToken, SeatSpan,
-    TicketId, hash_value,
+    AccountId, Amount, EventId, Network, OrderLimits, PayoutSlot, RequestId, RequestKey, SaleRules,
+    ScanToken, SeatSpan, TicketId, hash_value,
 };
 
 /// The most seats in one purchase.
@@ -180,6 +180,11 @@ pub enum Operation {
     /// Ends the escrow of the sender's event, and pays the fee on it.
     ReleaseEscrow {
         event_number: u32,
+    },
+    /// Replaces the order rate and the limit on holds of the sender's event.
+    SetOrderLimits {
+        event_number: u32,
+        limits: OrderLimits,
     },
 }
 

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, Seat};
+use crate::{Amount, EventId, Operation, Seat, SeatChoice};
 
 /// The most accounts in one `AdmitAccounts`.
 pub const MAX_ACCOUNTS_PER_ADMISSION: usize = 32;
@@ -14,6 +14,8 @@ pub const MAX_ROWS_PER_UPDATE: usize = 256;
 pub const MAX_SEATS_PER_UPDATE: u32 = 2048;
 /// The most seats of one event that one account has on hold.
 pub const MAX_HELD_SEATS: usize = 16;
+/// The highest `OrderLimits::orders_per_s`.
+pub const MAX_ORDERS_PER_S: u32 = 1_000_000;
 
 /// `seat_count` consecutive seat numbers from `first_seat`, issued or not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -94,4 +96,68 @@ pub struct SeatStatus {
     pub state: SeatState,
     /// Whether the seat is the first of a row or of a range, and so not adjacent to the previous one.
     pub is_row_start: bool,
+}
+
+/// An issuer's limits for an oversubscribed event. `docs/oversubscription.md` defines them.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
+pub struct OrderLimits {
+    /// The primary orders and holds per second that reach the issuer. Without it, the rate is automatic.
+    pub orders_per_s: Option<u32>,
+    /// The most holds that one account is ever granted. Only holds under a limit count.
+    pub max_holds_per_account: Option<u32>,
+}
+
+/// What the issuer's shard tells every shard about an oversubscribed event.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct OrderRate {
+    pub event: EventId,
+    /// The issuer's account time, which orders the announcements of successive owners of its bucket.
+    pub issued_at_ms: u64,
+    /// From its arrival. 0 ends the previous rate.
+    pub duration_ms: u64,
+    pub shard_orders_per_s: u32,
+    /// The lowest face price of the event.
+    pub min_price: Amount,
+}
+
+/// A purchase from the event's issuer, or a hold.
+#[derive(Clone, Copy)]
+pub struct PrimaryOrder<'a> {
+    pub event: EventId,
+    pub seats: &'a SeatChoice,
+    pub max_total: Amount,
+}
+
+impl<'a> PrimaryOrder<'a> {
+    /// Returns the seats whose hold it claims to confirm.
+    #[inline]
+    pub fn get_held_seats(&self) -> Option<&'a [u32]> {
+        if let SeatChoice::Held(numbers) = self.seats { Some(numbers) } else { None }
+    }
+}
+
+impl Operation {
+    #[inline]
+    pub fn get_primary_order(&self) -> Option<PrimaryOrder<'_>> {
+        match *self {
+            Self::Purchase { seller, event, .. } if seller != event.issuer => None,
+            Self::Purchase { event, ref seats, max_total, .. }
+            | Self::HoldSeats { event, ref seats, max_total } => {
+                Some(PrimaryOrder { event, seats, max_total })
+            }
+            _ => None,
+        }
+    }
+}
+
+/// How the order rates affect the admission of a request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OrderClass {
+    Ordinary,
+    /// Its event has a rate, which bounds what reaches the issuer. It most likely ends in one hop and uses no channel.
+    RateLimited,
+    /// It confirms granted seats, and is refused for no load.
+    Confirmation,
 }

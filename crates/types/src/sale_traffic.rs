@@ -5,8 +5,8 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
 use crate::{
-    AccountId, Amount, Entry, EventId, Network, Operation, Query, ReceiptBody, RefundPolicy, RequestKey,
-    SaleRules, ScanPermit, SeatChoice, SeatSpan, Status, Step, TicketId,
+    AccountId, Amount, Entry, EventId, Network, Operation, OrderLimits, ProtocolVersion, Query, ReceiptBody,
+    RefundPolicy, RequestKey, SaleRules, ScanPermit, SeatChoice, SeatSpan, Status, Step, TicketId,
 };
 
 /// What the caller's traffic has to act on.
@@ -45,6 +45,17 @@ impl SaleScene<'_> {
             refund_policy: rng.random_bool(0.5).then_some(RefundPolicy::ResalePrice),
         };
         Operation::SetSaleRules { event_number: self.event.number, rules }
+    }
+
+    /// A network that began under an older protocol never gets one, so that its traffic stays as it was released.
+    fn draw_limits(&self, rng: &mut impl Rng) -> Option<Operation> {
+        (self.network.genesis.protocol_version >= ProtocolVersion::V5 && rng.random_bool(0.2)).then(|| {
+            let limits = OrderLimits {
+                orders_per_s: rng.random_bool(0.6).then(|| rng.random_range(0..16)),
+                max_holds_per_account: rng.random_bool(0.4).then(|| rng.random_range(0..4)),
+            };
+            Operation::SetOrderLimits { event_number: self.event.number, limits }
+        })
     }
 
     fn draw_span(&self, rng: &mut impl Rng) -> SeatSpan {
@@ -91,6 +102,7 @@ impl SaleScene<'_> {
     pub fn draw_query(&self, rng: &mut impl Rng) -> Query {
         let (event, account) = (self.event, self.accounts[rng.random_range(0..self.accounts.len())]);
         match rng.random_range(0..4) {
+            0 if account < self.holder.0 => Query::OrderLimits(event),
             0 => Query::Sale(event),
             1 => Query::Buyer { event, account },
             2 => match rng.random_range(0..self.end_seat) {
@@ -164,7 +176,10 @@ impl SaleTraffic {
                 ticket.event.issuer,
                 Operation::RecallTicket { ticket, holder, refund: amount, premium: amount % 7 },
             ),
-            _ => (event.issuer, scene.draw_issuer_operation(other, rng)),
+            _ => (
+                event.issuer,
+                scene.draw_limits(rng).unwrap_or_else(|| scene.draw_issuer_operation(other, rng)),
+            ),
         }
     }
 }

@@ -179,6 +179,8 @@ pub struct ProtocolConfig {
     pub serializes_recalls: bool,
     /// Whether some snapshots and all staged buckets get certified roots, and a header covers the digest of its commit.
     pub has_checkpoints: bool,
+    /// Whether events have order rates, and a granted hold sends a `SeatGrant` to the buyer.
+    pub has_order_rates: bool,
 }
 
 /// Indexed by version, from 1. The entry of a released version never changes.
@@ -236,6 +238,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     merges_seat_ranges: false,
     serializes_recalls: false,
     has_checkpoints: false,
+    has_order_rates: false,
 };
 
 const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
@@ -290,6 +293,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     merges_seat_ranges: false,
     serializes_recalls: false,
     has_checkpoints: false,
+    has_order_rates: false,
 };
 
 const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
@@ -342,6 +346,7 @@ const PROTOCOL_5: ProtocolConfig = ProtocolConfig {
     merges_seat_ranges: true,
     serializes_recalls: true,
     has_checkpoints: true,
+    has_order_rates: true,
     reports_demand: true,
     ..PROTOCOL_4
 };

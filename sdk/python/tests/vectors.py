@@ -42,4 +42,5 @@ OPERATIONS = [
     mojave.CaptureFunds(OTHER, "c3" * 16, 2**53 + 1),
     mojave.RecallTicket(TICKET, OTHER, 5000, 1),
     mojave.ReleaseEscrow(7),
+    mojave.SetOrderLimits(7, mojave.OrderLimits(orders_per_s=2000)),
 ]

@@ -8,7 +8,7 @@ import { LedgerError, RejectedError, TicketRedeemedError } from "./errors.js";
 import { IdClock } from "./id-clock.js";
 import { iterateItems, type Page } from "./items.js";
 import { computeNetworkId, Network, splitProof } from "./network.js";
-import type { AccountId, Amount, Digest, EventId, Operation, RequestId, TicketId } from "./operations.js";
+import type { AccountId, Amount, Digest, EventId, Operation, OrderLimits, RequestId, TicketId } from "./operations.js";
 import { decodeToken, signPermit } from "./scan-tokens.js";
 import { createRequestId, SignedRequest, type Signer } from "./signing.js";
 import { Submission, type SubmitResult, type WaitFor } from "./submission.js";
@@ -270,6 +270,10 @@ export class Ledger {
 
   getSale(event: EventId): Promise<Sale | null> {
     return this.#getOptional(["events", event.issuer, event.number, "sale"]);
+  }
+
+  getOrderLimits(event: EventId): Promise<OrderLimits | null> {
+    return this.#getOptional(["events", event.issuer, event.number, "order-limits"]);
   }
 
   getBuyer(event: EventId, account: AccountId): Promise<Buyer> {

@@ -115,6 +115,14 @@ export interface SaleRules {
   refund_policy?: RefundPolicy | null;
 }
 
+/** An issuer's limits for an oversubscribed event. `docs/oversubscription.md` defines them. */
+export interface OrderLimits {
+  /** The primary orders and holds per second that reach the issuer. Without it, the rate is automatic. */
+  orders_per_s?: number | null;
+  /** The most holds that one account is ever granted. Only holds under a limit count. */
+  max_holds_per_account?: number | null;
+}
+
 export type Operation =
   /** Only the registrar may send it. */
   | { type: "open_account"; account: AccountId; key: PublicKey; recovery_key?: PublicKey | null }
@@ -158,7 +166,9 @@ export type Operation =
   /** The issuer takes `ticket` from `holder` and pays `refund`, at most the face price, plus `premium`. */
   | { type: "recall_ticket"; ticket: TicketId; holder: AccountId; refund: Amount; premium: Amount }
   /** Ends the escrow of the sender's event, and pays the fee on it. */
-  | { type: "release_escrow"; event_number: number };
+  | { type: "release_escrow"; event_number: number }
+  /** Replaces the order rate and the limit on holds of the sender's event. */
+  | { type: "set_order_limits"; event_number: number; limits: OrderLimits };
 
 /** The body of a request. */
 export interface Request {

@@ -85,6 +85,11 @@ export const saleRules: codec.Codec<operations.SaleRules> = codec.defineStruct({
   refund_policy: codec.defineOption(refundPolicy),
 });
 
+export const orderLimits: codec.Codec<operations.OrderLimits> = codec.defineStruct({
+  orders_per_s: codec.defineOption(codec.u32),
+  max_holds_per_account: codec.defineOption(codec.u32),
+});
+
 export const operation: codec.Codec<operations.Operation> = codec.defineUnion({
   open_account: { account: accountId, key: publicKey, recovery_key: codec.defineOption(publicKey) },
   transfer: { to: accountId, amount: amount },
@@ -112,6 +117,7 @@ export const operation: codec.Codec<operations.Operation> = codec.defineUnion({
   capture_funds: { payer: accountId, hold: requestId, amount: amount },
   recall_ticket: { ticket: ticketId, holder: accountId, refund: amount, premium: amount },
   release_escrow: { event_number: codec.u32 },
+  set_order_limits: { event_number: codec.u32, limits: orderLimits },
 });
 
 export const request: codec.Codec<operations.Request> = codec.defineStruct({
@@ -288,6 +294,8 @@ export const rejectCode = codec.defineEnum([
   "ticket_limit_exceeded",
   "hold_not_found",
   "escrow_locked",
+  "oversubscribed",
+  "hold_limit_exceeded",
 ]);
 export type RejectCode = codec.Decoded<typeof rejectCode>;
 
@@ -312,6 +320,7 @@ export const receiptBody = codec.defineUnion({
   recall: { ticket: ticketId, refund: amount, premium: amount, escrowed: amount },
   recalled: { event: eventId, seat: seat },
   recall_return: { event: eventId, amount: amount, escrowed: amount, code: rejectCode },
+  seat_grant: { event: eventId, seats: codec.defineList(seat), until_ms: codec.u64 },
 });
 export type ReceiptBody = codec.Decoded<typeof receiptBody>;
 

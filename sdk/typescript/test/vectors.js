@@ -69,4 +69,5 @@ export const operations = [
   { type: "capture_funds", payer: other, hold: "c3".repeat(16), amount: 2n ** 53n + 1n },
   { type: "recall_ticket", ticket, holder: other, refund: 5000n, premium: 1n },
   { type: "release_escrow", event_number: 7 },
+  { type: "set_order_limits", event_number: 7, limits: { orders_per_s: 2000, max_holds_per_account: null } },
 ];

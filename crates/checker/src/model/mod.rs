@@ -5,6 +5,7 @@
 mod events;
 mod funds;
 mod genesis;
+mod grants;
 mod operations;
 mod payouts;
 mod queries;
@@ -18,8 +19,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use hashbrown::HashMap;
 use mojave_crypto::PublicKey;
 use mojave_types::{
-    Account, AccountId, Amount, BucketId, EventId, FundsHold, ProtocolConfig, ReceiptBody, RejectCode,
-    Status, Ticket, TicketId, Value,
+    Account, AccountId, Amount, BucketId, EventId, FundsHold, HeldSeat, ProtocolConfig, ReceiptBody,
+    RejectCode, Status, Ticket, TicketId, Value,
 };
 
 use events::EventState;
@@ -99,6 +100,8 @@ pub struct Bucket<'a> {
     usage: BTreeMap<AccountId, quotas::Usage>,
     sales: BTreeMap<EventId, SaleState>,
     funds_holds: BTreeMap<AccountId, Vec<FundsHold>>,
+    /// Per buyer and event, in the order in which they are dropped.
+    grants: BTreeMap<(AccountId, EventId), Vec<HeldSeat>>,
     payouts: Payouts,
     total: Value,
 }
@@ -117,6 +120,7 @@ impl<'a> Bucket<'a> {
             usage: BTreeMap::new(),
             sales: BTreeMap::new(),
             funds_holds: BTreeMap::new(),
+            grants: BTreeMap::new(),
             payouts: Payouts::default(),
             total: genesis.compute_bucket_total(id),
         };

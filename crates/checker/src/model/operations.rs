@@ -3,7 +3,8 @@
 use mojave_crypto::PublicKey;
 use mojave_types::{
     AccountId, BASIS_POINTS, EventId, FundsHold, MAX_CANCELLATIONS_PER_DAY, MAX_SEATS_PER_ISSUE, Operation,
-    ReceiptBody, RejectCode, RequestKey, ScanPermit, Seat, SeatRange, Ticket, TicketId, TicketState,
+    ReceiptBody, RejectCode, RequestKey, ScanPermit, Seat, SeatChoice, SeatRange, Ticket, TicketId,
+    TicketState,
 };
 
 use super::{AccountState, Bucket, Conditions, Effect, require};
@@ -33,7 +34,8 @@ fn is_key_operation(operation: &Operation) -> bool {
         | Operation::HoldFunds { .. }
         | Operation::CaptureFunds { .. }
         | Operation::RecallTicket { .. }
-        | Operation::ReleaseEscrow { .. } => false,
+        | Operation::ReleaseEscrow { .. }
+        | Operation::SetOrderLimits { .. } => false,
     }
 }
 
@@ -83,7 +85,8 @@ impl Bucket<'_> {
             | Operation::HoldFunds { .. }
             | Operation::CaptureFunds { .. }
             | Operation::RecallTicket { .. }
-            | Operation::ReleaseEscrow { .. } => true,
+            | Operation::ReleaseEscrow { .. }
+            | Operation::SetOrderLimits { .. } => true,
         })
     }
 
@@ -145,6 +148,11 @@ impl Bucket<'_> {
             }
             Operation::Purchase { seller, event, ref seats, max_total } => {
                 self.debit(sender, max_total, conditions)?;
+                if let SeatChoice::Held(numbers) = seats
+                    && seller == event.issuer
+                {
+                    self.use_grants(sender, event, numbers, max_total);
+                }
                 Ok(Effect::emit(
                     seller,
                     ReceiptBody::Order { event, seats: seats.clone(), payment: max_total },
@@ -194,6 +202,9 @@ impl Bucket<'_> {
             Operation::SetSaleRules { event_number, rules } => {
                 self.set_sale_rules(get_own_event(event_number), rules, conditions).map(|()| Effect::settle())
             }
+            Operation::SetOrderLimits { event_number, limits } => {
+                self.set_order_limits(get_own_event(event_number), limits, conditions)
+            }
             Operation::AdmitAccounts { event_number, ref accounts, is_admitted } => {
                 let (_, sale) = self.find_uncancelled_sale(get_own_event(event_number), conditions)?;
                 sale.admitted_accounts.retain(|account| !accounts.contains(account));
@@ -224,6 +235,7 @@ impl Bucket<'_> {
                 ))
             }
             Operation::ReleaseSeats { event, ref seats } => {
+                self.use_grants(sender, event, seats, u64::MAX);
                 Ok(Effect::emit(event.issuer, ReceiptBody::SeatRelease { event, seats: seats.clone() }))
             }
             Operation::HoldFunds { to, amount, until_ms } => {

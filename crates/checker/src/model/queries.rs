@@ -52,6 +52,9 @@ pub fn answer_query(bucket: &mut Bucket, query: &Query, account_time_ms: u64) ->
             let sale = bucket.find_sale(event, account_time_ms).ok();
             Answer::Sale(sale.map(|(_, sale)| Sale { rules: sale.rules, escrow: sale.escrow }))
         }
+        Query::OrderLimits(event) => {
+            Answer::OrderLimits(bucket.find_sale(event, account_time_ms).ok().map(|(_, sale)| sale.limits))
+        }
         Query::Buyer { event, account } => {
             Answer::Buyer(bucket.describe_buyer(event, account, account_time_ms))
         }

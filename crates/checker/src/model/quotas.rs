@@ -16,7 +16,7 @@ fn count_units(operation: &Operation) -> u64 {
         Operation::IssueTickets { range, .. } => 1 + range.seat_count.min(100_000) as usize / 64,
         Operation::SetRows { row_lengths, .. } => row_lengths.len(),
         Operation::AdmitAccounts { accounts, is_admitted, .. } => accounts.len() * usize::from(*is_admitted),
-        Operation::CancelEvent { .. } => 8,
+        Operation::CancelEvent { .. } | Operation::SetOrderLimits { .. } => 8,
         Operation::Payout { amount, .. } => usize::from(*amount == 0),
         Operation::RotateKey { .. }
         | Operation::FreezeAccount

@@ -106,6 +106,10 @@ impl Bucket<'_> {
             ReceiptBody::SeatHold { event, ref seats, max_total } => {
                 self.hold_seats(event, sender, seats, max_total, conditions).unwrap_or_else(Effect::reject)
             }
+            ReceiptBody::SeatGrant { event, ref seats, until_ms } => {
+                self.insert_grant(account, event, seats, until_ms);
+                Effect::new(Status::Saved)
+            }
             ReceiptBody::SeatRelease { event, ref seats } => {
                 self.release_seats(event, sender, seats, conditions).unwrap_or_else(Effect::reject)
             }

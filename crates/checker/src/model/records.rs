@@ -41,6 +41,7 @@ fn is_one_way(step: &Step) -> bool {
         | ReturnTicket { .. }
         | Royalty { .. }
         | Fee { .. }
+        | SeatGrant { .. }
         | Cancellation { .. }
         | Capture { .. }
         | Captured { .. }

@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mojave_types::{
-    AccountId, Amount, Buyer, EventId, HeldSeat, MAX_HELD_SEATS, MAX_RESERVATION_MS, ReceiptBody, RejectCode,
-    RequestId, SaleRules, Seat, SeatChoice, TicketId, TicketState,
+    AccountId, Amount, Buyer, EventId, HeldSeat, MAX_HELD_SEATS, MAX_RESERVATION_MS, OrderLimits,
+    ReceiptBody, RejectCode, RequestId, SaleRules, Seat, SeatChoice, TicketId, TicketState,
 };
 
 use super::events::EventState;
@@ -21,6 +21,8 @@ pub struct SaleState {
     pub pending_recalls: BTreeMap<RequestId, Option<u32>>,
     pub admitted_accounts: BTreeSet<AccountId>,
     bought_counts: BTreeMap<AccountId, u32>,
+    pub limits: OrderLimits,
+    hold_counts: BTreeMap<AccountId, u32>,
 }
 
 impl Bucket<'_> {
@@ -129,6 +131,10 @@ impl Bucket<'_> {
         require(!self.is_frozen(id.issuer), RejectCode::SeatUnavailable)?;
         let hold_ms =
             self.find_uncancelled_sale(id, conditions)?.1.rules.hold_ms.ok_or(RejectCode::NotAuthorized)?;
+        let sale = self.sales.entry(id).or_default();
+        let (max_count, hold_count) =
+            (sale.limits.max_holds_per_account, sale.hold_counts.get(&account).copied());
+        require(max_count.is_none() || hold_count < max_count, RejectCode::HoldLimitExceeded)?;
         let seats = self.select_unsold_seats(id, account, choice, conditions)?;
         let change = seats.iter().try_fold(max_total, |rest, seat| rest.checked_sub(seat.terms.face_price));
         require(change.is_some(), RejectCode::PriceTooHigh)?;
@@ -136,7 +142,13 @@ impl Bucket<'_> {
         require(event.list_holds(account).len() + seats.len() <= MAX_HELD_SEATS, RejectCode::QuotaExceeded)?;
         let until_ms = conditions.account_time_ms + u64::from(hold_ms);
         seats.iter().for_each(|&seat| event.insert_hold(account, HeldSeat { seat, until_ms }));
-        Ok(Effect { seats: seats.iter().map(|seat| seat.number).collect(), ..Effect::settle() })
+        if max_count.is_some() {
+            *self.sales.entry(id).or_default().hold_counts.entry(account).or_default() += 1;
+        }
+        let numbers = seats.iter().map(|seat| seat.number).collect();
+        let grant = (account, ReceiptBody::SeatGrant { event: id, seats, until_ms });
+        let receipts = Vec::from_iter(conditions.protocol.has_order_rates.then_some(grant));
+        Ok(Effect { seats: numbers, receipts, ..Effect::settle() })
     }
 
     pub(super) fn release_seats(

@@ -77,7 +77,8 @@ fn classify_hop(entry: &Entry) -> Option<(u8, u64)> {
                 | Operation::HoldFunds { .. }
                 | Operation::CaptureFunds { .. }
                 | Operation::RecallTicket { .. }
-                | Operation::ReleaseEscrow { .. },
+                | Operation::ReleaseEscrow { .. }
+                | Operation::SetOrderLimits { .. },
             ..
         } => (0, 0),
         Step::Receipt(
@@ -104,6 +105,7 @@ fn classify_hop(entry: &Entry) -> Option<(u8, u64)> {
             | ReceiptBody::Return { .. }
             | ReceiptBody::ReturnTicket { .. }
             | ReceiptBody::Captured { .. }
+            | ReceiptBody::SeatGrant { .. }
             | ReceiptBody::Recalled { .. }
             | ReceiptBody::RecallReturn { .. },
         ) => (2, 0),

@@ -28,6 +28,8 @@ impl ControlState {
             | ShardEvent::BucketActivated { .. }
             | ShardEvent::CheckpointCertified(_)
             | ShardEvent::BucketStaged { .. }
+            | ShardEvent::OrderRateReceived { .. }
+            | ShardEvent::TimerLeadChanged { .. }
             | ShardEvent::EventCancelled { .. } => {}
         }
     }

@@ -5,8 +5,9 @@ use mojave_control::{LoadReport, UpcomingSale};
 use mojave_state::{BucketSummary, SealBounds};
 use mojave_types::volume::SealedRange;
 use mojave_types::{
-    AccountId, BucketId, BucketMove, DemandReport, Epoch, EventId, ManifestId, MoveId, ProtocolVersion,
-    Receipt, ReceiptBody, Record, RequestKey, SystemConfig, ValidatorSet, Value, decode, encode_into,
+    AccountId, BucketId, BucketMove, DemandReport, Epoch, EventId, ManifestId, MoveId, OrderRate,
+    ProtocolVersion, Receipt, ReceiptBody, Record, RequestKey, SystemConfig, ValidatorSet, Value, decode,
+    encode_into,
 };
 
 const LENGTH_BYTES: usize = size_of::<u32>();
@@ -139,6 +140,8 @@ pub enum Message {
     },
     /// To the control shard, right after `Load`, if validators have reported any.
     Demand(DemandReport),
+    /// From the shard of the event's issuer to every other.
+    OrderRate(OrderRate),
 }
 
 impl Message {

@@ -134,6 +134,15 @@ impl Channels {
         }
     }
 
+    /// Queues `message` for every other shard whose channel is within its backlog limit.
+    pub fn broadcast_hint(&mut self, state: &mut State, message: &Message) {
+        for peer in self.list_shards() {
+            if peer != self.shard && !self.is_congested(peer) {
+                self.send_message(state, peer, message.clone());
+            }
+        }
+    }
+
     pub fn take_local_message(&mut self) -> Option<Message> {
         self.local_messages.pop_front()
     }

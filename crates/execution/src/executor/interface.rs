@@ -146,7 +146,14 @@ impl Executor {
             });
         }
         let (fee_account, request) = (self.network.genesis.fee_account, &signed.request);
-        routing::check_backlog(&self.channels, &self.ownership, self.protocol, fee_account, request)
+        // Execution decides whether an order of another class needs its channel.
+        routing::check_backlog(&self.channels, &self.ownership, self.protocol, fee_account, request).or_else(
+            |refusal| {
+                (self.classify_request(request) != mojave_types::OrderClass::Ordinary)
+                    .then_some(())
+                    .ok_or(refusal)
+            },
+        )
     }
 
     /// Returns the newest record of `key` in the bucket of `account`, or why this shard cannot tell.

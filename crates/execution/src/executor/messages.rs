@@ -129,6 +129,7 @@ impl Executor {
                 store_cancellation(state, &mut self.block, event);
                 self.channels.send_message(state, sender, Message::CancellationConfirmed);
             }
+            Message::OrderRate(rate) => self.create_hop_executor().apply_order_rate(rate),
             Message::CancellationConfirmed => {
                 if let Some(receipt) = self.cancellations.count_confirmation(state, sender) {
                     self.create_hop_executor().route_receipt(receipt, None);
@@ -243,7 +244,9 @@ impl Executor {
             block.events.push(ShardEvent::SystemConfigChanged(config.clone()));
             self.system_config = config;
         }
-        self.select_protocol()
+        self.select_protocol()?;
+        self.advance_order_rates();
+        Ok(())
     }
 
     pub(super) fn execute_plan(&mut self, plan: &SignedPlan) -> Result<(), ExecutionError> {

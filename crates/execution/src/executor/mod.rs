@@ -4,6 +4,7 @@ mod checkpoints;
 mod generation;
 mod interface;
 mod messages;
+mod orders;
 mod snapshots;
 
 use std::collections::BTreeSet;
@@ -28,7 +29,7 @@ use crate::cancellations::CancellationQueue;
 use crate::channels::{Channels, Message};
 use crate::demand_reports::DemandReports;
 use crate::expiry_ticks::ExpiryTicks;
-use crate::hops::{HopExecutor, RecordKeeper, ShardLedger};
+use crate::hops::{HopExecutor, OrderRates, RecordKeeper, ShardLedger};
 use crate::load::LoadMeter;
 use crate::moves::{LedgerLeads, MigrationDestination, MigrationSource, ParkedMessage, route_sealed_range};
 use crate::prefetch::PreloadQueue;
@@ -74,6 +75,7 @@ pub struct Executor {
     demand_reports: DemandReports,
     version_reports: VersionReports,
     cancellations: CancellationQueue,
+    order_rates: OrderRates,
     timer: ShardTimer,
     /// Of the certificates of other shards that were ahead of this one, that with the highest ledger time. It proves the
     /// times that buckets have inherited, also while their previous owner is down.
@@ -122,6 +124,7 @@ impl Executor {
             demand_reports: load_optional_row(&*store, RowKey::for_demand_reports()),
             version_reports: system.version_reports,
             cancellations: system.cancellations,
+            order_rates: load_optional_row(&*store, RowKey::for_order_rates()),
             proven_records: BTreeSet::new(),
             state: State::open(store, config, BucketTable::new(buckets), seals, header.height),
             channels,
@@ -190,19 +193,27 @@ impl Executor {
         if self.awaits_first_block() {
             self.start_generation();
         }
+        self.advance_order_rates();
         if !self.restored_receipts.is_empty() {
             self.deliver_restored_receipts();
         }
         self.resume_early_segments()?;
+        let mut limited_orders = Vec::new();
         for items in input.items.chunks(PREFETCH_BATCH_SIZE) {
             self.finish_full_block();
             self.prefetch_rows(items);
-            for (author, item) in items {
-                self.execute_item(*author, item)?;
+            for &(author, item) in items {
+                if self.is_limited_order(item) {
+                    limited_orders.push((author, item));
+                } else {
+                    self.execute_item(author, item)?;
+                }
             }
         }
+        self.execute_limited_orders(limited_orders)?;
         self.state.witnesses.ordered.clear();
         self.advance_moves();
+        self.create_hop_executor().announce_order_rates();
         self.send_reports();
         self.deliver_local_messages()?;
         self.switch_epoch()?;
@@ -271,6 +282,7 @@ impl Executor {
             destination: &mut self.destination,
             load: &mut self.load,
             cancellations: &mut self.cancellations,
+            order_rates: &mut self.order_rates,
         }
     }
 

@@ -1,6 +1,8 @@
 //! Executes requests and receipts: each hop applies a rule of the ledger, writes its entry and routes its receipts.
 
 mod ledger_state;
+mod order_rates;
+mod orders;
 mod records;
 
 use mojave_control::UpcomingSale;
@@ -9,11 +11,13 @@ use mojave_ledger::{AddressedReceipt, Environment, ReceiptEffects, RequestEffect
 use mojave_state::{AccountSlot, BucketStatus, State};
 use mojave_types::{
     AccountId, Amount, BucketId, CONTROL_SHARD, Entry, EventId, MoveId, Operation, RECEIPT_COST,
-    REQUEST_COST, Receipt, ReceiptBody, Record, Refusal, Request, RequestKey, SeatRange, SignedRequest,
-    Status, Step,
+    REQUEST_COST, Receipt, ReceiptBody, Record, Refusal, RejectCode, Request, RequestKey, SeatRange,
+    SignedRequest, Status, Step,
 };
 
 pub use self::ledger_state::{RowReader, ShardLedger, get_account_time_ms};
+pub use self::order_rates::OrderRates;
+use self::orders::OrderVerdict;
 use self::records::build_replay_entry;
 pub use self::records::{RecordKeeper, RecordRole};
 use crate::cancellations::{CancellationQueue, store_cancellation};
@@ -30,6 +34,7 @@ pub struct HopExecutor<'a> {
     pub destination: &'a mut MigrationDestination,
     pub load: &'a mut LoadMeter,
     pub cancellations: &'a mut CancellationQueue,
+    pub order_rates: &'a mut OrderRates,
 }
 
 impl HopExecutor<'_> {
@@ -49,19 +54,36 @@ impl HopExecutor<'_> {
         }
         let slot = self.load_account(bucket, account);
         let sender = mojave_ledger::authenticate_sender(&self.ledger, &self.environment, signed, slot)?;
-        check_backlog(
-            self.ledger.channels,
-            self.ledger.ownership,
-            self.environment.protocol,
-            self.environment.genesis.fee_account,
-            request,
-        )?;
+        let verdict = self.decide_order(signed, &sender)?;
+        if matches!(verdict, OrderVerdict::Unlimited | OrderVerdict::Slot(_)) {
+            check_backlog(
+                self.ledger.channels,
+                self.ledger.ownership,
+                self.environment.protocol,
+                self.environment.genesis.fee_account,
+                request,
+            )?;
+        } else if verdict == OrderVerdict::Oversubscribed && self.ledger.channels.has_congested_deltas(bucket)
+        {
+            // Its record would join that backlog.
+            return Err(mojave_types::OverloadCause::ChannelBacklog.into());
+        }
         mojave_ledger::check_open_recall(&mut self.ledger, signed, &sender)?;
         self.records.reserve_record(self.ledger.state, bucket, key)?;
         self.add_cost(bucket, REQUEST_COST);
 
-        let RequestEffects { status, balance_change, receipt } =
-            mojave_ledger::apply_request(&mut self.ledger, &self.environment, signed, &sender);
+        if let OrderVerdict::Slot(event) = verdict {
+            self.order_rates.take_slot(account, event);
+        }
+        let RequestEffects { status, balance_change, receipt } = if verdict == OrderVerdict::Oversubscribed {
+            RequestEffects {
+                status: Status::Rejected(RejectCode::Oversubscribed),
+                balance_change: 0,
+                receipt: None,
+            }
+        } else {
+            mojave_ledger::apply_request(&mut self.ledger, &self.environment, signed, &sender)
+        };
         let balance = self.change_balance(sender.handle, balance_change);
         let step =
             Step::Request { expires_at_ms: request.expires_at_ms, operation: request.operation.clone() };
@@ -70,6 +92,14 @@ impl HopExecutor<'_> {
 
         if let (Operation::IssueTickets { range, .. }, Status::Settled) = (&request.operation, status) {
             self.announce_sale(bucket, range);
+        }
+        if let (&Operation::SetOrderLimits { event_number, limits }, Status::Settled) =
+            (&request.operation, status)
+        {
+            self.announce_issuer_rate(
+                EventId { issuer: account, number: event_number },
+                limits.orders_per_s.is_some(),
+            );
         }
         self.records.start_request(status);
         let compact_request = self.environment.protocol.omits_implied_digests.then_some(request);
@@ -182,6 +212,7 @@ impl HopExecutor<'_> {
 
     fn apply_receipt(&mut self, bucket: BucketId, receipt: Receipt, request: Option<&Request>) {
         let slot = self.load_account(bucket, receipt.account);
+        self.count_demand(&receipt);
         let ReceiptEffects { status, balance_change, seats, receipts } =
             mojave_ledger::apply_receipt(&mut self.ledger, &self.environment, &receipt, slot);
         self.add_cost(bucket, RECEIPT_COST * (1 + receipts.len() as u32));

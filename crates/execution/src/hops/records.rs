@@ -43,6 +43,7 @@ impl RecordRole {
             | ReceiptBody::RefundClaim { .. }
             | ReceiptBody::Royalty { .. }
             | ReceiptBody::Fee { .. }
+            | ReceiptBody::SeatGrant { .. }
             | ReceiptBody::Capture { .. }
             | ReceiptBody::Recall { .. } => None,
         }

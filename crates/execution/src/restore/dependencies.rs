@@ -51,6 +51,8 @@ impl Replay {
             | ShardEvent::MoveAborted { .. }
             | ShardEvent::CheckpointCertified(_)
             | ShardEvent::BucketStaged { .. }
+            | ShardEvent::OrderRateReceived { .. }
+            | ShardEvent::TimerLeadChanged { .. }
             | ShardEvent::SystemConfigChanged(_) => true,
         }
     }
@@ -70,6 +72,7 @@ fn emits_receipt(entry: &Entry) -> bool {
         // It is settled, and still emits a fee.
         Step::Request { operation: Operation::ReleaseEscrow { .. }, .. } => entry.status == Status::Settled,
         Step::Request { .. } => entry.status == Status::Saved,
+        Step::Receipt(mojave_types::ReceiptBody::SeatHold { .. }) => entry.status == Status::Settled,
         Step::Receipt(body) => entry.status == Status::Saved && !body.is_outside_route(),
         Step::Replay => false,
     }

@@ -189,6 +189,8 @@ impl Replay {
             | ShardEvent::MoveAborted { .. }
             | ShardEvent::CheckpointCertified(_)
             | ShardEvent::BucketStaged { .. }
+            | ShardEvent::OrderRateReceived { .. }
+            | ShardEvent::TimerLeadChanged { .. }
             | ShardEvent::EventCancelled { .. } => {}
         }
     }

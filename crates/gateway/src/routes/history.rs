@@ -54,6 +54,7 @@ enum EntryKind {
     CaptureFunds,
     RecallTicket,
     ReleaseEscrow,
+    SetOrderLimits,
     Open,
     Credit,
     Ticket,
@@ -77,11 +78,11 @@ enum EntryKind {
 }
 
 impl EntryKind {
-    /// Returns `None` for a replay, which is never indexed.
+    /// Returns `None` for a replay and for a grant, which are never indexed.
     fn from_step(step: &Step) -> Option<Self> {
         macro_rules! map_variants {
-            ($value:expr, $source:ident: $($name:ident)*) => {
-                match $value { $($source::$name { .. } => Self::$name,)* }
+            ($value:expr, $source:ident: $($name:ident)* $(, except $other:ident)?) => {
+                match $value { $($source::$name { .. } => Self::$name,)* $($source::$other { .. } => return None,)? }
             };
         }
         match step {
@@ -89,10 +90,10 @@ impl EntryKind {
                 OpenAccount Transfer IssueTickets ListTicket CancelListing Purchase TransferTicket RedeemTicket
                 CancelEvent RefundTicket RotateKey FreezeAccount UnfreezeAccount Payout ScanTicket RepriceListing
                 SetSaleRules AdmitAccounts UpdateSeats SetRows HoldSeats ReleaseSeats HoldFunds CaptureFunds
-                RecallTicket ReleaseEscrow)),
+                RecallTicket ReleaseEscrow SetOrderLimits)),
             Step::Receipt(body) => Some(map_variants!(body, ReceiptBody:
                 Open Credit Ticket Order Delivery RefundClaim Refund Return ReturnTicket Royalty Fee Cancellation
-                Scan SeatHold SeatRelease Capture Captured Recall Recalled RecallReturn)),
+                Scan SeatHold SeatRelease Capture Captured Recall Recalled RecallReturn, except SeatGrant)),
             Step::Replay => None,
         }
     }

@@ -52,6 +52,7 @@ pub fn build_router(services: Arc<Services>, monitor_routes: Router) -> Router {
         routes!(tickets::get_event),
         routes!(tickets::list_unsold_seats),
         routes!(sales::get_sale),
+        routes!(sales::get_order_limits),
         routes!(sales::get_buyer),
         routes!(sales::list_seats),
         routes!(sales::get_reserves),

@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 
 use super::tickets::{EventId, HolderPath, SeatPageQuery, TicketTerms, add_lookahead, truncate_page};
 use crate::access::CallerId;
-use crate::error::ErrorResponses;
+use crate::error::{ApiError, Code, ErrorResponses};
 use crate::extract::{Path, Query};
 use crate::services::{ApiResult, State};
 use crate::text::{AccountId, Decimal, OpaqueCursor, RequestId};
@@ -56,6 +56,35 @@ pub async fn get_sale(services: State, Path(id): Path<EventId>) -> ApiResult<Sal
         }),
     };
     Ok(Json(Sale { rules, escrow: escrow.into() }))
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct OrderLimits {
+    /// Null if the rate is automatic.
+    #[schema(format = Int64)]
+    orders_per_s: Option<u32>,
+    #[schema(format = Int64)]
+    max_holds_per_account: Option<u32>,
+}
+
+/// Read the order rate and the limit on holds that an event's issuer has set
+///
+/// It needs protocol 5.
+#[utoipa::path(get, path = "/v1/events/{issuer}/{number}/order-limits", tag = "sales", params(EventId),
+    responses((status = OK, description = "The limits", body = OrderLimits), ErrorResponses))]
+pub async fn get_order_limits(services: State, Path(id): Path<EventId>) -> ApiResult<OrderLimits> {
+    let genesis_version = services.client.network().genesis.protocol_version;
+    let version = services.monitor.get_topology().protocol_version.unwrap_or(genesis_version);
+    if version < types::ProtocolVersion::V5 {
+        let message =
+            format!("order limits need protocol 5, and this gateway has seen only {version} active");
+        return Err(ApiError::new(Code::Unavailable, message));
+    }
+    let select = |answer| if let Answer::OrderLimits(limits) = answer { Some(limits) } else { None };
+    let limits = services.read_row(types::Query::OrderLimits(id.into()), select).await?;
+    let types::OrderLimits { orders_per_s, max_holds_per_account } =
+        limits.ok_or_else(|| id.build_not_found_error())?;
+    Ok(Json(OrderLimits { orders_per_s, max_holds_per_account }))
 }
 
 #[derive(Serialize, ToSchema)]

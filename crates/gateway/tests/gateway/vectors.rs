@@ -112,6 +112,10 @@ fn list_requests() -> Vec<Request> {
         Operation::CaptureFunds { payer: OTHER, hold: RequestId([0xc3; 16]), amount: AMOUNT },
         Operation::RecallTicket { ticket: TICKET, holder: OTHER, refund: 5000, premium: 1 },
         Operation::ReleaseEscrow { event_number: 7 },
+        Operation::SetOrderLimits {
+            event_number: 7,
+            limits: mojave_types::OrderLimits { orders_per_s: Some(2000), max_holds_per_account: None },
+        },
     ];
     let build_request = |(operation, index): (Operation, u128)| Request {
         key: RequestKey { account: SENDER, id: RequestId::new(1_800_000_000_000, index) },

@@ -146,6 +146,8 @@ impl Chain {
             ShardEvent::SystemConfigChanged(_)
             | ShardEvent::CheckpointCertified(_)
             | ShardEvent::BucketStaged { .. }
+            | ShardEvent::OrderRateReceived { .. }
+            | ShardEvent::TimerLeadChanged { .. }
             | ShardEvent::EventCancelled { .. } => {}
         }
     }

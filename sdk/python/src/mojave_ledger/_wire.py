@@ -218,6 +218,8 @@ RejectCode = Literal[
     "ticket_limit_exceeded",
     "hold_not_found",
     "escrow_locked",
+    "oversubscribed",
+    "hold_limit_exceeded",
 ]
 """Why a request was finally rejected. Every rejection is recorded and moves no value."""
 
@@ -366,6 +368,14 @@ class RecallReturnReceiptBody:
     code: RejectCode
 
 
+@dataclass(frozen=True, slots=True)
+class SeatGrantReceiptBody:
+    """Tells the sender's bucket of a granted hold. Like `Royalty`, it is outside the route."""
+    event: EventId
+    seats: list[Seat]
+    until_ms: U64
+
+
 ReceiptBody = (
     OpenReceiptBody
     | CreditReceiptBody
@@ -387,6 +397,7 @@ ReceiptBody = (
     | RecallReceiptBody
     | RecalledReceiptBody
     | RecallReturnReceiptBody
+    | SeatGrantReceiptBody
 )
 """What a receipt carries. The hop that applies it is final unless it is marked otherwise."""
 

@@ -23,7 +23,7 @@ from ._transport import Transport
 from .availability import Availability, convert_availability
 from .errors import LedgerError, RejectedError, TicketRedeemedError
 from .network import Network, compute_network_id, split_proof
-from .operations import AccountId, Amount, Digest, EventId, RequestId, ScanTicket, TicketId
+from .operations import AccountId, Amount, Digest, EventId, OrderLimits, RequestId, ScanTicket, TicketId
 from .signing import SignedRequest, Signer
 from .views import (
     Account,
@@ -261,6 +261,9 @@ class AsyncLedger(BaseLedger):
 
     async def get_sale(self, event: EventId) -> Sale | None:
         return await self._get_optional(Sale, "events", event.issuer, event.number, "sale")
+
+    async def get_order_limits(self, event: EventId) -> OrderLimits | None:
+        return await self._get_optional(OrderLimits, "events", event.issuer, event.number, "order-limits")
 
     async def get_buyer(self, event: EventId, account: AccountId) -> Buyer:
         return await self._get_view(Buyer, "events", event.issuer, event.number, "buyers", account)

@@ -14,7 +14,7 @@ from .async_ledger import AsyncLedger
 from .availability import Availability
 from .errors import LedgerError
 from .network import Network
-from .operations import AccountId, Amount, Digest, EventId, RequestId, TicketId
+from .operations import AccountId, Amount, Digest, EventId, OrderLimits, RequestId, TicketId
 from .signing import SignedRequest, Signer
 from .views import (
     Account,
@@ -101,6 +101,9 @@ class Ledger(BaseLedger):
 
     def get_sale(self, event: EventId) -> Sale | None:
         return run_coroutine(self._client.get_sale(event))
+
+    def get_order_limits(self, event: EventId) -> OrderLimits | None:
+        return run_coroutine(self._client.get_order_limits(event))
 
     def get_buyer(self, event: EventId, account: AccountId) -> Buyer:
         return run_coroutine(self._client.get_buyer(event, account))

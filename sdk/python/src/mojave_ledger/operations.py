@@ -167,6 +167,15 @@ class SaleRules:
 
 
 @dataclass(frozen=True, slots=True)
+class OrderLimits:
+    """An issuer's limits for an oversubscribed event. `docs/oversubscription.md` defines them."""
+    orders_per_s: U32 | None = None
+    """The primary orders and holds per second that reach the issuer. Without it, the rate is automatic."""
+    max_holds_per_account: U32 | None = None
+    """The most holds that one account is ever granted. Only holds under a limit count."""
+
+
+@dataclass(frozen=True, slots=True)
 class OpenAccount:
     """Only the registrar may send it."""
     account: AccountId
@@ -346,6 +355,13 @@ class ReleaseEscrow:
     event_number: U32
 
 
+@dataclass(frozen=True, slots=True)
+class SetOrderLimits:
+    """Replaces the order rate and the limit on holds of the sender's event."""
+    event_number: U32
+    limits: OrderLimits
+
+
 Operation = (
     OpenAccount
     | Transfer
@@ -373,6 +389,7 @@ Operation = (
     | CaptureFunds
     | RecallTicket
     | ReleaseEscrow
+    | SetOrderLimits
 )
 
 

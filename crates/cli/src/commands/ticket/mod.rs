@@ -35,6 +35,8 @@ enum Command {
     Issue(Signed<IssueArguments>),
     /// Replace all rules of an event's sale; an omitted rule no longer applies
     SetRules(Signed<sale::RulesArguments>),
+    /// Replace an event's order rate and its limit on holds; without --orders-per-s the rate is automatic
+    SetLimits(Signed<sale::LimitsArguments>),
     /// Admit accounts to an event's presale
     Admit(Signed<sale::AdmitArguments>),
     /// Divide seats into rows, for --adjacent
@@ -77,6 +79,8 @@ enum Command {
     ShowEvent { event: String },
     /// Show an event's rules, its escrow and the state of each seat
     ShowSale { event: String },
+    /// Show the order rate and the limit on holds that an event's issuer has set
+    ShowLimits { event: String },
     /// Count an event's available, held, sold and withdrawn seats by range
     ShowAvailability { event: String },
 }
@@ -263,6 +267,7 @@ pub fn run(Arguments { command, network }: Arguments) -> Result<()> {
             Ok(Operation::RefundTicket { ticket: names.resolve_ticket(&fields.ticket)? })
         }),
         Command::SetRules(signed) => signed.execute(network, sale::build_rules),
+        Command::SetLimits(signed) => signed.execute(network, sale::build_limits),
         Command::Admit(signed) => signed.execute(network, sale::build_admission),
         Command::SetRows(signed) => signed.execute(network, sale::build_rows),
         Command::UpdateSeats(signed) => signed.execute(network, sale::build_update),
@@ -288,6 +293,7 @@ pub fn run(Arguments { command, network }: Arguments) -> Result<()> {
         Command::Scan(signed) => gate::scan_ticket(&network.connect()?, signed),
         Command::ShowSale { event } => show::show_sale(&network.connect()?, &event),
         Command::ShowAvailability { event } => availability::show_availability(&network.connect()?, &event),
+        Command::ShowLimits { event } => show::show_limits(&network.connect()?, &event),
         Command::Show { account } => show::show_tickets(&network.connect()?, &account),
         Command::ShowEvent { event } => show::show_event(&network.connect()?, &event),
     }

@@ -1,7 +1,10 @@
 //! The arguments of the issuer's commands that set up a sale or take a ticket back.
 
 use anyhow::{Context, Result, ensure};
-use mojave_types::{Amount, Answer, EventId, Operation, Query, RefundPolicy, SaleRules, SeatSpan};
+use mojave_types::{
+    Amount, Answer, EventId, MAX_ORDERS_PER_S, Operation, OrderLimits, Query, RefundPolicy, SaleRules,
+    SeatSpan,
+};
 
 use super::EventNumberArgument;
 use crate::session::{Names, Session};
@@ -63,6 +66,24 @@ pub fn build_rules(fields: RulesArguments, _: &Names) -> Result<Operation> {
     let rules =
         SaleRules { max_tickets_per_account, hold_ms, presale_ends_at_ms, escrow_until_ms, refund_policy };
     Ok(Operation::SetSaleRules { event_number: event.event_number, rules })
+}
+
+#[derive(clap::Args)]
+pub struct LimitsArguments {
+    #[command(flatten)]
+    event: EventNumberArgument,
+    /// The purchases and holds per second that reach the issuer; the rest are rejected as oversubscribed
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..=i64::from(MAX_ORDERS_PER_S)))]
+    orders_per_s: Option<u32>,
+    /// The most holds that one account is ever granted, expired and released ones included
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(1..))]
+    max_holds_per_account: Option<u32>,
+}
+
+pub fn build_limits(fields: LimitsArguments, _: &Names) -> Result<Operation> {
+    let LimitsArguments { event, orders_per_s, max_holds_per_account } = fields;
+    let limits = OrderLimits { orders_per_s, max_holds_per_account };
+    Ok(Operation::SetOrderLimits { event_number: event.event_number, limits })
 }
 
 #[derive(clap::Args)]

@@ -2,10 +2,10 @@
 
 use std::fmt::Write;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use mojave_types::{
-    Amount, Answer, EventId, MAX_PAGE_SIZE, Query, RangeAvailability, SeatState, Ticket, TicketState,
-    TicketTerms,
+    Amount, Answer, EventId, MAX_PAGE_SIZE, ProtocolVersion, Query, RangeAvailability, SeatState, Ticket,
+    TicketState, TicketTerms,
 };
 use serde_json::{Value, json};
 
@@ -124,4 +124,21 @@ pub fn show_sale(session: &Session, name: &str) -> Result<()> {
     session
         .options
         .print(text, json!({ "rules": sale.rules, "escrow": sale.escrow.to_string(), "seats": spans }))
+}
+
+pub fn show_limits(session: &Session, name: &str) -> Result<()> {
+    let event = session.names.resolve_event(name)?;
+    let version = session.client.get_control_view().wait()?.system_config.protocol_version;
+    ensure!(version >= ProtocolVersion::V5, "order limits need protocol 5, but {version} is active");
+    let select = |answer| if let Answer::OrderLimits(limits) = answer { Some(limits) } else { None };
+    let limits = session.client.read_with(Query::OrderLimits(event), select).wait()?;
+    let limits = limits.with_context(|| format!("event {}/{} does not exist", event.issuer, event.number))?;
+    let format_limit =
+        |limit: Option<u32>, default: &str| limit.map_or(default.to_owned(), |count| count.to_string());
+    let text = format!(
+        "orders per second  {}\nholds per account  {}",
+        format_limit(limits.orders_per_s, "automatic"),
+        format_limit(limits.max_holds_per_account, "unlimited")
+    );
+    session.options.print(text, json!(limits))
 }

@@ -143,6 +143,7 @@ impl Batch {
             (Query::UnsoldSeats { .. }, _) => matches!(answer, Answer::UnsoldSeats(_)),
             (Query::PayoutBatch { .. }, _) => matches!(answer, Answer::PayoutBatch { .. }),
             (Query::Sale(_), _) => matches!(answer, Answer::Sale(_)),
+            (Query::OrderLimits(_), _) => matches!(answer, Answer::OrderLimits(_)),
             (Query::Buyer { .. }, _) => matches!(answer, Answer::Buyer(_)),
             (Query::SeatMap { .. }, _) => matches!(answer, Answer::SeatMap(_)),
             (Query::Availability { .. }, _) => matches!(answer, Answer::Availability(_)),

@@ -206,7 +206,8 @@ impl Generator<'_> {
             | Operation::HoldFunds { .. }
             | Operation::CaptureFunds { .. }
             | Operation::RecallTicket { .. }
-            | Operation::ReleaseEscrow { .. } => RequestKind::TicketOperation,
+            | Operation::ReleaseEscrow { .. }
+            | Operation::SetOrderLimits { .. } => RequestKind::TicketOperation,
         };
         let tag = self.output.history.record_request(self.get_call_start(), &request);
         let duplicate = (self.deferred_duplicate_count > 0).then(|| request.clone());

@@ -1,0 +1,137 @@
+//! Applies the order rates to the hops of orders and holds, and announces the rates of this shard's events.
+
+use mojave_ledger::{EventReader, read_order_limits};
+use mojave_ledger::{MIN_AUTOMATIC_ORDERS_PER_S, SaleKey, SeatGrants, Sender, compute_order_rate};
+use mojave_state::AccountSlot;
+use mojave_types::{
+    EventId, OrderRate, OverloadCause, Receipt, ReceiptBody, Refusal, SeatChoice, ShardEvent, SignedRequest,
+};
+
+use super::HopExecutor;
+use super::order_rates::EventDemand;
+use crate::channels::Message;
+
+/// A rate is announced again after this time while its event has demand.
+const RENEWAL_INTERVAL_MS: u64 = 1000;
+/// It bounds the broadcasts that orders can cause.
+const MAX_ANNOUNCEMENTS_PER_WINDOW: usize = 16;
+/// A grant follows its hold by one hop.
+const UNMATCHED_CONFIRMATION: Refusal =
+    Refusal::Overloaded { cause: OverloadCause::ChannelBacklog, retry_after_ms: 100 };
+
+/// What the order rates decide about a request.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum OrderVerdict {
+    Unlimited,
+    /// It matches a grant, so no rate and no backlog limit applies.
+    Confirmation,
+    Slot(EventId),
+    Oversubscribed,
+}
+
+impl HopExecutor<'_> {
+    /// Changes nothing. A request that its sender's checks will reject needs no slot.
+    #[inline]
+    pub(super) fn decide_order(
+        &mut self,
+        signed: &SignedRequest,
+        sender: &Sender<AccountSlot>,
+    ) -> Result<OrderVerdict, Refusal> {
+        let order = signed.request.operation.get_primary_order();
+        let Some(order) = order.filter(|_| self.environment.protocol.has_order_rates) else {
+            return Ok(OrderVerdict::Unlimited);
+        };
+        let (account, names_held_seats) = (signed.request.key.account, order.get_held_seats().is_some());
+        if names_held_seats {
+            let grants: SeatGrants = self.ledger.load_sale_row(SaleKey::SeatGrants(account, order.event));
+            if grants.matches_order(&order) {
+                return Ok(OrderVerdict::Confirmation);
+            }
+        }
+        if !self.order_rates.has_rate(order.event)
+            || !sender.can_pay(&mut self.ledger, &self.environment, signed, order.max_total)
+        {
+            Ok(OrderVerdict::Unlimited)
+        } else if self.order_rates.has_slot(account, &order) {
+            Ok(OrderVerdict::Slot(order.event))
+        } else if names_held_seats {
+            Err(UNMATCHED_CONFIRMATION)
+        } else {
+            Ok(OrderVerdict::Oversubscribed)
+        }
+    }
+
+    /// Counts `receipt` if it is an order or a hold that a rate would limit.
+    #[inline]
+    pub(super) fn count_demand(&mut self, receipt: &Receipt) {
+        if let ReceiptBody::Order { event, seats, .. } | ReceiptBody::SeatHold { event, seats, .. } =
+            &receipt.body
+            && self.environment.protocol.has_order_rates
+            && receipt.account == event.issuer
+            && !matches!(seats, SeatChoice::Held(_))
+        {
+            self.order_rates.count_order(*event);
+        }
+    }
+
+    /// Applies an announcement of any shard, from the next entry on.
+    pub fn apply_order_rate(&mut self, rate: OrderRate) {
+        let entry_index = self.ledger.block.entries.len() as u32;
+        self.order_rates.insert_rate(rate.clone());
+        self.report_timer_lead();
+        self.ledger.block.events.push(ShardEvent::OrderRateReceived { rate, entry_index });
+    }
+
+    /// Lets readers of the blocks follow the time of the rates while ledger time stands still.
+    pub fn report_timer_lead(&mut self) {
+        let lead_ms = self.order_rates.take_changed_lead_ms(self.environment.ledger_time_ms);
+        self.ledger.block.events.extend(lead_ms.map(|lead_ms| ShardEvent::TimerLeadChanged { lead_ms }));
+    }
+
+    fn compute_rate(&mut self, event: EventId) -> Option<OrderRate> {
+        let shard_count = self.ledger.channels.as_slice().len();
+        compute_order_rate(&mut self.ledger, &self.environment, event, shard_count)
+    }
+
+    /// Tells every shard of the rate that the issuer of `event` has just set, or that it has none.
+    #[cold]
+    pub(super) fn announce_issuer_rate(&mut self, event: EventId, has_rate: bool) {
+        let Some(rate) = self.compute_rate(event) else { return };
+        let rate = OrderRate { duration_ms: if has_rate { rate.duration_ms } else { 0 }, ..rate };
+        self.ledger.channels.broadcast_message(self.ledger.state, &Message::OrderRate(rate.clone()));
+        self.apply_order_rate(rate);
+    }
+
+    /// Returns the rate of the event if `demand` starts or renews it.
+    fn select_announcement(&mut self, demand: &EventDemand) -> Option<OrderRate> {
+        let &EventDemand { event, orders_per_s } = demand;
+        let age_ms = self.order_rates.get_age_ms(event);
+        if age_ms.is_some_and(|age_ms| age_ms < RENEWAL_INTERVAL_MS)
+            || !self.ledger.state.buckets.is_active(event.issuer.bucket())
+        {
+            return None;
+        }
+        if read_order_limits(&mut self.ledger, event)?.orders_per_s.is_some() {
+            return self.compute_rate(event);
+        }
+        if age_ms.is_none() && orders_per_s <= MIN_AUTOMATIC_ORDERS_PER_S {
+            return None;
+        }
+        let shard_count = self.ledger.channels.as_slice().len() as u64;
+        self.compute_rate(event).filter(|rate| match age_ms {
+            None => orders_per_s > u64::from(rate.shard_orders_per_s) * shard_count,
+            // The rate hides the demand, and all of it may be on one shard.
+            Some(_) => orders_per_s >= u64::from(rate.shard_orders_per_s) / 2,
+        })
+    }
+
+    /// Runs after the last hop of a commit. The next renewal repairs what a congested channel misses.
+    pub fn announce_order_rates(&mut self) {
+        let demands = self.order_rates.take_demands();
+        let rates = demands.iter().filter_map(|demand| self.select_announcement(demand));
+        for rate in rates.take(MAX_ANNOUNCEMENTS_PER_WINDOW).collect::<Vec<_>>() {
+            self.ledger.channels.broadcast_hint(self.ledger.state, &Message::OrderRate(rate.clone()));
+            self.apply_order_rate(rate);
+        }
+    }
+}

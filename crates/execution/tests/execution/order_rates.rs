@@ -1,0 +1,251 @@
+//! Order rates, confirmations and the limit on holds. The issuer starts on shard 1, and even wallets on shard 0.
+
+use mojave_types::RejectCode::*;
+use mojave_types::Status::{Rejected, Saved, Settled};
+use mojave_types::*;
+
+use crate::harness::*;
+
+const PRICE: Amount = 5000;
+
+struct LimitedSale {
+    test: TestNetwork,
+    event: EventId,
+}
+
+fn count_status(entries: &[Entry], status: Status) -> usize {
+    entries.iter().filter(|entry| entry.status == status).count()
+}
+
+impl LimitedSale {
+    fn new(parameters: Parameters) -> Self {
+        let test = TestNetwork::from_genesis(Genesis { parameters, ..build_test_genesis(2, 4000) });
+        let mut sale = Self { event: test.get_genesis_event(), test };
+        let rules = SaleRules { hold_ms: Some(60_000), ..SaleRules::default() };
+        assert_eq!(
+            sale.test.run(sale.event.issuer, Operation::SetSaleRules { event_number: 0, rules }),
+            Settled
+        );
+        sale
+    }
+
+    /// Each shard then has 20 slots per second, and credit for 10.
+    fn with_rate() -> Self {
+        let mut sale = Self::new(Parameters::default());
+        assert_eq!(sale.set_limits(Some(40), None), Settled);
+        sale
+    }
+
+    fn set_limits(&mut self, orders_per_s: Option<u32>, max_holds_per_account: Option<u32>) -> Status {
+        let limits = OrderLimits { orders_per_s, max_holds_per_account };
+        self.test.run(self.event.issuer, Operation::SetOrderLimits { event_number: 0, limits })
+    }
+
+    fn build_purchase(&self, seats: SeatChoice, max_total: Amount) -> Operation {
+        Operation::Purchase { seller: self.event.issuer, event: self.event, seats, max_total }
+    }
+
+    fn build_hold(&self, seat: u32) -> Operation {
+        Operation::HoldSeats { event: self.event, seats: SeatChoice::Named(vec![seat]), max_total: PRICE }
+    }
+
+    /// Returns one purchase from each of the wallets of shard 0 with the given indexes among those.
+    fn sign_purchases(&mut self, indexes: impl Iterator<Item = u32>, max_total: Amount) -> Vec<Item> {
+        let purchase = self.build_purchase(SeatChoice::Any(1), max_total);
+        indexes
+            .map(|index| Item::Request(self.test.sign(self.test.get_wallet(2 * index), purchase.clone())))
+            .collect()
+    }
+
+    fn commit_items(&mut self, items: Vec<Item>) -> Vec<Entry> {
+        self.test.commit(0, items).iter().flat_map(|block| block.entries.iter()).collect()
+    }
+
+    fn commit_purchases(&mut self, indexes: impl Iterator<Item = u32>) -> Vec<Entry> {
+        let items = self.sign_purchases(indexes, PRICE);
+        self.commit_items(items)
+    }
+
+    fn classify_operation(&mut self, account: AccountId, operation: Operation) -> OrderClass {
+        let request = self.test.build_request(account, operation);
+        let shard = self.test.find_active_shard(account.bucket()).unwrap();
+        self.test.get_executor(shard).classify_request(&request)
+    }
+}
+
+#[test]
+fn excess_orders_are_rejected_in_one_hop_without_a_debit() {
+    let mut sale = LimitedSale::with_rate();
+    let entries = sale.commit_purchases(0..100);
+    assert_eq!([Saved, Rejected(Oversubscribed)].map(|status| count_status(&entries, status)), [10, 90]);
+    sale.test.drain();
+    for entry in entries.iter().filter(|entry| entry.status != Saved) {
+        assert_eq!((entry.balance_change, entry.balance), (0, INITIAL_BALANCE));
+        assert_eq!(sale.test.list_entries(entry.key).len(), 1);
+    }
+    let first_index = entries.iter().position(|entry| entry.account == sale.test.get_wallet(0));
+    let last_index = entries.iter().position(|entry| entry.account == sale.test.get_wallet(198));
+    assert_ne!((first_index, last_index), (Some(0), Some(99)), "the order of arrival decides the slots");
+
+    sale.commit_purchases(100..120);
+    sale.test.now_ms += 245;
+    assert_eq!(count_status(&sale.commit_purchases(120..140), Saved), 5);
+    assert_eq!(sale.set_limits(None, None), Settled);
+    assert_eq!(count_status(&sale.commit_purchases(0..100), Saved), 100);
+    sale.test.verify_history();
+}
+
+#[test]
+fn orders_built_to_fail_get_only_spare_slots() {
+    for kind in ["underpriced", "repeated", "unfunded", "forged"] {
+        let mut sale = LimitedSale::with_rate();
+        let items = match kind {
+            "underpriced" => sale.sign_purchases(100..400, PRICE - 1),
+            "repeated" => sale.sign_purchases(std::iter::repeat_n(100, 300), PRICE),
+            "unfunded" => sale.sign_purchases(100..400, INITIAL_BALANCE + 1),
+            _ => {
+                let forged = sale.build_purchase(SeatChoice::Held(vec![7]), PRICE);
+                (100..400)
+                    .map(|index| {
+                        Item::Request(sale.test.sign(sale.test.get_wallet(2 * index), forged.clone()))
+                    })
+                    .collect()
+            }
+        };
+        let entries = sale.commit_items(items);
+        assert_eq!(count_status(&entries, Saved), if kind == "unfunded" { 0 } else { 5 }, "{kind}");
+        assert_eq!(entries.len(), if kind == "forged" { 5 } else { 300 }, "{kind}");
+        assert_eq!(count_status(&sale.commit_purchases(0..5), Saved), 5, "{kind}");
+        sale.test.verify_history();
+    }
+}
+
+#[test]
+fn a_granted_confirmation_passes_once_and_an_early_one_is_refused() {
+    let mut sale = LimitedSale::with_rate();
+    let buyer = sale.test.get_wallet(0);
+    let confirmation = sale.build_purchase(SeatChoice::Held(vec![7]), PRICE);
+    let hold = sale.test.sign(buyer, sale.build_hold(7));
+    sale.test.submit(&hold).unwrap();
+    sale.test.relay(0, 1);
+    sale.commit_purchases(1..50);
+    let signed = sale.test.sign(buyer, confirmation.clone());
+    assert!(matches!(sale.test.submit(&signed), Err(Refusal::Overloaded { .. })));
+    assert_eq!(sale.classify_operation(buyer, confirmation.clone()), OrderClass::RateLimited);
+
+    sale.test.relay(1, 0);
+    assert_eq!(sale.classify_operation(buyer, confirmation.clone()), OrderClass::Confirmation);
+    let underpriced = sale.test.sign(buyer, sale.build_purchase(SeatChoice::Held(vec![7]), PRICE - 1));
+    assert!(sale.test.submit(&underpriced).is_err());
+    assert_eq!(sale.test.submit(&signed).unwrap().status, Saved);
+    let repeated = sale.test.sign(buyer, confirmation);
+    assert!(sale.test.submit(&repeated).is_err());
+    sale.test.drain();
+    assert_eq!(sale.test.get_final_entry(signed.request.key).seats, [7]);
+    sale.test.now_ms += 1000;
+    assert_eq!(sale.test.settle(&repeated).status, Rejected(HoldNotFound));
+    sale.test.verify_history();
+}
+
+#[test]
+fn a_confirmation_passes_a_full_channel() {
+    let mut sale = LimitedSale::new(Parameters { max_channel_backlog_bytes: 4096, ..Parameters::default() });
+    let buyer = sale.test.get_wallet(0);
+    assert_eq!(sale.test.run(buyer, sale.build_hold(7)), Settled);
+    assert!(sale.commit_purchases(1..100).len() < 99);
+    let forged = sale.test.sign(buyer, sale.build_purchase(SeatChoice::Held(vec![1008]), PRICE));
+    let real = sale.test.sign(buyer, sale.build_purchase(SeatChoice::Held(vec![7]), PRICE));
+    assert!(
+        sale.test.get_executor(0).check_admission(&forged).is_err() && sale.test.submit(&forged).is_err()
+    );
+    assert_eq!(sale.test.get_executor(0).check_admission(&real), Ok(()));
+    assert_eq!(sale.test.settle(&real).status, Settled);
+    sale.test.verify_history();
+}
+
+#[test]
+fn rates_and_grants_survive_moves_restarts_and_state_sync() {
+    let mut sale = LimitedSale::with_rate();
+    let buyer = sale.test.get_wallet(3);
+    assert_eq!(sale.set_limits(Some(40), Some(1)), Settled);
+    assert_eq!(sale.test.run(buyer, sale.build_hold(7)), Settled);
+    sale.test.move_bucket(buyer.bucket(), 0);
+    sale.test.move_bucket(sale.event.issuer.bucket(), 0);
+    assert_eq!(sale.test.run(buyer, sale.build_hold(8)), Rejected(HoldLimitExceeded));
+    sale.test.wait_for_snapshots();
+    sale.test.sync_secondary(0);
+    assert_eq!(count_status(&sale.commit_purchases(0..50), Rejected(Oversubscribed)), 40);
+    sale.test.restart_secondary(0);
+    assert_eq!(sale.test.run(buyer, sale.build_purchase(SeatChoice::Held(vec![7]), PRICE)), Settled);
+    sale.test.verify_history();
+}
+
+#[test]
+fn high_demand_starts_a_rate_that_expires() {
+    let mut sale = LimitedSale::new(Parameters::default());
+    let (buyer, purchase) = (sale.test.get_wallet(0), sale.build_purchase(SeatChoice::Any(1), PRICE));
+    for (order_count, class) in [(400, OrderClass::Ordinary), (2000, OrderClass::RateLimited)] {
+        sale.commit_purchases(0..order_count);
+        sale.test.drain();
+        sale.test.now_ms += 150;
+        sale.test.commit(1, vec![Item::Tick]);
+        sale.test.drain();
+        assert_eq!(sale.classify_operation(buyer, purchase.clone()), class);
+    }
+    assert_eq!(count_status(&sale.commit_purchases(0..2000), Saved), 1250);
+    sale.test.drain();
+    for _ in 0..2 {
+        sale.test.now_ms += 31_000;
+        (0..2).for_each(|shard| _ = sale.test.commit(shard, vec![Item::Tick]));
+    }
+    assert_eq!(sale.classify_operation(buyer, purchase), OrderClass::Ordinary);
+    sale.test.verify_history();
+}
+
+#[test]
+fn slots_accrue_while_ledger_time_stands_still() {
+    let mut sale = LimitedSale::with_rate();
+    sale.test.now_ms += 30_000;
+    sale.commit_purchases(0..20);
+    sale.test.now_ms -= 30_000;
+    assert_eq!(count_status(&sale.commit_purchases(20..40), Saved), 0);
+    sale.test.now_ms += 245;
+    assert_eq!(count_status(&sale.commit_purchases(40..60), Saved), 5);
+    sale.test.verify_history();
+}
+
+#[test]
+fn the_hold_limit_counts_released_and_expired_holds() {
+    let mut sale = LimitedSale::new(Parameters::default());
+    let [buyer, other] = sale.test.get_wallets();
+    assert_eq!(sale.test.run(buyer, sale.build_hold(1)), Settled);
+    assert_eq!(sale.set_limits(None, Some(2)), Settled);
+    let limits = OrderLimits { orders_per_s: None, max_holds_per_account: Some(2) };
+    assert_eq!(sale.test.read(Query::OrderLimits(sale.event)), Answer::OrderLimits(Some(limits)));
+    assert_eq!(sale.test.run(buyer, sale.build_hold(1)), Rejected(SeatUnavailable));
+    assert_eq!(sale.test.run(buyer, sale.build_hold(2)), Settled);
+    assert_eq!(sale.test.run(buyer, Operation::ReleaseSeats { event: sale.event, seats: vec![2] }), Settled);
+    assert_eq!(sale.test.run(buyer, sale.build_hold(3)), Settled);
+    sale.test.now_ms += 61_000;
+    assert_eq!(sale.test.run(buyer, sale.build_hold(4)), Rejected(HoldLimitExceeded));
+    assert_eq!(sale.test.run(other, sale.build_hold(4)), Settled);
+    assert_eq!(sale.test.run(buyer, sale.build_purchase(SeatChoice::Named(vec![5]), PRICE)), Settled);
+    sale.test.verify_history();
+}
+
+#[test]
+fn invalid_limits_are_rejected() {
+    let mut sale = LimitedSale::new(Parameters::default());
+    for (rate, holds) in [(Some(0), None), (Some(MAX_ORDERS_PER_S + 1), None), (None, Some(0))] {
+        assert_eq!(sale.set_limits(rate, holds), Rejected(InvalidArgument));
+    }
+    let operation = Operation::SetOrderLimits { event_number: 0, limits: OrderLimits::default() };
+    assert_eq!(sale.test.run(sale.test.get_wallet(0), operation.clone()), Rejected(UnknownEvent));
+    assert_eq!(sale.test.run(sale.event.issuer, Operation::CancelEvent { event_number: 0 }), Settled);
+    assert_eq!(sale.test.run(sale.event.issuer, operation.clone()), Rejected(EventCancelled));
+    sale.test.verify_history();
+
+    let mut test = TestNetwork::with_protocol(2, ProtocolVersion::V4);
+    let signed = test.sign(test.get_genesis_event().issuer, operation);
+    assert_eq!(test.submit(&signed), Err(Refusal::Malformed));
+}

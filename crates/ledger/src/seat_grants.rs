@@ -1,0 +1,73 @@
+//! The buyer's copy of its seat holds, by which its own shard tells a real confirmation from a forged one.
+//!
+//! A grant does not expire. A late confirmation thus reaches the issuer, whose time alone ends a hold.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_types::{AccountId, Amount, EventId, MAX_HELD_SEATS, PrimaryOrder, Seat};
+
+use crate::rows::SaleKey;
+use crate::state::LedgerState;
+
+/// It exceeds `MAX_HELD_SEATS`, because the buyer's bucket does not learn when a hold ends.
+const MAX_GRANTED_SEATS: usize = 2 * MAX_HELD_SEATS;
+
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+struct GrantedSeat {
+    number: u32,
+    price: Amount,
+    until_ms: u64,
+}
+
+/// The unused grants of one account for one event, in ascending order of `until_ms`.
+#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
+pub struct SeatGrants(Vec<GrantedSeat>);
+
+impl SeatGrants {
+    /// Returns the total price of the distinct `numbers`, if each has a grant.
+    fn sum_prices(&self, numbers: &[u32]) -> Option<u128> {
+        let find_price = |number| self.0.iter().find(|seat| seat.number == number).map(|seat| seat.price);
+        numbers.iter().map(|number| find_price(*number).map(u128::from)).sum()
+    }
+
+    /// Returns whether `order` confirms granted seats, and pays for them.
+    pub fn matches_order(&self, order: &PrimaryOrder<'_>) -> bool {
+        let total = order.get_held_seats().and_then(|numbers| self.sum_prices(numbers));
+        total.is_some_and(|total| total <= order.max_total.into())
+    }
+}
+
+pub fn add_grants(
+    state: &mut impl LedgerState,
+    buyer: AccountId,
+    event: EventId,
+    seats: &[Seat],
+    until_ms: u64,
+) {
+    let key = SaleKey::SeatGrants(buyer, event);
+    let SeatGrants(mut grants) = state.load_sale_row(key);
+    grants.retain(|grant| seats.iter().all(|seat| seat.number != grant.number));
+    grants.extend(seats.iter().map(|seat| GrantedSeat {
+        number: seat.number,
+        price: seat.terms.face_price,
+        until_ms,
+    }));
+    grants.sort_by_key(|grant| grant.until_ms);
+    grants.drain(..grants.len().saturating_sub(MAX_GRANTED_SEATS));
+    state.write_sale_row(key, &SeatGrants(grants));
+}
+
+/// Removes the grants of `numbers`, if each has one and `max_total` covers their prices.
+pub fn remove_grants(
+    state: &mut impl LedgerState,
+    buyer: AccountId,
+    event: EventId,
+    numbers: &[u32],
+    max_total: Amount,
+) {
+    let key = SaleKey::SeatGrants(buyer, event);
+    let mut grants: SeatGrants = state.load_sale_row(key);
+    if grants.sum_prices(numbers).is_some_and(|total| total <= max_total.into()) {
+        grants.0.retain(|grant| !numbers.contains(&grant.number));
+        state.write_sale_row(key, &grants);
+    }
+}
