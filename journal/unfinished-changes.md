@@ -6,7 +6,6 @@ Apply one with `git cherry-pick RANGE`, and regenerate the unreleased fixtures. 
 | Change | Range | Why it is not in the tree |
 |---|---|---|
 | A restore planner that runs the ordinary executor | `b98c54f1..1ee9d063` | It needs the certified checkpoints, and only simulator tests call it. |
-| Flow control by measured rates in the validator and the client | `5f01ea96..7600195a` | Five simulator tests failed, and one hot account's goodput [fell](flow-control.md) from 40,282/s to 29,893/s. |
 
 ## A drill on the production archive
 

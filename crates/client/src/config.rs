@@ -8,9 +8,9 @@ use crate::CertificateCache;
 pub struct ClientConfig {
     /// The most unfinished calls of all kinds.
     pub max_in_flight: usize,
-    /// How long after an overload the waiting submissions may raise the latency of new ones by half. A backlog that needs
-    /// over twice as long then yields to them, and more of it times out. `Micros::MAX` suits a client that prefers few
-    /// timeouts to a normal latency. See `journal/overload.md`.
+    /// How long after an overload the waiting submissions may take the whole shard. A backlog that is left
+    /// then yields to new ones, and more of it times out. `Micros::MAX` suits a client that prefers few timeouts to
+    /// a normal latency. See `docs/flow-control.md`.
     pub backlog_drain_time: Micros,
     /// The time after which a call fails with an unknown outcome.
     pub timeout: Micros,
@@ -36,7 +36,7 @@ impl Default for ClientConfig {
     fn default() -> Self {
         Self {
             max_in_flight: 1_000_000,
-            backlog_drain_time: 5_000_000,
+            backlog_drain_time: 2_000_000,
             timeout: 60_000_000,
             scales_timeout: true,
             initial_retry_timeout: 1_000_000,

@@ -1,7 +1,9 @@
-//! Flow control without I/O, for validators, clients and gateways. See `docs/fairness.md`.
+//! Windows that admit what a queue drains within its target latency, without I/O. See `docs/flow-control.md`.
 
-mod retry_budget;
+mod hot_accounts;
+mod shared_window;
 mod window;
 
-pub use retry_budget::RetryBudget;
+pub use hot_accounts::HotAccounts;
+pub use shared_window::{SharedWindow, SlotClass};
 pub use window::{Window, WindowConfig};

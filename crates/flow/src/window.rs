@@ -9,13 +9,20 @@
 
 use mojave_types::Micros;
 
-/// A full window is late while its mean latency exceeds the target by the target divided by this.
-const LATENESS_DIVISOR: Micros = 4;
-/// A window probes after this many late periods in a row. One alone may be a stall.
+/// A window probes after this many full periods in a row that were late, and below this part of the rate before them. If
+/// load made them late, the rate would not have fallen. One period alone may be a stall.
 const MIN_LATE_PERIOD_COUNT: u32 = 2;
+const LATE_RATE_FRACTION: f64 = 0.75;
+/// Only periods count that exceed the target by the target divided by this, since competing windows are all a little late.
+const LATENESS_DIVISOR: Micros = 4;
 const PROBE_INTERVAL: Micros = 2_000_000;
-/// A full window whose base latency has risen probes this often, in case the cause has ended.
-const RAISED_BASE_PROBE_INTERVAL: Micros = 8 * PROBE_INTERVAL;
+/// A full window whose base latency has risen makes a partial probe this often, in case the cause has ended.
+const RAISED_BASE_PROBE_INTERVAL: Micros = 3 * PROBE_INTERVAL;
+/// A whole probe idles the path for about three base latencies. A partial one keeps this part of what the base latency
+/// needs in flight. If the base includes a queue, the latency falls by as much, and a whole probe follows.
+const PARTIAL_PROBE_FRACTION: f64 = 0.75;
+/// The most by which the slots of a full window may exceed their mean use.
+const MAX_BURST_FACTOR: f64 = 1.5;
 /// A mean of fewer latencies is mostly noise.
 const MIN_SAMPLE_COUNT: u64 = 8;
 
@@ -23,7 +30,7 @@ const MIN_SAMPLE_COUNT: u64 = 8;
 pub struct WindowConfig {
     /// The size during a probe, and what the window has beyond its measured need. At least 1.
     pub min_size: usize,
-    /// The least size until the window has been both full and above its target latency.
+    /// The least size per target latency of twice `min_slack`, until the window has been both full and late.
     pub initial_size: usize,
     /// The slack is the base latency divided by `slack_divisor`, and at least `min_slack`.
     pub min_slack: Micros,
@@ -50,8 +57,10 @@ struct Period {
     total_latency: Micros,
     sample_count: u64,
     completed_count: u64,
-    /// Whether a request found no free slot. Otherwise demand has limited the rate.
-    was_full: bool,
+    /// See [`Window::record_shared_completions`].
+    shared_count: u64,
+    /// The slots in use when a request last found none free. If none did, demand has limited the rate.
+    full_size: Option<usize>,
 }
 
 #[derive(Clone, Copy)]
@@ -67,16 +76,23 @@ pub struct Window {
     /// Completions per microsecond, in the last period and in the best one since the last but one that was full.
     last_rate: f64,
     drain_rate: f64,
+    last_full_size: Option<usize>,
     /// `drain_rate` before the current late periods. It applies again if a probe shows that load was not their cause.
     timely_rate: f64,
+    /// The best rate of all completions, shared ones too, since the last period that was timely and full, or probe.
+    reference_rate: f64,
     base_latency: Option<Micros>,
-    lowest_base_latency: Micros,
+    /// The lowest base in a period that was not the first and not full. Any other may include a queue, even that
+    /// of a probe, after which it is 0 if there was no such period.
+    lowest_base_latency: Option<Micros>,
     mean_latency: Option<Micros>,
     external_delay: Micros,
     late_period_count: u32,
     has_found_capacity: bool,
     period: Period,
     probe: Option<Probe>,
+    /// The size during `probe`. It is above `min_size` in a partial one.
+    probe_size: usize,
     next_probe_at: Option<Micros>,
 }
 
@@ -87,25 +103,32 @@ impl Window {
             in_flight_count: 0,
             last_rate: 0.0,
             drain_rate: 0.0,
+            last_full_size: None,
             timely_rate: 0.0,
+            reference_rate: 0.0,
             base_latency: None,
-            lowest_base_latency: Micros::MAX,
+            lowest_base_latency: None,
             mean_latency: None,
             external_delay: 0,
             late_period_count: 0,
             has_found_capacity: false,
             period: Period::default(),
             probe: None,
+            probe_size: config.min_size,
             next_probe_at: None,
         }
     }
 
     pub fn get_size(&self) -> usize {
         if self.probe.is_some() {
-            return self.config.min_size;
+            return self.probe_size;
         }
         let size = self.config.min_size.saturating_add(self.count_drained_within(self.get_target_latency()));
-        if self.has_found_capacity { size } else { size.max(self.config.initial_size) }
+        if self.has_found_capacity {
+            return size;
+        }
+        let latency_factor = (self.get_target_latency() / (2 * self.config.min_slack).max(1)).max(1);
+        size.max(self.config.initial_size.saturating_mul(latency_factor as usize))
     }
 
     pub fn count_in_flight(&self) -> usize {
@@ -150,7 +173,13 @@ impl Window {
 
     /// Notes that a request waits, or was refused, for lack of a slot. Only then may the drain rate fall.
     pub fn record_shortage(&mut self) {
-        self.period.was_full = true;
+        self.period.full_size = Some(self.in_flight_count);
+    }
+
+    /// Notes that the server has completed `count` other jobs. While those keep it busy, lateness causes no probe, which
+    /// would take their load for the base latency.
+    pub fn record_shared_completions(&mut self, count: u64) {
+        self.period.shared_count += count;
     }
 
     /// Takes a slot, free or not. [`Self::complete_request`] or [`Self::free_slot`] must follow. `now` is the time of
@@ -201,32 +230,48 @@ impl Window {
             let mean_latency = self.period.total_latency / self.period.sample_count;
             if self.probe.is_some() {
                 self.finish_probe(mean_latency, now);
-            } else if duration >= self.base_latency.map_or(mean_latency, |_| self.get_target_latency()) {
+            } else if self.base_latency.is_none() || duration >= self.get_period_duration(mean_latency) {
                 self.finish_period(duration, mean_latency, now);
             }
         }
         if let Some(probe_at) = self.next_probe_at.take_if(|probe_at| *probe_at <= now)
             && now - probe_at < PROBE_INTERVAL.max(self.mean_latency.unwrap_or(0))
         {
-            self.probe = Some(Probe::Draining);
-            self.period = Period { started_at: now, ..Period::default() };
+            let base_latency = self.base_latency.filter(|_| !self.needs_whole_probe());
+            let duration = (base_latency.unwrap_or(0) as f64 * PARTIAL_PROBE_FRACTION) as Micros;
+            self.start_probe(self.count_drained_within(duration), now);
         }
-        if matches!(self.probe, Some(Probe::Draining)) && self.in_flight_count <= self.config.min_size {
+        if matches!(self.probe, Some(Probe::Draining)) && self.in_flight_count <= self.probe_size {
             self.probe = Some(Probe::Measuring(now));
             self.period.started_at = now;
         }
     }
 
-    fn set_base_latency(&mut self, latency: Micros) {
-        self.base_latency = Some(latency);
-        self.lowest_base_latency = self.lowest_base_latency.min(latency);
+    fn get_period_duration(&self, mean_latency: Micros) -> Micros {
+        self.get_target_latency().min(2 * self.config.min_slack).max(mean_latency)
+    }
+
+    fn start_probe(&mut self, size: usize, now: Micros) {
+        (self.probe, self.probe_size) = (Some(Probe::Draining), size.max(self.config.min_size));
+        self.last_full_size = None;
+        self.period = Period { started_at: now, ..Period::default() };
     }
 
     fn finish_probe(&mut self, mean_latency: Micros, now: Micros) {
+        if self.probe_size > self.config.min_size {
+            let threshold = self.base_latency.unwrap_or(0) as f64 * (1.0 + PARTIAL_PROBE_FRACTION) / 2.0;
+            if (mean_latency as f64) < threshold || self.is_far_above_target(mean_latency) {
+                return self.start_probe(0, now);
+            }
+            (self.probe, self.last_rate) = (None, self.drain_rate);
+            self.period = Period { started_at: now, ..Period::default() };
+            return;
+        }
         if self.base_latency.is_some() && mean_latency > self.get_target_latency() {
             self.drain_rate = self.drain_rate.max(self.timely_rate);
         }
-        self.set_base_latency(mean_latency);
+        (self.base_latency, self.reference_rate) = (Some(mean_latency), 0.0);
+        self.lowest_base_latency.get_or_insert(0);
         (self.probe, self.late_period_count, self.last_rate) = (None, 0, self.drain_rate);
         self.mean_latency = Some(mean_latency);
         self.period = Period { started_at: now, ..Period::default() };
@@ -234,38 +279,62 @@ impl Window {
 
     fn finish_period(&mut self, duration: Micros, mean_latency: Micros, now: Micros) {
         let next_period = Period { started_at: self.period.last_sample_at, ..Period::default() };
-        let Period { completed_count, was_full, .. } = std::mem::replace(&mut self.period, next_period);
-        match self.base_latency {
-            Some(base_latency) => self.set_base_latency(base_latency.min(mean_latency)),
-            None if !was_full => self.set_base_latency(mean_latency),
-            None => {}
+        let Period { completed_count, shared_count, full_size, .. } =
+            std::mem::replace(&mut self.period, next_period);
+        let base_latency = self.base_latency.unwrap_or(Micros::MAX).min(mean_latency);
+        if self.base_latency.replace(base_latency).is_some() && full_size.is_none() {
+            self.lowest_base_latency =
+                Some(self.lowest_base_latency.unwrap_or(Micros::MAX).min(base_latency));
         }
         self.mean_latency = Some(mean_latency);
 
         // The requests that a stall has held back complete together, in less time than they took.
-        let rate = completed_count as f64 / duration.max(mean_latency).max(1) as f64;
-        let target_latency = self.get_target_latency();
-        let is_late = mean_latency > target_latency.saturating_add(target_latency / LATENESS_DIVISOR);
-        if self.late_period_count == 0 {
-            self.timely_rate = self.drain_rate;
-        }
-        self.late_period_count =
-            if was_full && is_late { self.late_period_count.saturating_add(1) } else { 0 };
+        let [rate, total_rate] = [completed_count, completed_count + shared_count]
+            .map(|count| count as f64 / duration.max(mean_latency).max(1) as f64);
+        let (was_full, target_latency) = (full_size.is_some(), self.get_target_latency());
+        let is_late = mean_latency > target_latency;
+        // Bursts leave slots unused even in a full window, which must not shrink it while the latency is on target.
+        // These requests started in the previous period.
+        let timely_size =
+            std::mem::replace(&mut self.last_full_size, full_size).min(full_size).filter(|_| !is_late);
+        let size_rate =
+            timely_size.unwrap_or(0).saturating_sub(self.config.min_size) as f64 / mean_latency.max(1) as f64;
+        let rate = size_rate.clamp(rate, MAX_BURST_FACTOR * rate);
+        let has_slowed = was_full
+            && self.is_far_above_target(mean_latency)
+            && total_rate < LATE_RATE_FRACTION * self.reference_rate;
+        self.late_period_count = if has_slowed { self.late_period_count.saturating_add(1) } else { 0 };
+        self.reference_rate =
+            if was_full && !is_late { total_rate } else { total_rate.max(self.reference_rate) };
         self.drain_rate = rate.max(if was_full { self.last_rate } else { self.drain_rate });
         self.last_rate = rate;
-        self.has_found_capacity |= was_full && self.base_latency.is_some() && mean_latency > target_latency;
+        self.timely_rate = if is_late { self.timely_rate.max(rate) } else { self.drain_rate };
+        self.has_found_capacity |= was_full && is_late;
 
         let probe_at = self.find_probe_time(now).filter(|_| was_full);
         self.next_probe_at = probe_at.map(|time| time.min(self.next_probe_at.unwrap_or(time)));
     }
 
+    fn is_far_above_target(&self, latency: Micros) -> bool {
+        latency > self.get_target_latency().saturating_add(self.get_target_latency() / LATENESS_DIVISOR)
+    }
+
+    fn needs_whole_probe(&self) -> bool {
+        self.late_period_count >= MIN_LATE_PERIOD_COUNT
+            || self.lowest_base_latency.is_none() && self.has_queue()
+    }
+
+    fn has_queue(&self) -> bool {
+        self.get_queueing_delay() > self.get_slack() / 2
+    }
+
     /// Returns when a full window should probe.
     fn find_probe_time(&self, now: Micros) -> Option<Micros> {
-        match self.base_latency {
-            Some(base_latency) if self.late_period_count < MIN_LATE_PERIOD_COUNT => now
-                .checked_next_multiple_of(RAISED_BASE_PROBE_INTERVAL)
-                .filter(|_| base_latency - self.lowest_base_latency > self.config.min_slack),
-            _ => now.checked_next_multiple_of(PROBE_INTERVAL),
+        if self.needs_whole_probe() {
+            return now.checked_next_multiple_of(PROBE_INTERVAL);
         }
+        let has_risen = self.base_latency?.saturating_sub(self.lowest_base_latency.unwrap_or(0))
+            > self.config.min_slack / 4;
+        now.checked_next_multiple_of(RAISED_BASE_PROBE_INTERVAL).filter(|_| has_risen && self.has_queue())
     }
 }

@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use mojave_flow::{RetryBudget, Window, WindowConfig};
-use mojave_types::Micros;
+use mojave_flow::{SharedWindow, SlotClass, Window, WindowConfig};
+use mojave_types::{FairClass, Micros};
 
 const SECOND: Micros = 1_000_000;
 const MIN_SIZE: usize = 256;
@@ -142,14 +142,74 @@ fn window_that_starts_during_an_overload_does_not_escalate_the_latency() {
     assert!(result.rates_per_s.iter().all(|rate| *rate > 2500), "{result:?}");
 }
 
+/// A group, and a member of it.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Member(u8, Option<u16>);
+
+impl FairClass for Member {
+    fn get_parent(&self) -> Option<Self> {
+        self.1.map(|_| Self(self.0, None))
+    }
+}
+
+impl SlotClass for Member {}
+
+fn fill_window(window: &mut SharedWindow<Member>, member: Member) -> usize {
+    std::iter::from_fn(|| window.check_slot(&member).then(|| window.occupy_slot(member, SECOND))).count()
+}
+
 #[test]
-fn retries_are_bounded_by_answers_and_never_stop() {
-    let mut budget = RetryBudget::default();
-    let count_retries = |budget: &mut RetryBudget, now| (0..10_000).filter(|_| budget.try_spend(now)).count();
-    let burst_count = count_retries(&mut budget, SECOND);
-    assert!((1..100).contains(&burst_count), "{burst_count}");
-    (0..800).for_each(|_| budget.record_answer());
-    assert!(!budget.try_spend_min_rate(SECOND));
-    assert_eq!(count_retries(&mut budget, SECOND), 100);
-    assert_eq!(count_retries(&mut budget, 10 * SECOND), burst_count);
+fn full_window_admits_small_classes_up_to_twice_its_size() {
+    let mut window = SharedWindow::new(WindowConfig::for_throughput(100, 1000));
+    assert_eq!(fill_window(&mut window, Member(0, Some(0))), 1000);
+    let other_count = fill_window(&mut window, Member(1, Some(0)));
+    assert!((400..500).contains(&other_count), "{other_count}");
+    (1..1000).for_each(|member| _ = fill_window(&mut window, Member(0, Some(member))));
+    assert_eq!(window.window.count_in_flight(), 2000);
+}
+
+#[test]
+fn further_members_get_a_large_group_no_slots() {
+    let mut window = SharedWindow::new(WindowConfig::for_throughput(100, 1000));
+    let count = (0..5000).filter(|member| {
+        let member = Member(0, Some(*member));
+        window.check_slot(&member).then(|| window.occupy_slot(member, SECOND)).is_some()
+    });
+    assert_eq!(count.count(), 1000);
+    assert!(window.check_slot(&Member(1, Some(0))));
+    (0..1000).for_each(|member| window.free_slot(Member(0, Some(member))));
+    assert_eq!(fill_window(&mut window, Member(1, Some(0))), 1000);
+}
+
+/// A server completes 10,000 requests/s after a delay, and the window always has a backlog, as in a gateway.
+#[test]
+fn saturated_window_follows_a_changing_delay_at_each_phase_of_the_clock() {
+    for start_s in 1000..1012 {
+        let mut window = Window::new(WindowConfig::for_throughput(64, 2048));
+        let (mut start_times, mut now) = (VecDeque::new(), start_s * SECOND);
+        for delay in [100_000, SECOND, 100_000] {
+            let mut latencies = Vec::new();
+            for tick in 0..1000 {
+                while window.has_free_slot() {
+                    window.occupy_slot(now);
+                    start_times.push_back(now);
+                }
+                now += 20_000;
+                for _ in 0..200 {
+                    let Some(started_at) = start_times.pop_front_if(|time| now - *time >= delay) else {
+                        break;
+                    };
+                    window.complete_request(now - started_at, now);
+                    window.record_shortage();
+                    latencies.extend((tick >= 500).then_some(now - started_at));
+                }
+            }
+            let (rate, latency) =
+                (latencies.len() / 10, latencies.iter().sum::<u64>() / latencies.len() as u64);
+            assert!(
+                rate >= 8500 && latency <= delay * 3 / 2 + 250_000,
+                "{rate}/s in {latency} us at a delay of {delay} us from {start_s} s"
+            );
+        }
+    }
 }

@@ -32,7 +32,7 @@ pub struct Node {
     pub usage: Usage,
     /// The node crashes after this many further flush or bulk jobs, before it learns their result.
     pub crash_after_job_count: Option<u32>,
-    /// If set, all threads share one core that is this many times slower than the usual one.
+    /// If set, the protocol and compute threads share one core that is this many times slower than the usual one.
     pub cpu_slowdown: Option<u64>,
     /// Added to each sync of the log.
     pub sync_delay: Micros,
@@ -215,7 +215,7 @@ impl Node {
         if !thread.run_job(&mut self.usage, agenda.now) {
             return false;
         }
-        if let Some(slowdown) = self.cpu_slowdown {
+        if let Some(slowdown) = self.cpu_slowdown.filter(|_| queue == JobQueue::Compute) {
             let duration = slowdown * (thread.busy_until - agenda.now);
             process.busy_until = process.busy_until.max(agenda.now) + duration;
         }

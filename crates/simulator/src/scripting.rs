@@ -92,7 +92,7 @@ impl World {
             bytes_per_second;
     }
 
-    /// Runs all threads of `node` on one core that is `slowdown` times slower than the usual one.
+    /// Runs the protocol and compute threads of `node` on one core that is `slowdown` times slower than the usual one.
     pub fn slow_down_cpu(&mut self, node: NodeIndex, slowdown: u64) {
         self.cluster.nodes[node].cpu_slowdown = Some(slowdown);
     }

@@ -121,7 +121,6 @@ impl Scenario {
             &mut tuning.verdict_delay,
             &mut tuning.verification_delay,
             &mut tuning.max_pipeline_delay,
-            &mut tuning.congestion_delay,
         ] {
             *timer = self.timers.scale(*timer);
         }

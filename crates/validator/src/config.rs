@@ -54,8 +54,8 @@ pub struct Tuning {
     pub verification_delay: Micros,
     /// The longest that verification, execution and certification wait for a proposal or vote to become durable.
     pub max_pipeline_delay: Micros,
-    /// The age of the oldest uncommitted request above which admission sheds load.
-    pub congestion_delay: Micros,
+    /// The least number of pending requests that a committee admits, whatever their latency. It scales all windows.
+    pub min_committee_window_size: usize,
     /// Work on at least this many items runs on a job thread. Less work costs less than waking that thread.
     pub min_offloaded_item_count: usize,
     /// How long certified blocks are kept for indexers.
@@ -81,7 +81,7 @@ impl Default for Tuning {
             verdict_delay: 5_000,
             verification_delay: 5_000,
             max_pipeline_delay: 10_000,
-            congestion_delay: 600_000,
+            min_committee_window_size: 2048,
             min_offloaded_item_count: 192,
             archive_retention_ms: 24 * 3_600_000,
             deletion_delay_ms: 3_600_000,

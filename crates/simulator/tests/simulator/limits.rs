@@ -11,8 +11,8 @@ const FLOOD: usize = 0;
 const PAYER: usize = 1;
 /// Twice the time that a payment takes on an idle committee with the quiet scenario's delays.
 const MAX_PAYMENT_TIME: Micros = 700 * MILLISECOND;
-/// The limit in `docs/validator.md`.
-const MAX_PENDING_REQUESTS: u64 = 32_768;
+/// The initial window for pending requests in a committee of four. See `docs/flow-control.md`.
+const WINDOW_SIZE: u64 = 2048;
 
 fn send(script: &mut Script, connection: usize, message: &ClientMessage) {
     script.send_raw(connection, get_validator_id(0, 0), message);
@@ -179,18 +179,25 @@ fn start_stalled() -> Result<Script, String> {
 #[test]
 fn hot_account_is_shed_before_the_other_wallets_of_its_connection() -> TestResult {
     let mut script = start_stalled()?;
-    send_transfers(&mut script, FLOOD, 1, 2000);
+    send_transfers(&mut script, FLOOD, 1, WINDOW_SIZE as usize);
     script.run_for(500 * MILLISECOND)?;
-    assert_eq!(count_pending(&script), 2000);
+    assert_eq!(count_pending(&script), WINDOW_SIZE);
+    send_transfers(&mut script, FLOOD, 1, 1000);
+    script.run_for(50 * MILLISECOND)?;
+    let admitted_count = count_pending(&script);
     send_transfers(&mut script, FLOOD, 1, 100);
     (2..8).for_each(|wallet| send_transfers(&mut script, FLOOD, wallet, 10));
     script.run_for(50 * MILLISECOND)?;
-    assert_eq!((count_retry_hints(&script, FLOOD), count_pending(&script)), (100, 2060));
+    let refused_count = (WINDOW_SIZE + 1100 - admitted_count) as usize;
+    assert_eq!(
+        (count_retry_hints(&script, FLOOD), count_pending(&script)),
+        (refused_count, admitted_count + 60)
+    );
 
     script.set_filter(|_, _, _| true);
     script.run_until("the admitted requests", |world| world.is_settled())?;
     script.run_for(SECOND)?;
-    assert_eq!(count_proven_entries(&script, FLOOD), 2060);
+    assert_eq!(count_proven_entries(&script, FLOOD) as u64, admitted_count + 60);
     script.finish()
 }
 
@@ -198,6 +205,7 @@ fn hot_account_is_shed_before_the_other_wallets_of_its_connection() -> TestResul
 fn congestion_sheds_heavy_connections_with_a_retry_hint_and_admits_light_ones() -> TestResult {
     let mut script = start_stalled()?;
     (0..10).for_each(|wallet| send_transfers(&mut script, FLOOD, wallet, 200));
+    send_transfers(&mut script, FLOOD, 0, WINDOW_SIZE as usize - 2000);
     script.run_for(700 * MILLISECOND)?;
     send_transfers(&mut script, FLOOD, 1, 100);
     send_transfers(&mut script, PAYER, 2, 16);
@@ -208,7 +216,8 @@ fn congestion_sheds_heavy_connections_with_a_retry_hint_and_admits_light_ones() 
     script.run_until("the admitted requests", |world| world.is_settled())?;
     send_transfers(&mut script, FLOOD, 1, 100);
     script.run_for(SECOND)?;
-    assert_eq!((count_proven_entries(&script, FLOOD), count_proven_entries(&script, PAYER)), (2100, 16));
+    let counts = [FLOOD, PAYER].map(|connection| count_proven_entries(&script, connection) as u64);
+    assert_eq!(counts, [WINDOW_SIZE + 100, 16]);
     script.finish()
 }
 
@@ -220,10 +229,10 @@ fn flood_from_many_light_connections_keeps_the_pending_requests_bounded() -> Tes
         send_transfers(&mut script, connection, connection % 10, 14);
     }
     script.run_for(100 * MILLISECOND)?;
-    assert_eq!(count_pending(&script), MAX_PENDING_REQUESTS);
+    assert_eq!(count_pending(&script), WINDOW_SIZE);
     let hint_count: usize =
         (0..CONNECTION_COUNT).map(|connection| count_retry_hints(&script, connection)).sum();
-    assert_eq!(hint_count as u64, 14 * CONNECTION_COUNT as u64 - MAX_PENDING_REQUESTS);
+    assert_eq!(hint_count as u64, 14 * CONNECTION_COUNT as u64 - WINDOW_SIZE);
     script.finish()
 }
 
@@ -232,10 +241,10 @@ fn payment_does_not_wait_behind_the_admitted_backlog_of_another_connection() -> 
     let mut script = Script::start_quiet(1)?;
     // One author may propose this many only over three seconds, while the others propose nothing.
     (0..10).for_each(|wallet| send_transfers(&mut script, FLOOD, wallet, 2500));
-    script.run_for(300 * MILLISECOND)?;
+    script.run_for(50 * MILLISECOND)?;
+    assert!(count_pending(&script) > 1024);
     send_transfers(&mut script, PAYER, 1, 1);
     script.run_for(MAX_PAYMENT_TIME)?;
-    assert!(count_pending(&script) > 1024);
     assert_eq!(count_proven_entries(&script, PAYER), 1);
     script.finish()
 }

@@ -58,9 +58,4 @@ impl Occupancy {
         }
         self.total -= weight;
     }
-
-    /// Makes the weight of `client` 0, while its entries still count for its credential and for the table.
-    pub fn forget_client(&mut self, client: ClientId) {
-        self.by_client.remove(&client);
-    }
 }

@@ -1,11 +1,11 @@
 //! Passes a submitted request through the throttle to admission, and subscribes its client.
 
-use mojave_types::{ClientId, OverloadCause, Refusal, RequestKey, SignedRequest};
+use mojave_types::{ClientId, OverloadCause, Refusal, Request, RequestKey, SignedRequest};
 
 use super::watches::Watch;
 use super::{ClientContext, ClientService};
 use crate::demand_meter::RequestCosts;
-use crate::mempool::{Seller, Slot};
+use crate::mempool::{Counterparty, Priority, Slot};
 
 impl ClientService {
     pub(super) fn submit_request(
@@ -14,17 +14,11 @@ impl ClientService {
         request: SignedRequest,
         context: &mut ClientContext<'_>,
     ) {
-        let (key, operation) = (request.request.key, &request.request.operation);
+        let key = request.request.key;
         let costs = RequestCosts::from(&request.request);
-        let sends_reply = operation.is_round_trip();
-        let seller =
-            operation.get_counterparty().filter(|_| sends_reply || operation.is_seat_hold_or_release());
-        let seller = seller.map(|account| match context.executor.check_route(account.bucket()) {
-            Err(Refusal::WrongShard { owner }) => Seller { shard: owner, account, sends_reply },
-            _ => Seller { shard: self.config.id.shard, account, sends_reply },
-        });
+        let counterparty = self.find_counterparty(&request.request, context);
         let result = self.check_request(client, &request, context).and_then(|()| {
-            match context.mempool.admission.throttle_request(client, request, seller, context.now)? {
+            match context.mempool.admission.throttle_request(client, request, counterparty, context.now)? {
                 Some((request, slot)) => self.admit_request(client, request, slot, context),
                 None => Ok(()),
             }
@@ -36,6 +30,21 @@ impl ClientService {
             }
             self.refuse_request(client, key, costs, refusal, context);
         }
+    }
+
+    /// Decides which lane and which channel's window `request` is charged to.
+    fn find_counterparty(&self, request: &Request, context: &ClientContext<'_>) -> Option<Counterparty> {
+        let account = request.operation.get_counterparty()?;
+        let shard = match context.executor.check_route(account.bucket()) {
+            Err(Refusal::WrongShard { owner }) => owner,
+            _ => self.config.id.shard,
+        };
+        let priority = match &request.operation {
+            operation if operation.is_round_trip() => Priority::Order,
+            operation if operation.is_seat_hold_or_release() => Priority::Hold,
+            _ => Priority::Payment,
+        };
+        Some(Counterparty { shard, account, priority })
     }
 
     /// Admits the queued requests for which the throttle has slots now, and refuses those that it has dropped.

@@ -2,11 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use hashbrown::HashMap;
+use hashlink::LinkedHashMap;
+use hashlink::linked_hash_map::Entry as MapEntry;
 use mojave_crypto::Signature;
 use mojave_execution::{ExecutedBlock, RefusedItem};
 use mojave_types::{
-    AccountId, BucketId, ClientId, Entry, Height, Refusal, RequestKey, ServerMessage, Step, TentativeEntries,
+    AccountId, BucketId, ClientId, Entry, Height, Micros, Refusal, RequestKey, SUBSCRIPTION_LIFETIME_MS,
+    ServerMessage, Step, TentativeEntries,
 };
 
 use super::occupancy::Occupancy;
@@ -19,7 +21,7 @@ use crate::outbox::Outbox;
 const MAX_WATCHES_PER_CLIENT: usize = 1 << 17;
 const MAX_WATCHES: usize = 1 << 19;
 const MAX_UNCROWDED_WATCHES: usize = 4;
-const CROWDED_WEIGHT: usize = 32;
+const CROWDED_WEIGHT: u8 = 32;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Watch {
@@ -42,11 +44,32 @@ struct RegisteredWatch {
     /// The newest blocks for which it was sent an entry, and a refusal.
     notified_height: Height,
     refused_height: Height,
+    weight: u8,
 }
 
-/// Returns the weight of a watch whose key has `other_count` other watches.
-fn get_weight(other_count: usize) -> usize {
-    if other_count < MAX_UNCROWDED_WATCHES { 1 } else { CROWDED_WEIGHT }
+struct KeyWatches {
+    /// Sorted by client, and then by whether the watch is on the sender.
+    watches: Vec<RegisteredWatch>,
+    /// When the key was inserted, or last checked for expired watches.
+    checked_at: Micros,
+}
+
+impl KeyWatches {
+    /// Removes the watches for which `keep` is false, and returns whether any is left.
+    fn retain_watches(
+        &mut self,
+        occupancy: &mut Occupancy,
+        mut keep: impl FnMut(&mut RegisteredWatch, &Occupancy) -> bool,
+    ) -> bool {
+        self.watches.retain_mut(|registered| {
+            let is_kept = keep(registered, occupancy);
+            if !is_kept {
+                occupancy.remove_weight(registered.watch.client, registered.weight.into());
+            }
+            is_kept
+        });
+        !self.watches.is_empty()
+    }
 }
 
 /// Returns the index of `watch` among the `watches` of `key`, or else the index at which to insert it.
@@ -57,21 +80,23 @@ fn find_index(watches: &[RegisteredWatch], key: RequestKey, watch: &Watch) -> Re
 }
 
 pub(super) struct Watches {
-    /// Sorted by client, and then by whether the watch is on the sender.
-    by_key: HashMap<RequestKey, Vec<RegisteredWatch>>,
-    /// Of the watches that were added since the last sweep, or that it kept.
+    /// In the order of `checked_at`.
+    by_key: LinkedHashMap<RequestKey, KeyWatches>,
     occupancy: Occupancy,
+    /// The disconnected clients that may still have watches.
+    closed_clients: BTreeSet<ClientId>,
     /// The clients that have asked for tentative entries.
     pub tentative_clients: BTreeSet<ClientId>,
 }
 
-fn create_occupancy() -> Occupancy {
-    Occupancy::new(MAX_WATCHES_PER_CLIENT, MAX_WATCHES)
-}
-
 impl Default for Watches {
     fn default() -> Self {
-        Self { by_key: HashMap::new(), occupancy: create_occupancy(), tentative_clients: BTreeSet::new() }
+        Self {
+            by_key: LinkedHashMap::new(),
+            occupancy: Occupancy::new(MAX_WATCHES_PER_CLIENT, MAX_WATCHES),
+            closed_clients: BTreeSet::new(),
+            tentative_clients: BTreeSet::new(),
+        }
     }
 }
 
@@ -81,7 +106,13 @@ impl Watches {
     }
 
     pub fn insert(&mut self, key: RequestKey, watch: Watch) {
-        let watches = self.by_key.entry(key).or_insert_with(|| Vec::with_capacity(1));
+        let watches = match self.by_key.entry(key) {
+            MapEntry::Occupied(entry) => &mut entry.into_mut().watches,
+            MapEntry::Vacant(entry) => {
+                let checked_at = watch.created_at.time;
+                &mut entry.insert(KeyWatches { watches: Vec::with_capacity(1), checked_at }).watches
+            }
+        };
         match find_index(watches, key, &watch) {
             Ok(index) => {
                 let old = &mut watches[index].watch;
@@ -92,10 +123,11 @@ impl Watches {
                 }
             }
             Err(index) => {
-                self.occupancy.add_weight(watch.client, get_weight(watches.len()));
+                let weight = if watches.len() < MAX_UNCROWDED_WATCHES { 1 } else { CROWDED_WEIGHT };
+                self.occupancy.add_weight(watch.client, weight.into());
                 watches.insert(
                     index,
-                    RegisteredWatch { watch, notified_height: Height(0), refused_height: Height(0) },
+                    RegisteredWatch { watch, notified_height: Height(0), refused_height: Height(0), weight },
                 );
             }
         }
@@ -103,42 +135,50 @@ impl Watches {
 
     /// Returns false once `watch` is answered or has expired.
     pub fn contains(&self, key: RequestKey, watch: &Watch) -> bool {
-        self.by_key.get(&key).is_some_and(|watches| find_index(watches, key, watch).is_ok())
+        self.by_key.get(&key).is_some_and(|found| find_index(&found.watches, key, watch).is_ok())
     }
 
     /// Removes `watch`, unless a submission shares it and awaits its own result.
     pub fn remove_answered(&mut self, key: RequestKey, watch: &Watch) {
-        let Some(watches) = self.by_key.get_mut(&key) else { return };
+        let Some(KeyWatches { watches, .. }) = self.by_key.get_mut(&key) else { return };
         if let Ok(index) = find_index(watches, key, watch)
             && watches[index].watch.signature.is_none()
         {
-            watches.remove(index);
+            self.occupancy.remove_weight(watch.client, watches.remove(index).weight.into());
         }
         if watches.is_empty() {
             self.by_key.remove(&key);
         }
     }
 
-    /// The next sweep drops the watches of `client`.
+    /// Its watches end when their keys are next checked.
     pub fn remove_client(&mut self, client: ClientId) {
-        self.occupancy.forget_client(client);
+        self.closed_clients.insert(client);
         self.tentative_clients.remove(&client);
     }
 
-    /// Drops the watches that have expired or lost their client, and recounts the others.
+    /// Drops the watches that have expired or lost their client. It checks a key once per subscription lifetime, so
+    /// watches that are answered in time cost nothing here.
     pub fn sweep(&mut self, now: ChainTime) {
-        let previous = std::mem::replace(&mut self.occupancy, create_occupancy());
-        self.by_key.retain(|_, watches| {
-            watches.retain(|RegisteredWatch { watch, .. }| {
-                previous.get_weight(watch.client) > 0
-                    && !watch.created_at.has_expired(now, || !previous.has_capacity(watch.client))
-            });
-            watches.shrink_to(2 * watches.len());
-            for (index, registered) in watches.iter().enumerate() {
-                self.occupancy.add_weight(registered.watch.client, get_weight(index));
+        let Self { by_key, occupancy, closed_clients, .. } = self;
+        let is_due =
+            |found: &KeyWatches| now.time.saturating_sub(found.checked_at) >= SUBSCRIPTION_LIFETIME_MS * 1000;
+        // Once some of its watches are dropped, a client has capacity again.
+        let mut lacks_capacity = BTreeMap::new();
+        while by_key.front().is_some_and(|(_, found)| is_due(found))
+            && let Some((key, mut found)) = by_key.pop_front()
+        {
+            if found.retain_watches(occupancy, |RegisteredWatch { watch, .. }, occupancy| {
+                let client = watch.client;
+                let is_full =
+                    *lacks_capacity.entry(client).or_insert_with(|| !occupancy.has_capacity(client));
+                !closed_clients.contains(&client) && !watch.created_at.has_expired(now, || is_full)
+            }) {
+                found.watches.shrink_to(2 * found.watches.len());
+                by_key.insert(key, KeyWatches { checked_at: now.time, ..found });
             }
-            !watches.is_empty()
-        });
+        }
+        closed_clients.retain(|client| occupancy.get_weight(*client) > 0);
     }
 
     /// Sends each watcher a final entry of its request if `block` has one, and otherwise the last on its account. It
@@ -153,23 +193,26 @@ impl Watches {
         let mut replies: BTreeMap<ClientId, Vec<u32>> = BTreeMap::new();
         for index in (0..block.entries.len()).rev() {
             let key = block.entries.get_key(index);
-            let Some(watches) = self.by_key.get_mut(&key) else { continue };
+            let Some(found) = self.by_key.get_mut(&key) else { continue };
             let entry = block.entries.get(index);
             if !is_on_route(&entry) {
                 continue;
             }
-            watches.retain_mut(|RegisteredWatch { watch, notified_height, .. }| {
-                let is_final = entry.status.is_final();
-                if !is_final && (watch.account != entry.account || *notified_height == height) {
-                    return true;
-                }
-                if std::mem::replace(notified_height, height) == Height(0) && watch.signature.is_some() {
-                    record_result(watch.client, entry.step == Step::Replay);
-                }
-                replies.entry(watch.client).or_default().push(index as u32);
-                !is_final && watch.awaits_final
-            });
-            if watches.is_empty() {
+            let has_watches = found.retain_watches(
+                &mut self.occupancy,
+                |RegisteredWatch { watch, notified_height, .. }, _| {
+                    let is_final = entry.status.is_final();
+                    if !is_final && (watch.account != entry.account || *notified_height == height) {
+                        return true;
+                    }
+                    if std::mem::replace(notified_height, height) == Height(0) && watch.signature.is_some() {
+                        record_result(watch.client, entry.step == Step::Replay);
+                    }
+                    replies.entry(watch.client).or_default().push(index as u32);
+                    !is_final && watch.awaits_final
+                },
+            );
+            if !has_watches {
                 self.by_key.remove(&key);
             }
         }
@@ -188,7 +231,9 @@ impl Watches {
         }
         let mut replies: BTreeMap<ClientId, Vec<u32>> = BTreeMap::new();
         for index in 0..block.entries.len() {
-            let Some(watches) = self.by_key.get(&block.entries.get_key(index)) else { continue };
+            let Some(KeyWatches { watches, .. }) = self.by_key.get(&block.entries.get_key(index)) else {
+                continue;
+            };
             let entry = block.entries.get(index);
             let clients = watches.iter().map(|registered| registered.watch.client);
             for client in clients.filter(|client| self.tentative_clients.contains(client)) {
@@ -217,7 +262,8 @@ impl Watches {
         outbox: &mut Outbox,
     ) {
         let RefusedItem { key, account, signature, refusal } = refused;
-        for RegisteredWatch { watch, refused_height, .. } in self.by_key.get_mut(&key).into_iter().flatten() {
+        let Some(KeyWatches { watches, .. }) = self.by_key.get_mut(&key) else { return };
+        for RegisteredWatch { watch, refused_height, .. } in watches {
             if watch.account == account
                 && watch.signature == signature
                 && std::mem::replace(refused_height, height) != height
@@ -236,13 +282,12 @@ impl Watches {
     /// Removes and returns the watches on the buckets for which `is_selected` holds, in a deterministic order.
     pub fn take_buckets(&mut self, is_selected: impl Fn(BucketId) -> bool) -> Vec<(RequestKey, Watch)> {
         let mut taken = Vec::new();
-        self.by_key.retain(|key, watches| {
-            taken.extend(
-                watches
-                    .extract_if(.., |registered| is_selected(registered.watch.account.bucket()))
-                    .map(|registered| (*key, registered.watch)),
-            );
-            !watches.is_empty()
+        self.by_key.retain(|key, found| {
+            found.retain_watches(&mut self.occupancy, |RegisteredWatch { watch, .. }, _| {
+                let is_taken = is_selected(watch.account.bucket());
+                taken.extend(is_taken.then_some((*key, *watch)));
+                !is_taken
+            })
         });
         taken.sort_by_key(|(key, watch)| (*key, watch.client, watch.account));
         taken

@@ -1,7 +1,6 @@
 //! Decides which client submissions this validator orders, and verifies their signatures first.
 //!
-//! A request counts as pending from its arrival to its commit. When the oldest one has waited too long, admission
-//! sheds the heaviest senders first: a dominant account, then every client with many pending requests.
+//! A request counts as pending from its arrival to its commit. It passes the throttle for busy senders, and then the windows.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -16,19 +15,14 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
 use super::count_table::CountTable;
-use super::throttle::{Seller, Slot, Throttle};
+use super::slot::{Counterparty, Slot};
+use super::throttle::Throttle;
+use super::windows::Windows;
 use crate::config::Config;
 use crate::effect::{JobQueue, JobResult};
 use crate::outbox::Outbox;
 use crate::submission::{CheckedSubmissions, Origin, check_submissions};
 
-const MAX_PENDING_REQUESTS: usize = 32_768;
-/// Fewer pending requests are never a sign of overload, however long they wait.
-const MIN_CONGESTED_REQUESTS: usize = 1024;
-/// A client with fewer pending requests is admitted even under congestion.
-const LIGHT_CLIENT_REQUESTS: usize = 16;
-/// Under congestion, one account may have this fraction of the pending requests.
-const ACCOUNT_SHARE_DIVISOR: usize = 8;
 /// Per client.
 const MAX_BAD_SIGNATURES_PER_S: u64 = 500;
 const BAD_SIGNATURE_BURST: u64 = 250;
@@ -48,15 +42,11 @@ pub(crate) struct Admission {
     config: Arc<Config>,
     rng: ChaCha20Rng,
     pub throttle: Throttle,
+    pub windows: Windows,
     unverified: VecDeque<(Origin, Item)>,
-    /// The arrival time of the oldest request in the job in flight.
-    job_started_with: Option<Micros>,
+    has_job: bool,
     verified: VecDeque<(Origin, VerifiedItem)>,
-    /// Verified requests of light clients, which pass a backlog in `verified`.
-    expedited: VecDeque<(Origin, VerifiedItem)>,
     proposed: VecDeque<ProposedBatch>,
-    is_expedited_next: bool,
-    pending_count: usize,
     client_counts: CountTable<ClientId>,
     account_counts: CountTable<AccountId>,
     bad_signatures: RateLimiters<ClientId>,
@@ -66,15 +56,13 @@ impl Admission {
     pub fn new(config: Arc<Config>, mut rng: ChaCha20Rng) -> Self {
         Self {
             throttle: Throttle::new(&config, rng.random()),
+            windows: Windows::new(&config),
             config,
             rng,
             unverified: VecDeque::new(),
-            job_started_with: None,
+            has_job: false,
             verified: VecDeque::new(),
-            expedited: VecDeque::new(),
             proposed: VecDeque::new(),
-            is_expedited_next: false,
-            pending_count: 0,
             client_counts: CountTable::default(),
             account_counts: CountTable::default(),
             bad_signatures: RateLimiters::new(MAX_BAD_SIGNATURES_PER_S, BAD_SIGNATURE_BURST),
@@ -82,16 +70,7 @@ impl Admission {
     }
 
     pub fn count_pending(&self) -> usize {
-        self.pending_count
-    }
-
-    /// Returns the arrival time of the oldest pending request. A single batch that missed its round is passed
-    /// over, since that is no sign of overload.
-    fn find_oldest_arrival(&self) -> Option<Micros> {
-        let proposed = self.proposed.iter().filter_map(|batch| batch.origins.first()).nth(1);
-        let verified = self.verified.front().map(|(origin, _)| origin);
-        let queued = verified.into_iter().chain(self.unverified.front().map(|(origin, _)| origin));
-        queued.chain(proposed).map(|origin| origin.arrived_at).chain(self.job_started_with).min()
+        self.windows.count_pending()
     }
 
     /// The wasteful connections of a credential share one limit, so further ones get a forger no more verifications.
@@ -108,38 +87,18 @@ impl Admission {
         spent_count <= BAD_SIGNATURE_BURST / 2 || spent_count + count_pending() <= BAD_SIGNATURE_BURST
     }
 
-    fn is_client_heavy(&self, client: ClientId) -> bool {
-        self.client_counts.get_count(&client) >= LIGHT_CLIENT_REQUESTS
-    }
-
-    fn has_capacity(&self, client: ClientId, account: AccountId, now: Micros) -> bool {
-        if self.pending_count < MIN_CONGESTED_REQUESTS {
-            return true;
-        }
-        let delay = self.find_oldest_arrival().map_or(0, |arrived_at| now.saturating_sub(arrived_at));
-        let exceeds = |numerator: u64| {
-            delay > self.config.tuning.congestion_delay / 4 * numerator
-                || self.pending_count as u64 > MAX_PENDING_REQUESTS as u64 / 5 * numerator
-        };
-        let is_account_dominant =
-            || self.account_counts.get_count(&account) > self.pending_count / ACCOUNT_SHARE_DIVISOR;
-        !(self.pending_count >= MAX_PENDING_REQUESTS
-            || exceeds(3) && is_account_dominant()
-            || exceeds(4) && self.is_client_heavy(client))
-    }
-
     /// Returns `request` if [`Self::admit`] may take it now, or `None` if the throttle has it.
     pub fn throttle_request(
         &mut self,
         client: ClientId,
         request: SignedRequest,
-        seller: Option<Seller>,
+        counterparty: Option<Counterparty>,
         now: Micros,
     ) -> Result<Option<(SignedRequest, Slot)>, OverloadCause> {
         if !self.has_signature_credit(client, now) {
             return Err(OverloadCause::ConnectionLimit);
         }
-        self.throttle.push_request(client, request, seller, now)
+        Ok(self.throttle.push_request(client, request, counterparty, now))
     }
 
     pub fn admit(
@@ -150,10 +109,9 @@ impl Admission {
         now: Micros,
     ) -> Result<(), Refusal> {
         let account = request.request.key.account;
-        if !self.has_capacity(client, account, now) {
-            return Err(OverloadCause::PendingRequests.into());
-        }
-        self.pending_count += 1;
+        // Its retry must not make an occasional sender a busy one.
+        let slot = (self.windows.occupy_slot(slot, now))
+            .inspect_err(|_| self.throttle.ranks.forget_request(client.get_credential(), client, &request))?;
         self.client_counts.increment(client);
         self.account_counts.increment(account);
         self.throttle.occupy_slot(slot);
@@ -163,7 +121,6 @@ impl Admission {
     }
 
     fn end_pending(&mut self, origin: &Origin) {
-        self.pending_count -= 1;
         self.client_counts.decrement(origin.client);
         self.account_counts.decrement(origin.account);
     }
@@ -172,6 +129,7 @@ impl Admission {
     fn release(&mut self, origin: &Origin) {
         self.end_pending(origin);
         self.throttle.free_slot(origin.slot);
+        self.windows.free_slot(origin.slot);
     }
 
     fn has_enough_for_job(&self) -> bool {
@@ -181,10 +139,10 @@ impl Admission {
     /// Starts a verification job if enough requests are waiting. At most one is in flight, so that jobs grow, and
     /// signatures get cheaper, with the load.
     pub fn poll(&mut self, outbox: &mut Outbox, now: Micros) {
-        if self.job_started_with.is_none() && self.has_enough_for_job() {
+        if !self.has_job && self.has_enough_for_job() {
             let submissions: (Vec<Origin>, _) =
                 self.unverified.drain(..self.unverified.len().min(MAX_JOB_SIGNATURES)).collect();
-            self.job_started_with = submissions.0.first().map(|origin| origin.arrived_at);
+            self.has_job = true;
             let (config, mut rng) = (self.config.clone(), ChaCha20Rng::from_rng(&mut self.rng));
             outbox.run(JobQueue::Compute, move || {
                 JobResult::Submissions(check_submissions(submissions, &config, &mut rng))
@@ -202,19 +160,13 @@ impl Admission {
     }
 
     pub fn handle_job_result(&mut self, checked: CheckedSubmissions, outbox: &mut Outbox, now: Micros) {
-        self.job_started_with = None;
+        self.has_job = false;
         self.accept_checked(checked, outbox, now);
     }
 
     fn accept_checked(&mut self, checked: CheckedSubmissions, outbox: &mut Outbox, now: Micros) {
         for (origin, result) in checked {
             match result {
-                Ok(item)
-                    if self.verified.len() >= MIN_CONGESTED_REQUESTS
-                        && !self.is_client_heavy(origin.client) =>
-                {
-                    self.expedited.push_back((origin, item))
-                }
                 Ok(item) => self.verified.push_back((origin, item)),
                 Err(item) => {
                     self.release(&origin);
@@ -244,7 +196,7 @@ impl Admission {
     }
 
     pub fn count_verified(&self) -> usize {
-        self.verified.len() + self.expedited.len()
+        self.verified.len()
     }
 
     /// Verifies the requests that are too few for a job, so that they make the proposal at hand.
@@ -256,10 +208,7 @@ impl Admission {
     }
 
     pub fn pop_verified(&mut self) -> Option<(Origin, VerifiedItem)> {
-        // The queues alternate, so that many light clients cannot starve the backlog.
-        self.is_expedited_next =
-            !self.expedited.is_empty() && (!self.is_expedited_next || self.verified.is_empty());
-        if self.is_expedited_next { self.expedited.pop_front() } else { self.verified.pop_front() }
+        self.verified.pop_front()
     }
 
     pub fn record_proposal(
@@ -284,6 +233,7 @@ impl Admission {
             self.end_pending(origin);
             let is_account_pending = self.account_counts.get_count(&origin.account) > 0;
             self.throttle.record_commit(origin.slot, origin.arrived_at, is_account_pending, now);
+            self.windows.record_commit(origin.slot, origin.arrived_at, now);
         }
         Some((batch.proposed_at, batch.origins))
     }

@@ -1,11 +1,9 @@
 //! The requests that share one window of the throttle: those in flight, and those that wait for a slot.
 
-use mojave_types::{
-    AccountId, ClientId, FairClass, FairQueue, LatencyWindow, Micros, SenderRank, SignedRequest,
-};
+use mojave_types::{ClientId, FairQueue, LatencyWindow, Micros, SignedRequest};
 
 use super::backlog::Backlog;
-use super::throttle::{Seller, Slot};
+use super::slot::{RequestClass, Slot};
 
 /// The size of a queued request is this divided by the queue's capacity, which follows the window.
 const QUEUE_SIZE: usize = 1 << 24;
@@ -14,22 +12,6 @@ const MIN_QUEUE_CAPACITY: usize = 32;
 const MEAN_WEIGHT: f64 = 1.0 / 16.0;
 /// Without a flood, busy senders have this many slots per light request in flight, whatever the latency.
 const ORDINARY_BUSY_FACTOR: usize = 3;
-
-/// A rank, or a credential or a connection within it. The ranks have equal shares, so one with few requests does not
-/// wait, whichever the bots have. The senders within a rank have equal rates within a factor of two.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) struct RankedClient {
-    pub rank: SenderRank,
-    /// Wasteful connections are counted apart, so many of them can have any rank. They share none with other connections.
-    pub is_wasteful: bool,
-    pub client: Option<ClientId>,
-}
-
-impl FairClass for RankedClient {
-    fn get_parent(&self) -> Option<Self> {
-        self.client.map(|client| Self { client: client.get_parent(), ..*self })
-    }
-}
 
 pub(super) struct Lane {
     pub window: LatencyWindow,
@@ -41,7 +23,7 @@ pub(super) struct Lane {
     /// Busy senders may have this many requests in flight beyond the window. The busy ones among ordinary users thus
     /// keep enough slots beside a flood, at any rate.
     mean_light_count: f64,
-    queue: FairQueue<RankedClient, (SignedRequest, Option<Seller>)>,
+    queue: FairQueue<RequestClass, (SignedRequest, Slot)>,
     committed: Backlog,
 }
 
@@ -76,36 +58,29 @@ impl Lane {
         !self.queue.is_empty()
     }
 
-    /// Returns whether the shard of `seller` is `congestion_delay` late with many orders, and a large part is for it.
-    pub fn is_seller_congested(&self, seller: AccountId, congestion_delay: Micros, now: Micros) -> bool {
-        let max_age = self.window.get_base_latency().unwrap_or(0).saturating_add(congestion_delay);
-        self.committed.is_seller_congested(seller, self.initial_size, now.saturating_sub(max_age))
-    }
-
     /// Returns the dropped requests. The queue holds what half a commit frees, since a client resends a request that
     /// takes much longer than usual.
     pub fn push_request(
         &mut self,
-        class: RankedClient,
         request: SignedRequest,
-        seller: Option<Seller>,
+        slot: Slot,
     ) -> impl Iterator<Item = (ClientId, SignedRequest)> + use<> {
         let capacity = (self.get_slot_count() / (2 * self.hop_count)).max(MIN_QUEUE_CAPACITY);
-        let dropped = self.queue.push(class, (request, seller), QUEUE_SIZE / capacity, 1);
+        let dropped = self.queue.push(slot.class, (request, slot), QUEUE_SIZE / capacity, 1);
         dropped.into_iter().filter_map(|(class, (request, _))| Some((class.client?, request)))
     }
 
     pub fn pop_request(&mut self) -> Option<(ClientId, SignedRequest, Slot)> {
-        let (class, (request, seller)) = self.queue.pop()?;
-        Some((class.client?, request, Slot { seller, is_light: false }))
+        let (class, (request, slot)) = self.queue.pop()?;
+        Some((class.client?, request, slot))
     }
 
     pub fn occupy_slot(&mut self, slot: Slot) {
-        *if slot.is_light { &mut self.light_count } else { &mut self.busy_count } += 1;
+        *if slot.is_light() { &mut self.light_count } else { &mut self.busy_count } += 1;
     }
 
     pub fn free_slot(&mut self, slot: Slot) {
-        *if slot.is_light { &mut self.light_count } else { &mut self.busy_count } -= 1;
+        *if slot.is_light() { &mut self.light_count } else { &mut self.busy_count } -= 1;
     }
 
     pub fn record_commit(&mut self, slot: Slot, admitted_at: Micros) {
@@ -113,7 +88,7 @@ impl Lane {
     }
 
     pub fn has_committed_requests(&self) -> bool {
-        self.committed.len() > 0
+        !self.committed.is_empty()
     }
 
     /// Frees the slots of the requests up to whose commit the channel is acknowledged. Every order has a reply, which
@@ -125,40 +100,13 @@ impl Lane {
             (self.light_count as f64).min(2.0 * self.mean_light_count + MIN_QUEUE_CAPACITY as f64);
         self.mean_light_count += MEAN_WEIGHT * (light_count - self.mean_light_count);
         let demand = (self.busy_count + self.queue.len()).saturating_sub(self.mean_light_count as usize);
-        while let Some((slot, admitted_at)) = self.committed.pop_acknowledged_request(acknowledged_count) {
+        while let Some((slot, admitted_at)) = self.committed.pop_acknowledged(acknowledged_count) {
             self.free_slot(slot);
             let latency = now.saturating_sub(admitted_at);
             self.window.record_latency(latency, now);
-            if !slot.is_light {
+            if !slot.is_light() {
                 self.window.adjust_size(latency, demand);
             }
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use mojave_types::ShardId;
-
-    use super::*;
-    use crate::mempool::backlog::MAX_COMMITTED_COUNT;
-
-    /// Execution rejects the orders, so they add nothing to the channel's backlog, and each names another seller.
-    #[test]
-    fn orders_behind_a_segment_that_is_never_acknowledged_are_bounded() {
-        let mut lane = Lane::new(256, 3);
-        for number in 0..100_000_u64 {
-            let (seller, now) = (AccountId(u128::from(number).to_le_bytes()), 1000 * number);
-            if !lane.is_seller_congested(seller, 200_000, now) {
-                let seller = Seller { shard: ShardId(1), account: seller, sends_reply: true };
-                let slot = Slot { seller: Some(seller), is_light: false };
-                lane.occupy_slot(slot);
-                lane.record_commit(slot, now);
-                lane.follow_channel(1, 0, now);
-            }
-        }
-        assert!(lane.committed.len() <= MAX_COMMITTED_COUNT, "{} orders are kept", lane.committed.len());
-        lane.follow_channel(1, 1, 100_000_000);
-        assert!(!lane.is_seller_congested(AccountId([0; 16]), 200_000, 100_000_000));
     }
 }

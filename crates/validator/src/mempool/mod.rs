@@ -5,7 +5,9 @@ mod backlog;
 mod count_table;
 mod lane;
 mod protocol_queue;
+mod slot;
 mod throttle;
+mod windows;
 
 use std::sync::Arc;
 
@@ -16,7 +18,7 @@ use rand_chacha::ChaCha20Rng;
 
 use self::admission::Admission;
 use self::protocol_queue::ProtocolQueue;
-pub(crate) use self::throttle::{Seller, Slot};
+pub(crate) use self::slot::{Counterparty, Priority, Slot};
 use crate::commit_time::CommitTime;
 use crate::config::Config;
 use crate::demand_meter::DemandMeter;
@@ -63,6 +65,7 @@ impl Mempool {
 
     pub fn follow_execution(&mut self, executor: &Executor, now: Micros) {
         self.admission.throttle.follow_execution(executor, now);
+        self.admission.windows.follow_execution(executor, now);
         let reported = executor.get_reported_version(self.config.id.index);
         self.unreported_version =
             Some(self.config.tuning.supported_protocol).filter(|version| *version != reported);

@@ -172,7 +172,7 @@ impl Relay {
     }
 
     pub fn push_certified_block(
-        &self,
+        &mut self,
         block: (&ExecutedBlock, &Certificate),
         is_pushed: bool,
         executor: &mut Executor,

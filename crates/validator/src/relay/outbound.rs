@@ -36,6 +36,8 @@ struct Channel {
     pulls: Pulls,
     /// For each validator of the other shard, the end of the segments that it has pulled.
     served_ends: Vec<u64>,
+    /// The `received_count` of the newest block for which a bundle was pushed.
+    pushed_received_count: u64,
 }
 
 pub(crate) struct OutboundRelay {
@@ -115,7 +117,11 @@ pub(crate) fn build_pull_reply(
 impl OutboundRelay {
     pub fn new(config: Arc<Config>) -> Self {
         let size = config.network.committee_size;
-        let create_channel = |peer| Channel { pulls: Pulls::new(peer, size), served_ends: vec![0; size.0] };
+        let create_channel = |peer| Channel {
+            pulls: Pulls::new(peer, size),
+            served_ends: vec![0; size.0],
+            pushed_received_count: 0,
+        };
         let channels = config.network.shards().map(create_channel).collect();
         let routes = Routes::new(config.id.shard, size, config.network.shard_count());
         Self { commit_time: CommitTime::new(&config.tuning), routes, config, active_round: None, channels }
@@ -180,7 +186,7 @@ impl OutboundRelay {
     /// Pushes the segments of `block` for which this validator is a relayer. `is_pushed` tells whether
     /// [`Self::push_signed_block`] has had the block.
     pub fn push_certified_block(
-        &self,
+        &mut self,
         (block, certificate): (&ExecutedBlock, &Certificate),
         is_pushed: bool,
         executor: &mut Executor,
@@ -194,6 +200,34 @@ impl OutboundRelay {
                 proof.push_part(to, &part, BundlePurpose::Backup, executor, outbox);
             } else if part.primary == index && !(is_early && is_pushed) {
                 proof.push_part(to, &part, BundlePurpose::Primary, executor, outbox);
+            }
+        }
+        self.push_acknowledgements(block, proof, executor, outbox);
+    }
+
+    /// Acknowledges the segments that `block` has executed to the shards that it sends nothing, since their windows wait for
+    /// that. The next block repairs a lost acknowledgement, or else a pull.
+    fn push_acknowledgements(
+        &mut self,
+        block: &ExecutedBlock,
+        proof: ChannelProof<'_>,
+        executor: &mut Executor,
+        outbox: &mut Outbox,
+    ) {
+        let index = self.config.id.index;
+        for shard in self.config.list_other_shards() {
+            let Some(state) = block.channel_states.get(shard.index()) else { continue };
+            let pushed_count = &mut self.channels[shard.index()].pushed_received_count;
+            if std::mem::replace(pushed_count, state.received_count) < state.received_count
+                && block.sent.iter().all(|(destination, _)| *destination != shard)
+                && self.routes.choose_acknowledger(&block.header, shard) == Some(index)
+                && let Some(bundle) =
+                    allow_blocking_reads(|| proof.build_bundle(shard, state.sent_count, 0, executor))
+            {
+                outbox.send(
+                    ValidatorId { shard, index },
+                    PeerMessage::Bundle { bundle, purpose: BundlePurpose::Primary },
+                );
             }
         }
     }

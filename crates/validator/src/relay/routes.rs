@@ -75,6 +75,12 @@ impl Routes {
             .unwrap_or(preferred.len() + index.index())
     }
 
+    /// Returns the validator that pushes an acknowledgement for the block with `header`, which sends `peer` no segment.
+    pub fn choose_acknowledger(&self, header: &BlockHeader, peer: ShardId) -> Option<ValidatorIndex> {
+        let preferred = self.list_preferred(peer, header.eligible);
+        Self::list_turns(preferred, self.compute_rotating_shift(peer, header.height.0)).next()
+    }
+
     /// Divides the `run` that the block with `header` has sent to `peer` among the relayers.
     pub fn plan_parts(
         &self,

@@ -210,6 +210,7 @@ impl Validator {
             pending.block;
         let tip = CertifiedTip { certificate: certificate.clone(), channel_states, channel_tree };
         let block = RecentBlock { certificate: certificate.clone(), entries, entry_tree };
+        self.mempool.admission.windows.record_block(block.entries.len());
         self.clients.notify_watchers(&block, refusals, &mut self.mempool, &mut self.outbox);
         self.pipeline.chain.append(tip, block, &events);
         self.sealed

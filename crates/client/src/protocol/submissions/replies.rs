@@ -1,6 +1,6 @@
 //! How a submission reacts to refusals and verified entries.
 
-use mojave_types::{AccountId, Entry, OverloadCause, ProtocolVersion, Refusal, Step, ValidatorId};
+use mojave_types::{AccountId, Entry, ProtocolVersion, Refusal, Step, ValidatorId};
 
 use super::Submission;
 use super::leg::{LegState, ROLES, Role, increment};
@@ -78,11 +78,12 @@ impl Submission {
             context.routes.request_refresh(from.shard);
         }
         let earlier_count = increment(&mut leg.refusal_count);
-        // After f+1 refusals an honest validator is overloaded. A congested channel concerns this request only.
-        let is_shard_overloaded = matches!(refusal, Refusal::Overloaded { cause, .. } if cause != OverloadCause::ChannelBacklog)
-            && (usize::from(earlier_count) >= context.network.committee_size.max_faulty()
-                || context.shards[from.shard.index()].send_queues.has_backlog(self.class));
-        if is_shard_overloaded && self.is_submit(role) {
+        let weak_quorum = context.network.committee_size.weak_quorum();
+        let queues = &mut context.shards[from.shard.index()].send_queues;
+        if matches!(refusal, Refusal::Overloaded { .. })
+            && self.is_submit(role)
+            && queues.record_refusal(self.class, from.index, weak_quorum, context.now)
+        {
             self.enqueue(from.shard, context);
         } else {
             let delay = context.compute_refusal_delay(refusal, earlier_count);
@@ -123,6 +124,15 @@ impl Submission {
 
     /// Updates the latency estimates and the health of validators with a verified entry of this key.
     pub fn record_answer(&self, from: ValidatorId, outcome: &Outcome, context: &mut Context) {
+        if self.is_saved() && !self.is_replay && outcome.entry().status.is_final() {
+            let queues = &mut context.shards[self.get_sender_validator().shard.index()].send_queues;
+            queues.record_outcome(
+                self.class,
+                self.saved_at,
+                outcome.entry().step != Step::Replay,
+                context.now,
+            );
+        }
         let Some(role) = ROLES.into_iter().find(|role| self.legs[*role as usize].was_sent_to(from)) else {
             return;
         };
@@ -152,12 +162,8 @@ impl Submission {
             _ => {}
         }
         if self.is_submit(role) {
-            state.send_queues.record_answer(
-                self.class,
-                age,
-                state.save_latency.get_mean().unwrap_or(age),
-                now,
-            );
+            let latencies = (age, state.save_latency.get_mean().unwrap_or(age));
+            state.send_queues.record_answer(self.class, self.was_queued, latencies, now);
         }
         // The previous validator refused what this one served, or had the watched entry and kept it.
         let is_old = is_replay || outcome.header().height.saturating_add(2) <= state.newest_height;

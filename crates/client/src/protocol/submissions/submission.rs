@@ -35,6 +35,7 @@ pub struct Submission {
     pub(super) has_recipient: bool,
     pub(super) is_round_trip: bool,
     pub(super) class: SendClass,
+    pub(super) was_queued: bool,
     /// Whether the caller expects an `Allocated` event.
     pub(super) awaits_allocation: bool,
     /// Indexed by role. The recipient's leg is used only if `has_recipient`.
@@ -69,6 +70,7 @@ impl Submission {
             has_recipient: counterparty != key.account,
             is_round_trip: false,
             class: SendClass::default(),
+            was_queued: false,
             awaits_allocation: false,
             legs: [Leg::new(key.account), Leg::new(counterparty)],
             permanent_refusals: Vec::new(),
@@ -86,17 +88,30 @@ impl Submission {
         submission.started_at = started_at;
         submission.is_round_trip = body.operation.is_round_trip();
         submission.has_recipient &= !submission.is_round_trip;
-        let seller_shard = submission.is_round_trip.then(|| submission.get_counterparty_shard(context));
-        submission.class =
-            SendClass::new(context.sender_ranks.record_request((), (), &request), seller_shard);
+        let shard = context.routes.get_owner(body.key.account.bucket());
+        let queues = &mut context.shards[shard.index()].send_queues;
+        let is_hot = body
+            .operation
+            .get_counterparty()
+            .is_some_and(|account| queues.hot_accounts.record_request(account));
+        let rank = context.sender_ranks.record_request((), (), &request);
+        submission.class = SendClass::new(rank, submission.is_round_trip, is_hot)
+            .with_destination(submission.get_counterparty_shard(context));
         submission.request = Some(request);
-        submission.send(Role::Sender, context);
-        let sender_shard = submission.get_sender_validator().shard;
-        let is_sent = submission.legs[Role::Sender as usize].is_waiting();
-        if is_sent && submission.has_recipient && submission.get_counterparty_shard(context) != sender_shard {
-            submission.send(Role::Recipient, context);
+        if context.shards[shard.index()].send_queues.try_bypass(submission.class, context.now) {
+            submission.send_submit(context);
+        } else {
+            submission.enqueue(shard, context);
         }
         submission
+    }
+
+    /// Sends the `Submit`, and the watch that must reach another shard before the receipt does.
+    fn send_submit(&mut self, context: &mut Context) {
+        self.send(Role::Sender, context);
+        if self.has_recipient && self.get_counterparty_shard(context) != self.get_sender_validator().shard {
+            self.send(Role::Recipient, context);
+        }
     }
 
     /// Watches both ends of a request that is known to be executed.
@@ -167,7 +182,11 @@ impl Submission {
     pub(super) fn enqueue(&mut self, shard: ShardId, context: &mut Context) {
         let leg = &mut self.legs[Role::Sender as usize];
         (leg.state, leg.due_at, leg.current.validator.shard) = (LegState::Queued, Micros::MAX, shard);
-        context.shards[shard.index()].send_queues.push(self.class, self.call, self.started_at, context.now);
+        // The watch may expire meanwhile.
+        self.legs[Role::Recipient as usize].stop();
+        let was_queued = std::mem::replace(&mut self.was_queued, true);
+        let queues = &mut context.shards[shard.index()].send_queues;
+        queues.push(self.class, self.call, self.started_at, was_queued, context.now);
     }
 
     /// Removes a queued `Submit` from its queue, where its release would cost credit that no answer repays.
@@ -181,21 +200,13 @@ impl Submission {
     /// Sends the `Submit` if it is still queued.
     pub fn release(&mut self, context: &mut Context) {
         if self.legs[Role::Sender as usize].state == LegState::Queued {
-            self.send(Role::Sender, context);
+            self.send_submit(context);
         }
     }
 
     fn send(&mut self, role: Role, context: &mut Context) {
-        let is_submit = self.is_submit(role);
         let leg = &mut self.legs[role as usize];
         let shard = leg.hint.unwrap_or_else(|| context.routes.get_owner(leg.account.bucket()));
-        let queues = &mut context.shards[shard.index()].send_queues;
-        if is_submit
-            && leg.state != LegState::Queued
-            && !queues.try_bypass(self.class, self.started_at, context.now)
-        {
-            return self.enqueue(shard, context);
-        }
         let validator = if leg.is_waiting() && leg.current.validator.shard == shard {
             context.choose_replacement(leg.current.validator, &mut leg.tried)
         } else {
@@ -273,7 +284,7 @@ impl Submission {
                     self.set_due_time(role, late_at.min(context.add_to_now(ESTIMATE_POLL_INTERVAL)), context);
                 }
                 LegState::Sent if self.is_submit(role) => self.check_late_submit(context),
-                LegState::Sent => self.resend_after_timeout(role, context),
+                LegState::Sent => self.check_late_watch(role, context),
                 LegState::Overtaken => {
                     self.blame_silent_validator(context);
                     self.resend_after_timeout(role, context);
@@ -302,6 +313,21 @@ impl Submission {
         } else {
             self.set_due_time(Role::Sender, context.add_to_now(margin.max(age) / 4), context);
         }
+    }
+
+    /// Channels keep their order, so a late watch counts as lost once a later request on its route has finished. Otherwise
+    /// the route is slow, and repeated watches share the rate limit of resends.
+    fn check_late_watch(&mut self, role: Role, context: &mut Context) {
+        let attempt = self.legs[role as usize].current;
+        let queues = &context.shards[self.get_sender_validator().shard.index()].send_queues;
+        if self.is_replay
+            || queues.is_overtaken(self.class, self.saved_at)
+            || context.shards[attempt.validator.shard.index()].stalled_resends.try_spend(1, context.now)
+        {
+            return self.resend_after_timeout(role, context);
+        }
+        let age = context.now.saturating_sub(attempt.sent_at);
+        self.set_due_time(role, context.add_to_now((age / 4).min(MAX_RETRY_TIMEOUT)), context);
     }
 
     fn blame_silent_validator(&self, context: &mut Context) {
@@ -345,8 +371,7 @@ impl Submission {
 
     /// Moves a queued `Submit` to the queue that a new one like it would join. Only the answers to that one pace it.
     fn follow_move(&mut self, context: &mut Context) {
-        let class =
-            self.class.with_seller_shard(self.is_round_trip.then(|| self.get_counterparty_shard(context)));
+        let class = self.class.with_destination(self.get_counterparty_shard(context));
         let leg = &mut self.legs[Role::Sender as usize];
         let shard = leg.hint.unwrap_or_else(|| context.routes.get_owner(leg.account.bucket()));
         if leg.state == LegState::Queued && (shard, class) != (leg.current.validator.shard, self.class) {

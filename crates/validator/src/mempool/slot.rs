@@ -1,0 +1,77 @@
+//! What flow control knows about a request.
+
+use mojave_flow::SlotClass;
+use mojave_types::{AccountId, ClientId, FairClass, SenderRank, ShardId};
+
+/// In a full window, the other requests of a credential may have about three times the slots of those for hot accounts.
+const HOT_SLOT_COST: u64 = 16;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Priority {
+    /// Any operation that ends at its counterparty, other than a `Hold`.
+    Payment,
+    /// A seat hold or its release.
+    Hold,
+    /// Any operation that its counterparty answers with a receipt.
+    Order,
+    /// No window refuses it.
+    Exempt,
+}
+
+/// The account of a request's second hop.
+#[derive(Clone, Copy)]
+pub(crate) struct Counterparty {
+    pub shard: ShardId,
+    pub account: AccountId,
+    pub priority: Priority,
+}
+
+/// The levels at which requests share a window, from the outermost. A sender chooses its counterparties, so those only
+/// divide the share of its credential.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct RequestClass {
+    /// The ranks have equal shares, so one with few requests does not wait, whichever the bots have.
+    pub rank: SenderRank,
+    /// Wasteful connections are counted apart, so many of them can have any rank. They share none with other connections.
+    pub is_wasteful: bool,
+    pub credential: Option<ClientId>,
+    pub is_counterparty_hot: Option<bool>,
+    pub client: Option<ClientId>,
+}
+
+impl RequestClass {
+    pub fn is_hot(&self) -> bool {
+        self.is_counterparty_hot == Some(true)
+    }
+}
+
+impl FairClass for RequestClass {
+    fn get_parent(&self) -> Option<Self> {
+        let mut parent = *self;
+        (parent.client.take().is_some()
+            || parent.is_counterparty_hot.take().is_some()
+            || parent.credential.take().is_some())
+        .then_some(parent)
+    }
+}
+
+impl SlotClass for RequestClass {
+    fn get_slot_cost(&self) -> u64 {
+        if self.is_hot() && self.client.is_none() { HOT_SLOT_COST } else { 1 }
+    }
+}
+
+/// What an admitted request occupies.
+#[derive(Clone, Copy)]
+pub(crate) struct Slot {
+    pub class: RequestClass,
+    pub counterparty: Option<Counterparty>,
+    /// The destination of the channel in whose window it has a slot.
+    pub channel: Option<ShardId>,
+}
+
+impl Slot {
+    pub fn is_light(&self) -> bool {
+        self.class.rank.is_light()
+    }
+}

@@ -1,0 +1,174 @@
+//! Refuses what this shard, or the destination of a channel, would not finish within its target latency.
+//!
+//! A request holds a slot of the pending window until its commit. If its counterparty is on another shard, it also holds
+//! one of that channel's window until it is acknowledged. See `docs/flow-control.md`.
+
+use std::collections::BTreeMap;
+
+use mojave_execution::Executor;
+use mojave_flow::{SharedWindow, WindowConfig};
+use mojave_types::{Micros, OverloadCause, ShardId};
+
+use super::backlog::Backlog;
+use super::slot::{Priority, RequestClass, Slot};
+use crate::config::Config;
+
+/// It bounds the memory of each window, whatever the rate and the latency.
+const MAX_SLOT_COUNT: usize = 32_768;
+const MIN_WINDOW_SIZE: usize = 16;
+/// The initial size of a window, relative to its least size.
+const INITIAL_SIZE_FACTOR: usize = 4;
+/// It exceeds the slack of the pending window, so a shard refuses its own new requests before it holds back receipts.
+const MIN_CHANNEL_SLACK: Micros = 300_000;
+/// A destination counts as having no quorum after this many usual latencies without an acknowledgement. One that is only
+/// overloaded acknowledges in each round.
+const STALL_LATENCY_COUNT: u64 = 4;
+/// After one such latency, a channel takes orders and holds for hot accounts only up to this many times its least size.
+const SILENT_SIZE_FACTOR: usize = 2;
+
+struct Channel {
+    slots: SharedWindow<RequestClass>,
+    unacknowledged: Backlog,
+    /// When a request was last acknowledged, or committed while none was unacknowledged.
+    progressed_at: Micros,
+}
+
+impl Channel {
+    /// Returns how many usual latencies have passed without an acknowledgement that is due.
+    fn count_silent_latencies(&self, now: Micros) -> u64 {
+        let window = &self.slots.window;
+        let latency = window.get_target_latency().max(window.get_mean_latency().unwrap_or(0));
+        if self.unacknowledged.is_empty() { 0 } else { now.saturating_sub(self.progressed_at) / latency }
+    }
+}
+
+pub(crate) struct Windows {
+    own_shard: ShardId,
+    pending: SharedWindow<RequestClass>,
+    /// The slots of a late `pending` that are not for hot accounts.
+    reserved_count: usize,
+    channel_config: WindowConfig,
+    /// By destination.
+    channels: BTreeMap<ShardId, Channel>,
+}
+
+impl Windows {
+    pub fn new(config: &Config) -> Self {
+        let build_config = |window_count: usize| {
+            let min_size = (config.tuning.min_committee_window_size / window_count).max(MIN_WINDOW_SIZE);
+            WindowConfig::for_throughput(min_size, INITIAL_SIZE_FACTOR * min_size)
+        };
+        let validator_count = config.network.committee_size.0;
+        let source_count = config.network.shard_count().saturating_sub(1).max(1);
+        Self {
+            own_shard: config.id.shard,
+            pending: SharedWindow::new(WindowConfig { slack_divisor: 1, ..build_config(validator_count) }),
+            reserved_count: build_config(validator_count).min_size * 3 / 4,
+            channel_config: WindowConfig {
+                min_slack: MIN_CHANNEL_SLACK,
+                ..build_config(validator_count * source_count)
+            },
+            channels: BTreeMap::new(),
+        }
+    }
+
+    /// Returns the destination of the channel whose slot a request needs, or why that channel refuses it.
+    fn check_channel(&mut self, slot: &Slot, now: Micros) -> Result<Option<ShardId>, OverloadCause> {
+        let Some(counterparty) = slot.counterparty.filter(|other| other.shard != self.own_shard) else {
+            return Ok(None);
+        };
+        let channel = self.channels.entry(counterparty.shard).or_insert_with(|| Channel {
+            slots: SharedWindow::new(self.channel_config),
+            unacknowledged: Backlog::default(),
+            progressed_at: now,
+        });
+        let slot_count = channel.slots.window.count_in_flight();
+        let is_hot_sale = slot.class.is_hot() && counterparty.priority != Priority::Payment;
+        let has_slot = match (channel.count_silent_latencies(now), counterparty.priority) {
+            (_, Priority::Exempt) | (STALL_LATENCY_COUNT.., Priority::Payment) => return Ok(None),
+            // Most of them would lock their price for nothing.
+            (1.., _) if is_hot_sale && slot_count >= SILENT_SIZE_FACTOR * self.channel_config.min_size => {
+                false
+            }
+            (STALL_LATENCY_COUNT.., _) => true,
+            _ => channel.slots.check_slot(&slot.class),
+        };
+        match has_slot && slot_count < MAX_SLOT_COUNT {
+            true => Ok(Some(counterparty.shard)),
+            false => Err(OverloadCause::ChannelBacklog),
+        }
+    }
+
+    /// The least size lets a late window keep a share of the shard. Requests for hot accounts get only a part of that, or
+    /// they would displace the receipts for those accounts, which are saved already and cost less.
+    fn check_pending(&mut self, class: &RequestClass) -> bool {
+        let is_late = self.pending.window.get_queueing_delay() > self.pending.window.get_slack();
+        self.pending
+            .check_unreserved_slot(class, if is_late && class.is_hot() { self.reserved_count } else { 0 })
+    }
+
+    /// Returns `slot` as it is then held. [`Self::record_commit`] or [`Self::free_slot`] must follow.
+    pub fn occupy_slot(&mut self, slot: Slot, now: Micros) -> Result<Slot, OverloadCause> {
+        let channel = self.check_channel(&slot, now)?;
+        let is_exempt = slot.counterparty.is_some_and(|other| other.priority == Priority::Exempt);
+        if self.count_pending() >= MAX_SLOT_COUNT || !is_exempt && !self.check_pending(&slot.class) {
+            return Err(OverloadCause::PendingRequests);
+        }
+        let slot = Slot { channel, ..slot };
+        self.pending.occupy_slot(slot.class, now);
+        self.get_channel(&slot).into_iter().for_each(|channel| channel.slots.occupy_slot(slot.class, now));
+        Ok(slot)
+    }
+
+    pub fn count_pending(&self) -> usize {
+        self.pending.window.count_in_flight()
+    }
+
+    fn get_channel(&mut self, slot: &Slot) -> Option<&mut Channel> {
+        self.channels.get_mut(&slot.channel?)
+    }
+
+    /// Frees the slots of a request that will not be committed.
+    pub fn free_slot(&mut self, slot: Slot) {
+        self.pending.free_slot(slot.class);
+        self.get_channel(&slot).into_iter().for_each(|channel| channel.slots.free_slot(slot.class));
+    }
+
+    pub fn record_commit(&mut self, slot: Slot, admitted_at: Micros, now: Micros) {
+        self.pending.complete_request(slot.class, now.saturating_sub(admitted_at), now);
+        if let Some(channel) = self.get_channel(&slot) {
+            if channel.unacknowledged.is_empty() {
+                channel.progressed_at = now;
+            }
+            channel.unacknowledged.push_request(slot, admitted_at);
+        }
+    }
+
+    /// Notes a certified block, whose receipts and requests of other validators compete with the pending requests.
+    pub fn record_block(&mut self, entry_count: usize) {
+        self.pending.window.record_shared_completions(entry_count as u64);
+    }
+
+    /// Frees the slots of the requests up to whose commit their channel is acknowledged.
+    pub fn follow_execution(&mut self, executor: &Executor, now: Micros) {
+        // This shard orders the request and then its acknowledgement. Neither wait is the destination's.
+        let own_delay = self.pending.window.get_queueing_delay().saturating_mul(2);
+        for (shard, Channel { slots, unacknowledged, progressed_at }) in &mut self.channels {
+            if unacknowledged.is_empty() {
+                continue;
+            }
+            let progress = executor.get_channel_progress(*shard);
+            slots.window.set_external_delay(own_delay);
+            while let Some((slot, admitted_at)) = unacknowledged.pop_acknowledged(progress.acknowledged_count)
+            {
+                slots.complete_request(slot.class, now.saturating_sub(admitted_at), now);
+                *progressed_at = now;
+            }
+            unacknowledged.record_execution(progress.sent_count);
+            // These have sent nothing.
+            while let Some((slot, _)) = unacknowledged.pop_acknowledged(progress.acknowledged_count) {
+                slots.free_slot(slot.class);
+            }
+        }
+    }
+}
