@@ -27,4 +27,4 @@ The snapshot's own state cannot say whether its signer is revoked, since the sig
 So the restore reads the revocations from the certified blocks of the control shard, and skips every snapshot of such a key. Only the first block of an epoch changes the
 configuration, so the search passes the rest with a doubling stride.
 
-Whoever can also delete the segment with the revocation can hide it until the next change of the configuration. Only certified checkpoints end that trust.
+Whoever can also delete the segment with the revocation can hide it until the next change of the configuration. Only [certified checkpoints](restore-by-execution.md) end that trust.

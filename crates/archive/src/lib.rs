@@ -6,8 +6,10 @@ mod archiver;
 mod confirmation;
 mod directory_listing;
 mod header_trees;
+mod inputs;
 mod location;
 mod objects;
+mod publication;
 mod restores;
 mod revocations;
 mod s3;
@@ -24,6 +26,7 @@ mod volumes;
 
 pub use archive::Archive;
 pub use archiver::run_archiver;
+pub use inputs::ArchivedInputs;
 pub use location::ArchiveLocation;
 pub use snapshots::{Snapshot, SnapshotReader, SnapshotWriter};
 pub use validator_snapshots::ValidatorSnapshots;

@@ -1,6 +1,6 @@
 //! Blocking access to one network's objects in a directory or an S3 bucket.
 //!
-//! It needs only three operations of a store: write a whole object, read a whole object, and list.
+//! It needs only three operations of a store: write a whole object, read a whole object, and list. Deletion is optional.
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;
@@ -186,6 +186,27 @@ impl Objects {
         }
         let result = result.and_then(|result| result.map_err(explain_error));
         result.map(drop).with_context(|| format!("cannot write {name}"))
+    }
+
+    /// It succeeds if the object does not exist.
+    pub fn delete(&self, name: &str) -> Result<()> {
+        let result =
+            self.wait_for(PROGRESS_TIMEOUT, self.store.delete(&name.into())).and_then(
+                |result| match result {
+                    Err(Error::NotFound { .. }) => Ok(()),
+                    result => result.map_err(explain_error),
+                },
+            );
+        result.with_context(|| format!("cannot delete {name}"))
+    }
+
+    /// Deletes the objects in `directory`.
+    pub fn delete_directory(&self, directory: &str) -> Result<()> {
+        let names = self.list_objects(directory, |name, _| Some(format!("{directory}/{name}")))?;
+        names.iter().try_for_each(|name| self.delete(name))?;
+        // An empty directory does no harm.
+        _ = self.local_directory.as_ref().map(|root| std::fs::remove_dir(root.join(directory)));
+        Ok(())
     }
 
     fn list_local_entries(&self, path: PathBuf, timeout: Duration) -> Result<Vec<DirectoryEntry>> {

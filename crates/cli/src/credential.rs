@@ -29,6 +29,13 @@ impl CredentialArguments {
         arguments
     }
 
+    /// Uses the operator's key in `directory`, unless the option names a file.
+    pub fn with_operator_key(&self, directory: &Path) -> Self {
+        let mut arguments = self.clone();
+        arguments.set_default_path(directory.join("keys/operator.key"));
+        arguments
+    }
+
     /// `directory` holds the genesis file.
     pub fn find_path(&self, directory: &Path) -> Option<PathBuf> {
         self.credential

@@ -14,6 +14,7 @@
 
 mod admission;
 mod buffer;
+mod call_client;
 mod clock;
 mod config;
 mod datagram;
@@ -30,6 +31,7 @@ mod sessions;
 mod sockets;
 mod tls;
 
+pub use call_client::CallClient;
 pub use clock::{Clock, ClockOffset, read_wall_clock};
 pub use config::{EndpointConfig, Identity, Limits};
 pub use emulation::{EmulatedSite, LinkEmulation, MAX_SITE_COUNT};

@@ -24,7 +24,9 @@ pub use own_process::{
     SUPERVISED_VARIABLE, bind_lifetime_to_launcher, create_own_command, raise_file_limit,
     restore_process_name,
 };
-pub use process::{ProcessOptions, StandardInput, StopReason, measure_disk_space, run_validator};
+pub use process::{
+    ProcessOptions, StandardInput, StopReason, bind_listener, measure_disk_space, run_validator,
+};
 pub use store::{
     build_genesis_store, build_missing_genesis_store, initialize_data_directory,
     initialize_missing_data_directory, remove_directory, rename_directory, repair_genesis_store,

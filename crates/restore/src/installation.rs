@@ -1,6 +1,5 @@
 //! Replaces a host's genesis and data directories. A crash at any step leaves a host on which the restore can be repeated.
 
-use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::io::ErrorKind;
 use std::os::unix::process::CommandExt;
@@ -9,7 +8,6 @@ use std::process::{Child, Command, Stdio};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
-use mojave_execution::{Replay, RestoredShard};
 use mojave_node::deployment::HostDirectory;
 use mojave_node::{remove_directory, rename_directory};
 use mojave_types::{Network, ShardId, ValidatorId};
@@ -21,8 +19,15 @@ const BACKUP_PREFIX: &str = "before-restore-";
 const STAGING_NAME: &str = "restore.partial";
 /// A data directory without this file counts as lost.
 const IDENTITY_NAME: &str = "identity";
-/// It deletes `$0` at the end of its input. A service manager sends its signal to this process too.
-const CLEANUP_SCRIPT: &str = r#"trap '' HUP INT TERM; read -r _; exec rm -rf -- "$0""#;
+/// With these and a path, this executable must call [`delete_after_input`].
+pub const CLEANUP_ARGUMENTS: [&str; 3] = ["restore", "cleanup", "--directory"];
+
+/// Deletes the workspace in `directory` at the end of standard input. A service manager sends its signal to this process too.
+pub fn delete_after_input(directory: &Path) -> Result<()> {
+    let _ignored_signals = mojave_node::Interrupt::install()?;
+    _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+    remove_directory(&directory.join(STAGING_NAME))
+}
 
 /// The temporary directory of a restore. It keeps a second one off the host.
 pub struct Workspace {
@@ -45,9 +50,18 @@ impl Workspace {
         }
         let path = directory.join(STAGING_NAME);
         remove_directory(&path)?;
-        let mut command = Command::new("/bin/sh");
-        command.args(["-c", CLEANUP_SCRIPT]).arg(&path).stdin(Stdio::piped()).stdout(lock).process_group(0);
-        Ok(Self { path, cleanup_process: command.spawn().context("cannot start /bin/sh")?, reserve: None })
+        let mut command = Command::new(std::env::current_exe()?);
+        command.args(CLEANUP_ARGUMENTS).arg(directory).stdin(Stdio::piped()).stdout(lock).process_group(0);
+        Ok(Self {
+            path,
+            cleanup_process: command.spawn().context("cannot start the cleanup process")?,
+            reserve: None,
+        })
+    }
+
+    /// Returns where the state of `shard` awaits its installation.
+    pub fn get_store_path(&self, shard: ShardId) -> PathBuf {
+        self.get_path(&format!("shard-{shard}"))
     }
 
     pub fn get_path(&self, name: &str) -> PathBuf {
@@ -60,16 +74,6 @@ impl Drop for Workspace {
         // The wait closes its input. The next restore deletes what is left.
         _ = self.cleanup_process.wait();
     }
-}
-
-fn write_shard_store(path: &Path, network: &Network, replay: &Replay, shard: ShardId) -> Result<()> {
-    let position = mojave_consensus::encode_first_position(network);
-    let RestoredShard { certificate, mut rows, live_partitions, watermark_ms } =
-        replay.build_shard(shard, network.get_first_epoch(), position.clone());
-    rows.extend(certificate.map(|certificate| {
-        mojave_sync::build_flush_row(certificate, position, live_partitions, watermark_ms)
-    }));
-    Ok(mojave_storage::write_genesis_store(path, network.compute_generation_id(), shard, rows)?)
 }
 
 /// Returns `get_path` of the first name for the backup of `generation` that is not in use.
@@ -162,22 +166,22 @@ impl StagedDirectory {
     }
 }
 
-/// Gives `validators` the state of `replay`, and keeps their old directories under other names.
-pub fn install_state(
+/// Gives `validators` the state at [`Workspace::get_store_path`], and keeps their old directories under other names.
+pub fn install_stores(
     directory: &HostDirectory,
     workspace: &Workspace,
     network: &Network,
-    replay: &Replay,
     validators: &[ValidatorId],
 ) -> Result<()> {
-    let get_store_path = |shard| workspace.get_path(&format!("shard-{shard}"));
-    for shard in validators.iter().map(|id| id.shard).collect::<BTreeSet<_>>() {
-        write_shard_store(&get_store_path(shard), network, replay, shard)?;
-    }
     let mut staged_directories = Vec::new();
     for &id in validators {
         let staged = StagedDirectory::create(directory.get_data_directory(id))?;
-        mojave_node::initialize_data_directory(network, id, &staged.path, &get_store_path(id.shard))?;
+        mojave_node::initialize_data_directory(
+            network,
+            id,
+            &staged.path,
+            &workspace.get_store_path(id.shard),
+        )?;
         staged_directories.push((id, staged));
     }
     // From here on, no old directory can start.

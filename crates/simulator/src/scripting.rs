@@ -50,6 +50,14 @@ impl World {
         self.cluster.nodes[node].get_status(&self.cluster.agenda)
     }
 
+    pub fn copy_disk(
+        &self,
+        node: NodeIndex,
+    ) -> (mojave_storage::memory::MemoryDisk, &mojave_validator::Config) {
+        let node = &self.cluster.nodes[node];
+        (node.disk.clone(), &node.config)
+    }
+
     pub fn get_usage(&self, node: NodeIndex) -> Usage {
         self.cluster.nodes[node].usage
     }

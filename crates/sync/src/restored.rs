@@ -1,9 +1,7 @@
 //! Makes a restored state a snapshot, so that validators with an empty disk can download it.
 
-use std::sync::Arc;
-
 use mojave_types::Certificate;
-use mojave_types::storage::{ChangeSet, Partition, Watermarks};
+use mojave_types::storage::ChangeSet;
 
 use crate::history::ChangeHistory;
 use crate::message::SnapshotScope;
@@ -14,17 +12,11 @@ use crate::writes::{FLUSH_RECORD_KEY, LocalRow};
 pub fn build_flush_row(
     certificate: Certificate,
     position: Vec<u8>,
-    live_partitions: Vec<Partition>,
-    watermark_ms: u64,
+    scope: SnapshotScope,
 ) -> Box<dyn ChangeSet> {
-    let height = certificate.header.height;
     let record = FlushRecord {
-        history: ChangeHistory::new(live_partitions.iter().copied(), height),
-        scope: SnapshotScope {
-            height,
-            live_partitions,
-            watermarks: Arc::new(Watermarks { watermark_ms, record_watermarks_ms: Vec::new() }),
-        },
+        history: ChangeHistory::new(scope.live_partitions.iter().copied(), scope.height),
+        scope,
         certificate,
         replay_from: 0,
         pinned_heights: Vec::new(),

@@ -66,6 +66,10 @@ impl StoredInputs {
         })
     }
 
+    pub fn find_bucket_by_root(&self, manifest_root: mojave_crypto::Digest) -> Option<&StoredRows> {
+        self.buckets.values().find(|rows| rows.manifest.get_root() == manifest_root)
+    }
+
     pub fn find_bucket(&self, id: MoveId) -> Option<&StoredRows> {
         self.buckets.get(&id)
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, Signature};
 
+use crate::inputs::{InputReply, InputRequest};
 use crate::volume::{ProvenPages, VolumeKey};
 use crate::{AuthenticatedClient, HeaderPath, Height, PreparedCertificate, ShardId};
 
@@ -27,6 +28,8 @@ pub enum ArchiveRequest {
     Snapshot(SnapshotRequest),
     /// Asks for a block of [`ArchiveReply::UncertifiedSignatures`]. It counts only on a connection with an archiver's credential.
     GetUncertifiedBlock(Height),
+    /// It counts only on a connection with an archiver's credential.
+    Input(InputRequest),
     /// Asks for the path of a block among the headers that the newest restore has kept.
     GetHeaderPath {
         id: u64,
@@ -96,6 +99,7 @@ pub enum ArchiveReply {
     PreparedCertificate(Box<PreparedCertificate>),
     /// It precedes the backlog of a validator that is not ready, while a snapshot or a frame from its committee arrives.
     ReceivingFromPeers,
+    Input(InputRequest, InputReply),
     /// `path` is `None` if the validator cannot build it from the archive.
     HeaderPath {
         id: u64,

@@ -23,6 +23,7 @@ mod genesis;
 mod header_tree;
 mod ids;
 mod implied_digest;
+pub mod inputs;
 mod item;
 mod lane;
 mod operation_kinds;

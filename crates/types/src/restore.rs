@@ -59,6 +59,11 @@ impl BlockHeader {
 }
 
 impl Restore {
+    /// Returns whether execution has reached its cut, so that a later replay can repeat it.
+    pub fn is_executed(&self) -> bool {
+        self.manifest.first().is_some_and(|shard| shard.is_executed)
+    }
+
     /// Returns whether its validators certify only after the archive has recorded their start. Those of the release with
     /// protocol 3 do not wait, so its restores always count as started.
     pub fn requires_start_record(&self) -> bool {
@@ -107,6 +112,12 @@ impl Epoch {
     #[inline]
     pub fn get_generation(self) -> usize {
         (self.0 / EPOCHS_PER_GENERATION) as usize
+    }
+
+    /// Returns the epoch of `generation` with the same index.
+    #[inline]
+    pub fn move_to_generation(self, generation: usize) -> Self {
+        Self(generation as u64 * EPOCHS_PER_GENERATION + self.0 % EPOCHS_PER_GENERATION)
     }
 }
 

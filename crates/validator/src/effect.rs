@@ -3,6 +3,7 @@
 use mojave_consensus::Batch;
 use mojave_execution::Prefetched;
 use mojave_types::archive::ArchiveReply;
+use mojave_types::inputs::{InputReply, InputRequest};
 use mojave_types::storage::Job;
 use mojave_types::{ClientId, ServerMessage, ShardId, ValidatorIndex, ValidatorSet};
 
@@ -77,6 +78,11 @@ pub(crate) enum JobResult {
     SnapshotChunk {
         client: ClientId,
         reply: Option<Box<ArchiveReply>>,
+    },
+    Input {
+        client: ClientId,
+        request: InputRequest,
+        reply: Option<InputReply>,
     },
     ArchiveQuery {
         client: ClientId,

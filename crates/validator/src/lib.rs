@@ -8,6 +8,7 @@
 
 mod chain;
 mod clients;
+mod commit_index;
 mod commit_time;
 mod config;
 mod confirmations;
@@ -39,6 +40,7 @@ mod verification;
 
 use mojave_types::cost;
 
+pub use commit_index::{ArchivedCommit, list_required_roots};
 pub use config::{Config, Storage, Tuning};
 pub use disk_space::{DiskPressure, DiskSpace};
 pub use effect::{Completion, Effect, HaltCause, JobQueue};

@@ -20,4 +20,5 @@ pub use file::{Extent, VolumeWriter, read_pages, read_pages_with};
 pub use inventory::INSPECTION_INTERVAL;
 pub use message::{Message, PageRequest};
 pub use output::{Completion, Output};
+pub use sealer::build_volume;
 pub use service::VolumeService;

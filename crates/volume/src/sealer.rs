@@ -52,6 +52,14 @@ fn run_step(
     Progress::Committed(StoredFile::inspect(store, writer.commit()))
 }
 
+/// Writes the volume of `task` at once, from a `state` that has its records.
+pub fn build_volume(task: &SealTask, state: &dyn StateReader, store: &SharedVolumeStore) {
+    let mut progress = Progress::Partial(Box::new(VolumeWriter::new(&**store)), SealCursor::default());
+    while let Progress::Partial(writer, cursor) = progress {
+        progress = run_step(task, state, store, writer, cursor);
+    }
+}
+
 struct Build {
     task: Arc<SealTask>,
     started_at: Micros,

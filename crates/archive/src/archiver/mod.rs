@@ -1,12 +1,17 @@
 //! The archiver. Per shard, one thread follows the blocks, another stores whatever validators report as unarchived, a third
 //! scrubs the stored blocks, a fourth fills gaps, a fifth stores uncertified blocks, and a sixth the trees of headers. It
 //! keeps no state outside the archive.
+//! Two more threads per shard store the inputs of execution.
 
 mod announcer;
 mod block_repairs;
+mod commit_follower;
 pub(crate) mod committee;
 mod follower;
 mod gap_repairs;
+mod input_client;
+mod input_progress;
+mod row_copies;
 mod shard;
 mod uncertified_blocks;
 mod volume_copies;
@@ -23,9 +28,13 @@ use mojave_types::{ClientCredential, CredentialError, Height, ShardId};
 
 use self::announcer::Announcer;
 use self::block_repairs::BlockRepairs;
+use self::commit_follower::CommitFollower;
 use self::committee::RECEIVING_LOG_INTERVAL;
 use self::follower::BlockFollower;
 use self::gap_repairs::GapRepairs;
+use self::input_client::InputClient;
+use self::input_progress::InputProgress;
+use self::row_copies::RowCopies;
 use self::shard::ShardContext;
 use self::uncertified_blocks::UncertifiedBlocks;
 use self::volume_copies::VolumeCopies;
@@ -75,6 +84,12 @@ fn spawn_worker(
         }
     })?;
     Ok(())
+}
+
+/// Returns `run_round`, which then also records each success in `task`.
+fn record_successes(task: Task, mut run_round: impl FnMut() -> Result<()>) -> impl FnMut() -> Result<()> {
+    task.record_result(true);
+    move || run_round().map(|()| task.record_result(true))
 }
 
 /// Returns one round of the work on what validators report as unarchived.
@@ -234,7 +249,7 @@ pub fn run_archiver(
         archive.record_start()?;
     }
     let (sender, fatal_errors) = mpsc::channel();
-    let mut contexts = Vec::new();
+    let (mut contexts, input_progress) = (Vec::new(), Arc::new(InputProgress::new(&network)));
     for shard in network.shards() {
         let context = Arc::new(ShardContext::new(
             archive.clone(),
@@ -243,6 +258,7 @@ pub fn run_archiver(
             shard,
             status.clone(),
             has_recorded_restores.clone(),
+            input_progress.clone(),
         ));
         contexts.push(context.clone());
         let task = status.add_task(format!("store_blocks_{shard}"), TASK_TIMEOUT);
@@ -269,6 +285,24 @@ pub fn run_archiver(
             task.clone(),
             sender.clone(),
             prepare_tree_step(context.clone(), task),
+        )?;
+        let task = status.add_task(format!("store_commits_{shard}"), Duration::MAX);
+        let mut commits = CommitFollower::new(context.clone(), InputClient::connect(&context, emulation)?);
+        spawn_worker(
+            "commits",
+            shard,
+            task.clone(),
+            sender.clone(),
+            record_successes(task, move || commits.run_round()),
+        )?;
+        let task = status.add_task(format!("store_checkpoints_{shard}"), Duration::MAX);
+        let mut rows = RowCopies::new(context.clone(), InputClient::connect(&context, emulation)?);
+        spawn_worker(
+            "checkpoints",
+            shard,
+            task.clone(),
+            sender.clone(),
+            record_successes(task, move || rows.run_round()),
         )?;
         // A round lasts as long as the copy of a volume does.
         let task = status.add_task(format!("store_backlog_{shard}"), Duration::MAX);

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use mojave_monitor::ServiceStatus;
@@ -13,8 +14,13 @@ use mojave_types::{AuthenticatedClient, ClientCredential, Height, Network, Shard
 
 use super::announcer::Announcer;
 use super::committee::Committee;
+use super::input_progress::{InputProgress, ShardInputs};
 use crate::archive::Archive;
 use crate::segments::Segments;
+
+/// Blocks are worth storing even without their commits.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(5);
+const COMMIT_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 pub struct ShardContext {
     pub archive: Arc<Archive>,
@@ -41,6 +47,10 @@ pub struct ShardContext {
     pub is_stopping: AtomicBool,
     /// Whether the archive has the restores of genesis. All shards share it.
     has_recorded_restores: Arc<AtomicBool>,
+    /// All shards share it.
+    pub input_progress: Arc<InputProgress>,
+    /// The rounds in which every volume that f+1 validators have reported was archived.
+    pub complete_volume_round_count: AtomicU64,
 }
 
 impl ShardContext {
@@ -51,6 +61,7 @@ impl ShardContext {
         shard: ShardId,
         status: ServiceStatus,
         has_recorded_restores: Arc<AtomicBool>,
+        input_progress: Arc<InputProgress>,
     ) -> Self {
         let context = Self {
             status,
@@ -67,6 +78,8 @@ impl ShardContext {
             has_repaired: false.into(),
             is_stopping: false.into(),
             has_recorded_restores,
+            input_progress,
+            complete_volume_round_count: 0.into(),
         };
         // An alert on an increase needs the sample before it.
         context.count_repaired_blocks(0);
@@ -129,9 +142,27 @@ impl ShardContext {
         Ok(())
     }
 
+    pub fn lock_inputs(&self) -> MutexGuard<'_, ShardInputs> {
+        self.input_progress.lock_shard(self.shard)
+    }
+
+    /// Waits for the commits up to block `height`, so that a restore can keep every archived block.
+    fn wait_for_commits(&self, height: Height) {
+        let deadline = Instant::now() + COMMIT_TIMEOUT;
+        let is_waiting = || {
+            let mut inputs = self.lock_inputs();
+            inputs.awaited_height = inputs.awaited_height.max(height);
+            inputs.stored_height.is_some_and(|stored_height| stored_height < height)
+        };
+        while is_waiting() && Instant::now() < deadline {
+            std::thread::sleep(COMMIT_POLL_INTERVAL);
+        }
+    }
+
     /// Stores verified `blocks`, and tells the shard's validators to read them back.
     pub fn publish_segment(&self, first_height: Height, blocks: &[Vec<u8>]) -> Result<()> {
         self.record_restores_before(first_height)?;
+        self.wait_for_commits(first_height + blocks.len() as u64 - 1);
         let id = self.get_segments().store_segment(&self.credential, first_height, blocks)?;
         let members = self.get_network().validators().filter(|validator| validator.shard == self.shard);
         members.for_each(|validator| self.announcer.send(validator, Announcement::Segment(id)));

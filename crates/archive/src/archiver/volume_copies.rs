@@ -4,6 +4,7 @@
 //! it are then told so. In the background it reads the others again, one at a time, and stores what is lost.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
@@ -73,6 +74,13 @@ impl VolumeCopies {
             }
         }
         self.announce_volumes(backlogs);
+        let mut reported_roots =
+            backlogs.values().flat_map(|backlog| &backlog.roots).filter(|root| roots.contains(root));
+        if backlogs.len() >= self.context.get_network().committee_size.weak_quorum()
+            && reported_roots.all(|root| self.checks.get(root).is_some_and(|check| check.is_archived))
+        {
+            self.context.complete_volume_round_count.fetch_add(1, Ordering::Relaxed);
+        }
         if self.scrub_at <= Instant::now() {
             committee.send_to_all(ArchiveRequest::GetVolumes);
             result = result.and(self.scrub_volumes(committee, roots, deadline));

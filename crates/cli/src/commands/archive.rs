@@ -5,11 +5,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, ensure};
 use mojave_archive::{Archive, ArchiveLocation, ShardReport, find_snapshot_gaps, verify_shard};
 use mojave_crypto::PublicKey;
-use mojave_restore::{SnapshotSource, store_snapshot};
+use mojave_node::deployment::HostDirectory;
+use mojave_restore::entry_replay::{SnapshotSource, store_snapshot};
+use mojave_restore::{PlanOptions, has_checkpoints, rehearse_restore};
 use mojave_types::Height;
 
 use super::archiver::choose_location;
-use super::restore::{describe_start, run_replay};
+use super::restore::entry_replay::{describe_start, run_replay};
+use super::restore::{describe_plan, require_complete_rehearsal, run_with_progress};
 use crate::session::NetworkArguments;
 
 /// Check the archive of blocks and sealed records, or add a snapshot to it
@@ -27,7 +30,7 @@ enum Command {
     ///
     /// It continues from the last snapshot of the same credential, which must be from `credential issue --archiver`. It needs
     /// space for the state in the network directory. If the archive has neither such a snapshot nor the first blocks, it takes the
-    /// state from the validators.
+    /// state from the validators. From protocol 5 on it stores nothing, and equals `mojave restore --dry-run`.
     Snapshot(SnapshotArguments),
 }
 
@@ -83,9 +86,27 @@ fn take_snapshot(
     SnapshotArguments { archive, from_validators, snapshot_signer, network: options }: SnapshotArguments,
 ) -> Result<()> {
     let (network, directory) = (options.load_network()?, options.get_directory());
-    let credential = (options.credential.load_credential(&network, directory)?)
-        .context("pass --credential with a file from `mojave credential issue --archiver`")?;
     let location = choose_location(archive, directory)?;
+    let credential = options.credential.load_credential(&network, directory)?;
+    if has_checkpoints(&location, &network)? {
+        let plan_options = PlanOptions {
+            directory: HostDirectory(directory.to_owned()),
+            archive: location,
+            archived_restores: Some(mojave_restore::ArchivedRestores::Ignore),
+            max_discarded_block_count: 0,
+            max_missing_validator_count: 0,
+            source: None,
+        };
+        let report = run_with_progress(|progress| rehearse_restore(&plan_options, progress))?;
+        let text = format!(
+            "{}\nNo snapshot is needed, since the archiver stores checkpoints.",
+            describe_plan(&report)
+        );
+        options.print(text, &report)?;
+        return require_complete_rehearsal(&report, 0);
+    }
+    let credential =
+        credential.context("pass --credential with a file from `mojave credential issue --archiver`")?;
     // The log tells the operator when to pause the clients, and when they may continue.
     crate::logging::configure_logging().with_ansi(false).init();
     let source = match from_validators {

@@ -168,6 +168,15 @@ impl Consensus {
         Some(commit)
     }
 
+    /// Returns the size of a batch in the log, and the job that reads it.
+    pub fn prepare_batch_read(
+        &self,
+        digest: &mojave_crypto::Digest,
+        log: &dyn Log,
+    ) -> Option<(usize, mojave_types::storage::Job<Option<crate::Batch>>)> {
+        self.store.batches.prepare_read(digest, log)
+    }
+
     /// Returns the commit that [`Self::next_commit`] will return next unless a leader loses its support. Its blocks may be
     /// signed, since 2f+1 validators sign them only if it is decided.
     pub fn peek_tentative_commit(&mut self, log: &mut dyn Log) -> Option<Commit> {

@@ -48,6 +48,11 @@ impl ControlState {
         (self.moves.drain(..).map(|status| status.id).collect(), self.system.config.clone())
     }
 
+    /// Renumbers the current epoch, at a restore that keeps the moves.
+    pub fn set_epoch(&mut self, epoch: Epoch) {
+        self.ownership.epoch = epoch;
+    }
+
     pub fn get_ownership(&self) -> &Ownership {
         &self.ownership
     }

@@ -78,6 +78,11 @@ impl Checkpoints {
         *self = Self { staged_buckets: std::mem::take(&mut self.staged_buckets), ..Self::default() };
     }
 
+    /// Lets every validator attest to the staged buckets again.
+    pub fn forget_staged_roots(&mut self) {
+        self.staged_buckets.values_mut().for_each(|bucket| bucket.tally.roots.clear());
+    }
+
     pub fn start_staging(&mut self, id: MoveId, size_bytes: u64) {
         self.staged_buckets.insert(id, StagedBucket { tally: Tally::new(), size_bytes, is_announced: false });
     }

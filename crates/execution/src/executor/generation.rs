@@ -1,7 +1,10 @@
 //! The start of a generation, from the rows that a restore has written.
 
+use std::sync::Arc;
+
 use mojave_state::keys::{RowKey, decode_row};
-use mojave_types::Totals;
+use mojave_types::storage::StateChanges;
+use mojave_types::{ShardEvent, Totals};
 
 use super::{Executor, MAX_PARKED_RECEIPTS_PER_COMMIT};
 use crate::cancellations::store_cancellation;
@@ -24,12 +27,46 @@ impl Executor {
         if self.awaits_first_block() { 1 } else { self.restored_receipts.end - self.restored_receipts.start }
     }
 
+    /// Returns the snapshot with which `generation` starts after the newest block, at the consensus `position`. No commit may
+    /// follow on this executor. The store must have every staged bucket that the next commit needs.
+    ///
+    /// Channels, moves, seals and totals continue. So does the index of the epoch, since markers may be in transit. Pending
+    /// attestations are forgotten: they promised copies that may be gone.
+    pub fn begin_generation(&mut self, generation: usize, position: Vec<u8>) -> StateChanges {
+        let epoch = self.ownership.epoch.move_to_generation(generation);
+        Arc::make_mut(&mut self.ownership).epoch = epoch;
+        if let Some(control) = &mut self.control {
+            Arc::make_mut(control).set_epoch(epoch);
+        }
+        self.position = Some(position);
+        // It may be of a discarded block. The next bundle of that shard replaces it.
+        self.lead_certificate = None;
+        self.state.seals.forget_attestations();
+        self.source.forget_attestations();
+        self.destination
+            .restart_staging(&mut self.state, self.timer.get_time_ms(self.block.header.ledger_time_ms));
+        self.checkpoints.forget_staged_roots();
+        self.force_snapshot()
+    }
+
     /// Runs before the items of the first commit.
     #[cold]
     pub(super) fn start_generation(&mut self) {
-        let row: RestoreRow = decode_row(&self.state.take_unversioned_row(RowKey::for_restore()));
+        self.block.header.epoch = self.ownership.epoch;
+        match self.state.take_optional_row(RowKey::for_restore()) {
+            Some(row) => self.apply_restore_row(decode_row(&row)),
+            None => {
+                self.block.events.push(ShardEvent::EpochStarted { moves: Vec::new() });
+                self.finish_block();
+            }
+        }
+        self.snapshots.require_snapshot();
+        self.checkpoints.restart();
+    }
+
+    /// Completes a restore that has replayed entries, and so has no channels.
+    fn apply_restore_row(&mut self, row: RestoreRow) {
         let header = &mut self.block.header;
-        header.epoch = self.ownership.epoch;
         let issued_tickets = header.totals.issued_tickets;
         header.totals = Totals { parked: row.receipt_value, issued_tickets, ..Totals::default() };
         self.block.events = row.epoch_events;
@@ -39,8 +76,6 @@ impl Executor {
         for event in row.cancellations {
             store_cancellation(&mut self.state, &mut self.block, event);
         }
-        self.snapshots.require_snapshot();
-        self.checkpoints.restart();
     }
 
     /// Runs before the items of a commit. As after a move, receipts that arrive meanwhile do not wait for these.

@@ -66,6 +66,8 @@ impl Executor {
     fn execute_segment(&mut self, source: ShardId, segment: &[u8]) -> Result<(), ExecutionError> {
         self.finish_full_block();
         let (epoch, mut messages) = parse_segment(segment);
+        // It may have been sent before a restore.
+        let epoch = epoch.move_to_generation(self.ownership.epoch.get_generation());
         let mut batch = Vec::with_capacity(PREFETCH_BATCH_SIZE.min(segment.len() / 48));
         loop {
             batch.extend(messages.by_ref().take(PREFETCH_BATCH_SIZE));

@@ -22,7 +22,7 @@ impl Executor {
     }
 
     /// Takes a snapshot that validators do not take, so no commit of their consensus may follow.
-    pub fn force_snapshot(&mut self) -> StateChanges {
+    pub(super) fn force_snapshot(&mut self) -> StateChanges {
         self.take_snapshot(&[])
     }
 

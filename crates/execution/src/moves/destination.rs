@@ -196,6 +196,22 @@ impl MigrationDestination {
         incoming.phase = Phase::Staging { deadline_ms: Some(deadline_ms) };
     }
 
+    /// Forgets which validators have staged each copy. One whose `Ready` is sent must be in the store, and becomes part of
+    /// the state.
+    pub fn restart_staging(&mut self, state: &mut State, now_ms: u64) {
+        for id in self.list_ids() {
+            let Some(incoming) = self.moves.get_mut(&id) else { continue };
+            incoming.attesters = ValidatorSet::default();
+            match incoming.phase {
+                Phase::Downloading { .. } | Phase::Staging { .. } => {
+                    incoming.phase = Phase::Downloading { started_at_ms: now_ms }
+                }
+                Phase::Ready => _ = self.enter_phase(state, id, Phase::Live),
+                Phase::Live | Phase::Activated => {}
+            }
+        }
+    }
+
     pub fn get_staging_deadline_ms(&self) -> Option<u64> {
         self.moves.values().filter_map(IncomingMove::get_deadline_ms).min()
     }

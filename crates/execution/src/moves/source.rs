@@ -171,6 +171,14 @@ impl MigrationSource {
         buckets
     }
 
+    /// Forgets which validators have exported or lost each snapshot.
+    pub fn forget_attestations(&mut self) {
+        for outgoing in self.moves.values_mut() {
+            (outgoing.attesters, outgoing.loss_reporters) = Default::default();
+            outgoing.exporters.iter_mut().for_each(BTreeMap::clear);
+        }
+    }
+
     pub fn count_export(
         &mut self,
         state: &mut State,

@@ -167,6 +167,7 @@ impl EventLoop {
         let (mut announcements, mut snapshot_requests) = (Vec::new(), Vec::new());
         let (mut backlog_clients, mut confirming_clients) = (Vec::new(), Vec::new());
         let mut block_requests = Vec::new();
+        let mut input_requests = Vec::new();
         let mut handle_event = |event: Event<'_>| {
             let now = *arrival_time.get_or_insert_with(|| clock.now());
             match event {
@@ -178,6 +179,9 @@ impl EventLoop {
                 Event::Frame { from: Peer::Client(client), bytes } => match decode(bytes) {
                     Ok(ClientMessage::Archive(ArchiveRequest::Announce(announcement))) => {
                         announcements.push((client, announcement))
+                    }
+                    Ok(ClientMessage::Archive(ArchiveRequest::Input(request))) => {
+                        input_requests.push((client, request))
                     }
                     Ok(ClientMessage::Archive(ArchiveRequest::Snapshot(request))) => {
                         snapshot_requests.push((client, request))
@@ -216,6 +220,11 @@ impl EventLoop {
         for (client, height) in block_requests.into_iter().filter(|(client, _)| endpoint.is_archiver(*client))
         {
             protocol.get_validator().send_uncertified_block(client, height);
+        }
+        for (client, request) in
+            input_requests.into_iter().filter(|(client, _)| endpoint.is_archiver(*client))
+        {
+            protocol.get_validator().handle_input_request(client, request, clock.now());
         }
         let mut polling_archivers = backlog_clients.clone();
         polling_archivers.retain(|client| endpoint.is_archiver(*client));

@@ -17,10 +17,7 @@ const MIN_CONNECTION_LIMIT: usize = 32;
 const MAX_FULLY_CONNECTED_VALIDATORS: usize = 256;
 
 /// Binds `listen_address`, or else the port of `genesis_address`.
-pub(super) fn bind_listener(
-    genesis_address: &str,
-    listen_address: Option<SocketAddr>,
-) -> Result<TcpListener> {
+pub fn bind_listener(genesis_address: &str, listen_address: Option<SocketAddr>) -> Result<TcpListener> {
     let (host, port) =
         (genesis_address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?))))
             .with_context(|| format!("a validator's address must be HOST:PORT, got {genesis_address:?}"))?;

@@ -226,6 +226,11 @@ impl Seals {
         pending.attested_roots.values().filter(|attested| **attested == root).count()
     }
 
+    /// Forgets which validators have written the volume of the pending seal.
+    pub fn forget_attestations(&mut self) {
+        self.pending.iter_mut().for_each(|pending| pending.attested_roots.clear());
+    }
+
     /// Ends the pending seal of `shard` with the volume `root`. Returns the ranges of residues, for the buckets' owners.
     /// The records that a bucket has taken along are sealed again by its new owner.
     pub fn finish_seal(

@@ -167,6 +167,7 @@ impl ClientService {
                 ArchiveRequest::Announce(_)
                 | ArchiveRequest::ConfirmStart(_)
                 | ArchiveRequest::Snapshot(_)
+                | ArchiveRequest::Input(_)
                 | ArchiveRequest::GetUncertifiedBlock(_),
             ) => {}
             ClientMessage::Archive(ArchiveRequest::GetVolumes) => {

@@ -7,7 +7,8 @@ use mojave_crypto::Digest;
 use mojave_execution::{CacheConfig, ExecutedBlock, ExecutionError, Executor};
 use mojave_sync::StateStore;
 use mojave_types::checkpoint::SnapshotScope;
-use mojave_types::storage::{StateChanges, Watermarks};
+use mojave_types::storage::{StateChanges, StateReader, Watermarks};
+use mojave_types::volume::SealTask;
 use mojave_types::{Height, MoveId, MoveTask, Network, ShardId, ValidatorIndex};
 
 use super::{VerifiedCommit, execute_commit};
@@ -26,6 +27,8 @@ pub struct Replay {
     store: Arc<dyn StateStore>,
     /// The incoming moves whose bucket is in the store.
     staged_ids: BTreeSet<MoveId>,
+    /// The rows with which the current generation has begun, if it did so in this replay.
+    first_scope: Option<SnapshotScope>,
 }
 
 impl Replay {
@@ -40,6 +43,7 @@ impl Replay {
             executor: Executor::open(network, shard, store.clone(), cache),
             store,
             staged_ids: BTreeSet::new(),
+            first_scope: None,
         }
     }
 
@@ -66,21 +70,46 @@ impl Replay {
 
     /// `commit` must be the one after the executor's position. A missing bucket changes nothing.
     pub fn execute_commit(&mut self, commit: &VerifiedCommit) -> Result<Vec<ExecutedBlock>, ReplayError> {
+        self.execute_sealing_commit(commit, |_, _, _| {})
+    }
+
+    /// Like [`Self::execute_commit`]. If the commit finishes a seal, `observe_seal` gets its task, the root of its volume, and
+    /// the state with its records.
+    pub fn execute_sealing_commit(
+        &mut self,
+        commit: &VerifiedCommit,
+        observe_seal: impl FnOnce(&SealTask, Digest, &dyn StateReader),
+    ) -> Result<Vec<ExecutedBlock>, ReplayError> {
         if let Some(&(id, _)) = self.list_missing_buckets().first() {
             return Err(ReplayError::MissingBucket { id, height: self.executor.get_height() });
         }
         let batches = commit.list_valid_items(self.executor.get_protocol());
+        let seal = self.executor.borrow_sealed().get_pending_seal().cloned();
         let execution = execute_commit(&mut self.executor, commit.get_commit(), &batches);
+        if let Some((task, volume)) = seal.zip(self.executor.borrow_sealed().get_volumes().last())
+            && task.height == volume.height
+        {
+            observe_seal(&task, volume.root, &*self.store);
+        }
         if let Some(changes) = execution.snapshot {
             self.write_changes(changes);
         }
         execution.error.map_or(Ok(execution.blocks), |error| Err(error.into()))
     }
 
-    /// Ends the replay, and leaves the state after its last block in the store.
-    pub fn flush(mut self) -> SnapshotScope {
-        let changes = self.executor.force_snapshot();
-        self.write_changes(changes)
+    /// Starts the newest generation of `network` after the current block, and leaves that state in the store. The store must
+    /// have every staged bucket that the next commit needs.
+    pub fn begin_generation(&mut self, network: Arc<Network>, cache: CacheConfig) {
+        let position = mojave_consensus::encode_first_position(&network);
+        let changes = self.executor.begin_generation(network.get_generation(), position);
+        let scope = self.write_changes(changes);
+        let shard = self.executor.get_header().shard;
+        *self = Self { first_scope: Some(scope), ..Self::open(network, shard, self.store.clone(), cache) };
+    }
+
+    /// Returns the store and its live rows, if [`Self::begin_generation`] was the last change.
+    pub fn into_first_state(self) -> Option<(Arc<dyn StateStore>, SnapshotScope)> {
+        Some((self.store, self.first_scope.filter(|scope| scope.height == self.executor.get_height())?))
     }
 
     fn write_changes(&mut self, changes: StateChanges) -> SnapshotScope {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use mojave_consensus::{Batch, Commit};
-use mojave_types::{ItemVerifier, ProtocolConfig, VerifiedItem, VerifiedItems};
+use mojave_types::{BlockId, Item, ItemVerifier, ProtocolConfig, VerifiedItem, VerifiedItems};
 use rand_chacha::ChaCha20Rng;
 
 use crate::prepared_batch::{Preparation, PreparedBatch, are_decodable};
@@ -30,6 +30,20 @@ impl VerifiedCommit {
 
     pub fn get_commit(&self) -> &Commit {
         &self.commit
+    }
+
+    /// Returns the blocks of `generation` whose bundles execution applies under `protocol`.
+    pub fn list_source_blocks(&self, protocol: &ProtocolConfig, generation: usize) -> Vec<BlockId> {
+        let find_source = |item: &VerifiedItem| {
+            let Item::Bundle(bundle) = item.item() else { return None };
+            let header = &bundle.certificate.header;
+            (header.epoch.get_generation() == generation).then(|| header.compute_id())
+        };
+        self.list_valid_items(protocol)
+            .iter()
+            .flat_map(|items| items.iter())
+            .filter_map(find_source)
+            .collect()
     }
 
     /// Returns the items to execute of each batch under `protocol`.

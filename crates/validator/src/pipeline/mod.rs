@@ -26,6 +26,7 @@ pub(crate) use self::certification::{PendingBlock, PendingSnapshot};
 use self::executed_state::ExecutedState;
 use self::speculation::{Speculation, Stage, Tentative};
 use crate::chain::Chain;
+use crate::commit_index::CommitIndex;
 use crate::config::Config;
 use crate::outbox::Outbox;
 use crate::verification::Verification;
@@ -45,6 +46,7 @@ pub(crate) struct Pipeline {
     pub speculation: Speculation,
     pub certification: Certification,
     pub chain: Chain,
+    pub commit_index: CommitIndex,
     /// The next commit to execute, while it waits for verification or for the next turn.
     commit: Option<Commit>,
     /// When to try executing `commit` again, even without an event.
@@ -74,6 +76,7 @@ impl Pipeline {
             certification: Certification::new(config.clone(), height, ChaCha20Rng::from_rng(rng)),
             chain: Chain::new(archive, config.tuning.archives_entries),
             config,
+            commit_index: CommitIndex::default(),
             commit: None,
             execute_at: None,
             postponed_until: None,
@@ -276,6 +279,9 @@ impl Pipeline {
             return Some(batches);
         }
         self.speculation.backoff.record_commit();
+        if let Some(first) = blocks.first().filter(|_| self.executor().get_protocol().has_checkpoints) {
+            self.commit_index.insert_commit(first.block.header.height - 1, &commit, &self.state.executor);
+        }
         for mut pending in blocks {
             pending.durable_after = commit.durable_after;
             pending.snapshot.iter_mut().for_each(|snapshot| snapshot.replay_from = commit.replay_from);

@@ -16,6 +16,7 @@ use crate::pipeline::{PendingBlock, PendingSnapshot, Pipeline};
 impl Validator {
     /// Continues from the snapshot on which the executor was just opened.
     pub(super) fn adopt_snapshot(&mut self, now: Micros) {
+        self.pipeline.commit_index.adopt_snapshot(&self.pipeline.state.executor);
         let channel_states = self.pipeline.executor().get_channel_states();
         let certificate = self.sync.get_certificate().cloned();
         self.pipeline
@@ -212,6 +213,7 @@ impl Validator {
         let block = RecentBlock { certificate: certificate.clone(), entries, entry_tree };
         self.mempool.admission.windows.record_block(block.entries.len());
         self.clients.notify_watchers(&block, refusals, &mut self.mempool, &mut self.outbox);
+        self.pipeline.commit_index.observe_certificate(&certificate);
         self.pipeline.chain.append(tip, block, &events);
         self.sealed
             .replays

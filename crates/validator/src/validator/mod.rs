@@ -2,6 +2,7 @@
 
 mod commits;
 mod disk;
+mod input_requests;
 mod reads;
 mod snapshot_requests;
 mod turn;
@@ -61,6 +62,7 @@ pub struct Validator {
     /// `None` without an archive.
     confirmations: Option<Confirmations>,
     gap_search: GapSearch,
+    input_server: input_requests::InputServer,
 
     peer_queue: PeerQueue,
     /// The configuration after the last decided block, and its epoch.
@@ -111,6 +113,7 @@ impl Validator {
             relay: Relay::new(config.clone(), ChaCha20Rng::from_rng(&mut rng)),
             clients: ClientService::new(config.clone(), ChaCha20Rng::from_rng(&mut rng)),
             gap_search: GapSearch::new(&config),
+            input_server: Default::default(),
             peer_queue: PeerQueue::new(),
             system_config: (
                 pipeline.executor().get_header().epoch,
@@ -334,6 +337,7 @@ impl Validator {
                     self.clients.send_reply(client, *reply, &mut self.outbox, now);
                 }
             }
+            JobResult::Input { client, request, reply } => self.finish_input_job(client, request, reply),
             JobResult::SnapshotChunk { client, reply } => self.send_snapshot_chunk(client, reply),
             JobResult::Sync(completion) => {
                 self.sync.handle_completion(completion, now);

@@ -1,6 +1,7 @@
 //! `mojave restore`, after the loss of every disk and of one committee.
 
 mod archive_errors;
+mod by_execution;
 mod data_directories;
 mod foreign_objects;
 mod generations;
@@ -18,6 +19,8 @@ use mojave_types::{AccountId, Network, ProofError};
 
 use super::*;
 
+/// The tests of `mojave restore --nonces` run under it.
+const LAST_PROTOCOL_WITHOUT_CHECKPOINTS: &str = "protocol_version = 4";
 const WALLET_COUNT: u32 = 16;
 const INITIAL_BALANCE: u64 = 1_000_000;
 
@@ -28,6 +31,17 @@ impl Fixture {
 
     /// `settings` are lines of the hosts file.
     fn create_with_wallets_and_settings(settings: &str) -> Self {
+        Self::create_for_execution(&format!("{LAST_PROTOCOL_WITHOUT_CHECKPOINTS}\n{settings}"))
+    }
+
+    fn create_for_entry_replay() -> Self {
+        let settings =
+            format!("{LAST_PROTOCOL_WITHOUT_CHECKPOINTS}\n[parameters]\nsnapshot_interval_ms = 300");
+        Self::create_with_settings(false, &settings)
+    }
+
+    /// Starts a network with wallets, and its archiver.
+    fn create_for_execution(settings: &str) -> Self {
         let population =
             format!("seed = 1\nwallet_count = {WALLET_COUNT}\ninitial_balance = {INITIAL_BALANCE}");
         let mut fixture = Self::create_with_settings(
@@ -314,7 +328,8 @@ fn rollback_needs_consent_and_its_blocks_are_refused_afterwards() {
 #[test]
 fn store_that_is_slow_or_down_is_not_taken_for_the_end_of_the_history() {
     let _lock = lock_machine();
-    let mut fixture = Fixture { test_store: Some(TestStore::start().unwrap()), ..Fixture::create(false) };
+    let mut fixture =
+        Fixture { test_store: Some(TestStore::start().unwrap()), ..Fixture::create_for_entry_replay() };
     fixture.restart_hosts(true);
     fixture.restart_archiver("");
     fixture.pay_until_sealed();

@@ -39,7 +39,8 @@ impl Fixture {
 #[test]
 fn snapshot_that_the_store_fails_to_transfer_is_retried_and_never_skipped() {
     let _lock = lock_machine();
-    let mut fixture = Fixture { test_store: Some(TestStore::start().unwrap()), ..Fixture::create(false) };
+    let mut fixture =
+        Fixture { test_store: Some(TestStore::start().unwrap()), ..Fixture::create_for_entry_replay() };
     fixture.restart_hosts(true);
     fixture.restart_archiver("");
     fixture.deployment.run_command("transfer --network h1 --from treasury --to registrar --amount 1");
@@ -94,7 +95,7 @@ fn restore_lists_a_request_whose_next_hop_it_executes_again() {
 
 #[test]
 fn snapshot_that_dies_at_a_write_leaves_no_files() {
-    let mut fixture = Fixture::create(false);
+    let mut fixture = Fixture::create_for_entry_replay();
     fixture.restart_archiver("");
     wait_until("the archive has its marker", || {
         list_files(&fixture.get_path("storage")).iter().any(|path| path.ends_with("format-2"))
@@ -110,7 +111,7 @@ fn snapshot_that_dies_at_a_write_leaves_no_files() {
 #[test]
 fn snapshot_stops_before_it_uses_the_disk_reserve_of_validators() {
     let _lock = lock_machine();
-    let mut fixture = Fixture::create(false);
+    let mut fixture = Fixture::create_for_entry_replay();
     // They confirm that the empty archive lacks no block.
     for host in 2..=3 {
         fixture.hosts.push(fixture.deployment.start_host(host));

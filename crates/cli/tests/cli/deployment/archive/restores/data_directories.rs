@@ -47,7 +47,7 @@ impl Fixture {
 #[test]
 fn blocks_in_a_damaged_data_directory_are_not_discarded_without_consent() {
     let _lock = lock_machine();
-    let mut fixture = Fixture::create(false);
+    let mut fixture = Fixture::create_for_entry_replay();
     // Without an archive, validators write each block at once.
     fixture.restart_hosts(false);
     fixture.restart_archiver("");

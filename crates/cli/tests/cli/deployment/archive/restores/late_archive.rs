@@ -15,7 +15,7 @@ fn create_fixture_with_parameters(parameters: &str) -> Fixture {
     let settings = format!(
         "[parameters]\nsnapshot_interval_ms = 300\n{parameters}\n[population]\n{population}\npromoter_accounts = []"
     );
-    Fixture::create_with_settings(false, &settings)
+    Fixture::create_with_settings(false, &format!("{LAST_PROTOCOL_WITHOUT_CHECKPOINTS}\n{settings}"))
 }
 
 #[test]

@@ -10,7 +10,7 @@ use super::*;
 #[test]
 fn archiver_logs_a_survivor_that_is_still_receiving() {
     let _lock = lock_machine();
-    let mut fixture = Fixture::create(false);
+    let mut fixture = Fixture::create_for_entry_replay();
     fixture.hosts.push(fixture.deployment.start_host(1));
     fixture.restart_archiver("");
     let directories = ["h1", "h2"].map(|name| HostDirectory(fixture.get_path(name)));
@@ -54,7 +54,7 @@ fn create_validator_endpoint(fixture: &Fixture) -> Endpoint {
 
 #[test]
 fn archiver_logs_a_certified_block_that_it_has_not_received() {
-    let mut fixture = Fixture::create(false);
+    let mut fixture = Fixture::create_for_entry_replay();
     let mut endpoint = create_validator_endpoint(&fixture);
     let status = Box::new(ValidatorStatus { certified_height: Height(1), ..Default::default() });
     let reply = mojave_types::encode(&ServerMessage::Status { id: 0, status });
@@ -76,7 +76,7 @@ fn archiver_logs_a_certified_block_that_it_has_not_received() {
 
 #[test]
 fn archiver_does_not_wait_for_a_certified_block_that_is_unavailable() {
-    let mut fixture = Fixture::create(false);
+    let mut fixture = Fixture::create_for_entry_replay();
     let mut endpoint = create_validator_endpoint(&fixture);
     let status = Box::new(ValidatorStatus { certified_height: Height(1), ..Default::default() });
     let (mut block_request_count, mut status_reply_count) = (0, 0);

@@ -9,8 +9,8 @@ use mojave_execution::Replay;
 use mojave_types::archive::ArchiveError;
 use mojave_types::{CertifiedBlock, Height, Network, ShardId};
 
-use crate::ProgressSink;
-use crate::replayed_store::ReplayedStore;
+use super::ProgressSink;
+use super::replayed_store::ReplayedStore;
 
 /// Returns verified blocks from `height`, or none if it is missing or damaged. A store that does not answer proves neither.
 pub fn read_blocks(archive: &Archive, shard: ShardId, height: Height) -> Result<Vec<CertifiedBlock>> {

@@ -12,13 +12,13 @@ use mojave_types::archive::{ArchiveError, ArchiveReader};
 use mojave_types::{BlockHeader, ClientCredential, Height, Network};
 use serde::Serialize;
 
-use crate::ProgressSink;
-use crate::blocks::{read_blocks, replay_blocks};
+use super::ProgressSink;
+use super::blocks::{read_blocks, replay_blocks};
+use super::replayed_store::ReplayedStore;
+use super::stop_cause::{REPLAY_DEFECT, has_replay_defect};
+use super::validator_state::{download_state, wait_for_first_height};
 use crate::disk_reserve::DiskReserve;
 use crate::installation::Workspace;
-use crate::replayed_store::ReplayedStore;
-use crate::stop_cause::{REPLAY_DEFECT, has_replay_defect};
-use crate::validator_state::{download_state, wait_for_first_height};
 
 /// The archiver stores each shard by itself, so a block may precede its dependencies in the archive by up to this time.
 const DEPENDENCY_TIMEOUT: Duration = Duration::from_secs(20);

@@ -5,7 +5,7 @@ use mojave_archive::Archive;
 use mojave_execution::Replay;
 use mojave_types::{Entry, Network, Receipt, Step};
 
-use crate::blocks::read_blocks;
+use super::blocks::read_blocks;
 
 pub const REPLAY_DEFECT: &str = "this release cannot replay it, although the archive shows no loss that explains that; \
      keep the archive, and report the defect";

@@ -83,7 +83,10 @@ impl Survivor {
             return Ok(None);
         }
         for generation in (0..=network.get_generation()).rev() {
-            let network = crate::replace_restores(network, network.genesis.restores[..generation].to_vec())?;
+            let network = crate::generations::replace_restores(
+                network,
+                network.genesis.restores[..generation].to_vec(),
+            )?;
             // Without a genesis store, a damaged directory is left as it is.
             let no_store = path.join("no-genesis-store");
             match mojave_storage::open(&path, no_store, network.compute_generation_id(), id, Box::new(|| {}))

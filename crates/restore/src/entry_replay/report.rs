@@ -1,21 +1,18 @@
 //! What a restore keeps and what it discards.
 
-use std::fs::File;
-use std::io::{BufWriter, ErrorKind, Write};
 use std::path::PathBuf;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use mojave_archive::Archive;
 use mojave_execution::Replay;
 use mojave_node::deployment::HostDirectory;
-use mojave_types::archive::ArchiveReader;
-use mojave_types::{BlockHeader, CertifiedBlock, Height, Network, ShardId, Step, ValidatorId};
+use mojave_types::{Height, Network, ShardId, ValidatorId};
 use serde::Serialize;
 
-use crate::blocks::read_blocks;
-use crate::snapshots::{ReplayStart, find_snapshot_heights};
-use crate::stop_cause::{can_continue_replay, has_replay_defect};
-use crate::survivors::Survivors;
+use super::snapshots::{ReplayStart, find_snapshot_heights};
+use super::stop_cause::{can_continue_replay, has_replay_defect};
+use super::survivors::Survivors;
+use crate::discarded_requests::{JsonLines, RequestList};
 
 #[derive(Debug, Serialize)]
 pub struct ShardReport {
@@ -65,87 +62,6 @@ pub struct Report {
     pub discarded_requests_path: Option<PathBuf>,
 }
 
-/// A file with one line of JSON per item. It is created with its first line.
-struct JsonLines {
-    path: PathBuf,
-    writer: Option<BufWriter<File>>,
-}
-
-impl JsonLines {
-    fn write_line(&mut self, item: &impl Serialize) -> Result<()> {
-        let line = serde_json::to_string(item)?;
-        let mut write = || match &mut self.writer {
-            Some(writer) => writeln!(writer, "{line}"),
-            vacant => writeln!(vacant.insert(BufWriter::new(File::create(&self.path)?)), "{line}"),
-        };
-        write().with_context(|| format!("cannot write {}", self.path.display()))
-    }
-
-    /// Returns the path, unless there is no line. It then deletes the file of an earlier run, whose cut was another.
-    fn finish(mut self) -> Result<Option<PathBuf>> {
-        let result = match &mut self.writer {
-            Some(writer) => writer.flush().and_then(|()| writer.get_ref().sync_all()),
-            None => std::fs::remove_file(&self.path)
-                .or_else(|error| if error.kind() == ErrorKind::NotFound { Ok(()) } else { Err(error) }),
-        };
-        result.with_context(|| format!("cannot write {}", self.path.display()))?;
-        Ok(self.writer.map(|_| self.path))
-    }
-}
-
-/// The hops in discarded blocks.
-struct RequestList {
-    file: JsonLines,
-    request_count: u64,
-    receipt_count: u64,
-}
-
-impl RequestList {
-    fn add_block(&mut self, block: &CertifiedBlock) -> Result<()> {
-        let BlockHeader { shard, height, .. } = block.certificate.header;
-        for entry in &block.entries {
-            match entry.step {
-                Step::Request { .. } => self.request_count += 1,
-                Step::Receipt(_) => self.receipt_count += 1,
-                Step::Replay => continue,
-            }
-            self.file.write_line(&serde_json::json!({ "shard": shard, "height": height, "entry": entry }))?;
-        }
-        Ok(())
-    }
-
-    /// Adds the archived hops after `kept`. Returns the last height that the archive has had, and the first that is unreadable.
-    fn add_requests(
-        &mut self,
-        archive: &Archive,
-        kept: &BlockHeader,
-        snapshot_height: Height,
-    ) -> Result<(Height, Option<Height>)> {
-        let (shard, mut height, mut unreadable_height) = (kept.shard, kept.height + 1, None);
-        let mut last_height = archive.find_last_height(shard)?.max(kept.height);
-        while height <= last_height {
-            let blocks = read_blocks(archive, shard, height)?;
-            if blocks.is_empty() {
-                unreadable_height.get_or_insert(height);
-                height = archive.find_next_segment(shard, height)?.unwrap_or(Height::MAX);
-            }
-            for block in blocks {
-                self.add_block(&block)?;
-                height += 1;
-            }
-        }
-        for (height, block) in archive.read_unlinked_blocks(shard)?.range(last_height + 1..) {
-            unreadable_height.get_or_insert(last_height + 1);
-            last_height = *height;
-            block.iter().try_for_each(|block| self.add_block(block))?;
-        }
-        if snapshot_height > last_height {
-            unreadable_height.get_or_insert(last_height + 1);
-        }
-        Ok((last_height.max(snapshot_height), unreadable_height))
-    }
-}
-
 /// `network` has the new restore, and `archive` only those up to `archived_generation`.
 pub fn build_report(
     directory: &HostDirectory,
@@ -155,11 +71,7 @@ pub fn build_report(
     survivors: &Survivors,
 ) -> Result<Report> {
     let generation = network.get_generation();
-    let create_file = |name| JsonLines {
-        path: directory.0.join(format!("restore-{generation}-{name}.jsonl")),
-        writer: None,
-    };
-    let mut list = RequestList { file: create_file("discarded"), request_count: 0, receipt_count: 0 };
+    let mut list = RequestList::new(&directory.0, generation);
     let (required_intact_count, mut shards) = (network.committee_size.weak_quorum(), Vec::new());
     let (snapshot_heights, damaged_time_ms) = find_snapshot_heights(archive, network, replay)?;
     let mut presumed_block_count = 0;
@@ -188,7 +100,8 @@ pub fn build_report(
             intact_validators,
         });
     }
-    let (receipts, mut receipt_file) = (replay.list_receipts_in_transit(), create_file("in-transit"));
+    let (receipts, mut receipt_file) =
+        (replay.list_receipts_in_transit(), JsonLines::new(&directory.0, generation, "in-transit"));
     receipts.iter().try_for_each(|receipt| receipt_file.write_line(receipt))?;
     Ok(Report {
         is_restored: false,

@@ -13,10 +13,10 @@ use mojave_types::storage::Partition;
 use mojave_types::volume::VolumeKey;
 use mojave_types::{Certificate, ClientCredential, Height, Network, ShardId};
 
-use crate::ProgressSink;
-use crate::blocks::read_blocks;
+use super::ProgressSink;
+use super::blocks::read_blocks;
+use super::replayed_store::{ImportedRows, ReplayedStore};
 use crate::installation::Workspace;
-use crate::replayed_store::{ImportedRows, ReplayedStore};
 
 /// The operator has this long, and some snapshot intervals, to pause the clients.
 const QUIESCENCE_TIMEOUT: Duration = Duration::from_secs(600);

@@ -1,52 +1,21 @@
-//! `mojave restore`.
+//! `mojave restore --nonces`, for an archive from before protocol 5.
 
-use std::path::PathBuf;
+use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
-use mojave_archive::ArchiveLocation;
-use mojave_crypto::PublicKey;
-use mojave_node::deployment::{HostDirectory, RestoreNonces};
-use mojave_restore::{
-    ArchivedRestores, ProgressSink, REPLAY_DEFECT, ReplayStart, Report, RestoreOptions, ShardReport,
-    restore_host,
+use mojave_node::deployment::RestoreNonces;
+use mojave_restore::PlanOptions;
+use mojave_restore::entry_replay::{
+    ProgressSink, REPLAY_DEFECT, ReplayStart, Report, RestoreOptions, ShardReport, restore_host,
 };
 use mojave_testbed::Progress;
 
-use super::archiver::choose_location;
+use super::Arguments;
 use crate::standard_output::print_result;
 use crate::terminal::Terminal;
 
-/// Rebuild this host's validators from the archive, after more than f disks of a committee are lost
-///
-/// Stop all hosts, and run it on each. It takes every shard to the last blocks that agree with each other, and adds the
-/// restore to genesis.json. Old data directories are renamed, not deleted.
-#[derive(clap::Args)]
-pub struct Arguments {
-    /// The directory with genesis.json and validators/SHARD-INDEX/validator.key
-    #[arg(long, value_name = "DIR")]
-    directory: PathBuf,
-    /// The output of `mojave restore-nonces` on the hosts of at least 2f+1 validators of each committee. All hosts need the same
-    #[arg(long, value_name = "FILE")]
-    nonces: PathBuf,
-    /// A directory, or s3://BUCKET/PREFIX with the AWS_* variables [default: archive in --directory]
-    #[arg(long, value_name = "DIR|URL", env = "MOJAVE_ARCHIVE")]
-    archive: Option<ArchiveLocation>,
-    /// Start from the newest snapshot that this key has signed, instead of from block 1. `mojave archive snapshot` prints it
-    #[arg(long, value_name = "PUBLIC_KEY")]
-    snapshot_signer: Option<PublicKey>,
-    /// Restore even if this many blocks in the archive or on this host are discarded, with their payments
-    #[arg(long, value_name = "COUNT", default_value_t = 0)]
-    max_discarded_blocks: u64,
-    /// What to do with a restore that the archive records and genesis.json lacks: adopt a real one, or ignore a drill
-    #[arg(long, value_name = "ACTION", value_parser = ["adopt", "ignore"])]
-    archived_restores: Option<String>,
-    /// Print the result as JSON
-    #[arg(long)]
-    json: bool,
-}
-
-fn format_time(time_ms: u64) -> String {
+pub fn format_time(time_ms: u64) -> String {
     const END_OF_YEAR_9999_MS: u64 = 253_402_300_799_999;
     humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time_ms.min(END_OF_YEAR_9999_MS)))
         .to_string()
@@ -142,19 +111,17 @@ fn describe_report(report: &Report) -> String {
     lines.join("\n")
 }
 
-pub fn run(arguments: Arguments) -> Result<()> {
-    let read_nonces =
-        || RestoreNonces::parse(&encoding_rs::UTF_8.decode(&std::fs::read(&arguments.nonces)?).0);
+pub(super) fn run(arguments: &Arguments, nonces_path: &Path, options: PlanOptions) -> Result<()> {
+    let read_nonces = || RestoreNonces::parse(&encoding_rs::UTF_8.decode(&std::fs::read(nonces_path)?).0);
+    let PlanOptions { directory, archive, archived_restores, max_discarded_block_count, .. } = options;
     let options = RestoreOptions {
         nonces: read_nonces()
-            .with_context(|| format!("cannot read nonces from {}", arguments.nonces.display()))?,
-        archive: choose_location(arguments.archive, &arguments.directory)?,
-        directory: HostDirectory(arguments.directory),
-        archived_restores: arguments
-            .archived_restores
-            .map(|action| if action == "adopt" { ArchivedRestores::Adopt } else { ArchivedRestores::Ignore }),
+            .with_context(|| format!("cannot read nonces from {}", nonces_path.display()))?,
         snapshot_signer: arguments.snapshot_signer,
-        max_discarded_block_count: arguments.max_discarded_blocks,
+        archive,
+        directory,
+        archived_restores,
+        max_discarded_block_count,
     };
     let report = run_replay(|show_progress| restore_host(&options, show_progress))?;
     print_result(if arguments.json {

@@ -1,0 +1,107 @@
+//! Requests for inputs to the validators of one committee.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use anyhow::Result;
+use mojave_crypto::Digest;
+use mojave_network::{CallClient, LinkEmulation};
+use mojave_recovery::InputSource;
+use mojave_types::archive::{ArchiveError, ArchiveReply, ArchiveRequest};
+use mojave_types::checkpoint::{CertifiedCheckpoint, CheckpointRoot, ManifestPage};
+use mojave_types::inputs::{InputReply, InputRequest, MIN_INPUTS_WIRE_VERSION};
+use mojave_types::{ClientMessage, Height, Network, ServerMessage, ValidatorId, decode, encode};
+
+use super::committee::create_endpoint;
+use super::shard::ShardContext;
+
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
+const ROWS_TIMEOUT: Duration = Duration::from_secs(30);
+const ROWS_RETRY_DELAY: Duration = Duration::from_millis(250);
+
+pub struct InputClient {
+    calls: CallClient<InputRequest, InputReply>,
+    network: Arc<Network>,
+    pub members: Vec<ValidatorId>,
+}
+
+fn decode_reply(bytes: &[u8]) -> Option<(InputRequest, InputReply)> {
+    let Ok(ServerMessage::Archive(ArchiveReply::Input(request, reply))) = decode(bytes) else { return None };
+    Some((request, reply))
+}
+
+impl InputClient {
+    pub fn connect(context: &ShardContext, emulation: Option<LinkEmulation>) -> Result<Self> {
+        let network = context.get_network().clone();
+        let endpoint = create_endpoint(network.clone(), Some(context.credential.clone()), emulation)?;
+        Ok(Self {
+            calls: CallClient::start(endpoint, MIN_INPUTS_WIRE_VERSION, decode_reply)?,
+            members: network.validators().filter(|id| id.shard == context.shard).collect(),
+            network,
+        })
+    }
+
+    pub fn call_all(
+        &self,
+        requests: impl IntoIterator<Item = (ValidatorId, InputRequest)>,
+        timeout: Duration,
+    ) -> impl Iterator<Item = (ValidatorId, InputReply)> {
+        let encode_request =
+            |(to, request)| (to, request, encode(&ClientMessage::Archive(ArchiveRequest::Input(request))));
+        self.calls.call_all(requests.into_iter().map(encode_request), timeout)
+    }
+
+    /// Returns the newest verified checkpoint of the current generation that a member offers, and those members.
+    pub fn find_checkpoint(
+        &self,
+        above: Option<Height>,
+    ) -> Option<(CheckpointRoot, CertifiedCheckpoint, Vec<ValidatorId>)> {
+        let (request, mut offers) = (InputRequest::GetCheckpoint { above }, BTreeMap::new());
+        for (from, reply) in self.call_all(self.members.iter().map(|id| (*id, request)), CHECKPOINT_TIMEOUT) {
+            if let InputReply::Checkpoint(checkpoint) = reply
+                && checkpoint.certificate.header.epoch.get_generation() == self.network.get_generation()
+                && let Ok(root) = checkpoint.verify(&self.network, from.shard, &mut rand::rng())
+            {
+                offers.entry(root).or_insert((root, *checkpoint, Vec::new())).2.push(from);
+            }
+        }
+        offers.into_values().next_back().filter(|(root, ..)| Some(root.height) > above)
+    }
+}
+
+/// The rows of one running validator.
+pub struct LiveRows<'a>(pub &'a InputClient, pub ValidatorId);
+
+impl LiveRows<'_> {
+    /// Repeats `request` while the validator may be computing a manifest, or is busy.
+    fn request_rows(&self, request: InputRequest) -> Option<InputReply> {
+        let deadline = Instant::now() + ROWS_TIMEOUT;
+        loop {
+            match self
+                .0
+                .call_all([(self.1, request)], deadline.checked_duration_since(Instant::now())?)
+                .next()?
+            {
+                (_, InputReply::Unavailable) => std::thread::sleep(ROWS_RETRY_DELAY),
+                (_, reply) => return Some(reply),
+            }
+        }
+    }
+}
+
+impl InputSource for LiveRows<'_> {
+    fn list_checkpoints(&self) -> Result<Vec<CertifiedCheckpoint>, ArchiveError> {
+        Ok(Vec::new())
+    }
+
+    fn read_manifest_page(&self, root: Digest, index: usize) -> Result<Option<ManifestPage>, ArchiveError> {
+        let reply = self.request_rows(InputRequest::GetPage { root, index: index as u32 });
+        Ok(if let Some(InputReply::Page(page)) = reply { Some(page) } else { None })
+    }
+
+    fn read_chunk(&self, root: Digest, index: usize) -> Result<Option<Vec<u8>>, ArchiveError> {
+        let reply = self.request_rows(InputRequest::GetChunk { root, index: index as u32 });
+        Ok(if let Some(InputReply::Chunk(bytes)) = reply { Some(bytes) } else { None })
+    }
+}

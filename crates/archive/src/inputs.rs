@@ -1,0 +1,315 @@
+//! The inputs of a shard's execution in the archive: commits, checkpoints and staged buckets.
+//!
+//! A restore verifies them against certificates, so they need no confirmation.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Mutex, PoisonError};
+
+use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_crypto::{Digest, hash_bulk};
+use mojave_recovery::{ArchivedCommit, InputSource, RowPart, Sources, download_rows};
+use mojave_types::archive::ArchiveError;
+use mojave_types::checkpoint::{CertifiedCheckpoint, ManifestPage};
+use mojave_types::{Height, MAX_REPLY_FRAME_BYTES, ShardId, decode, encode};
+
+use crate::archive::Archive;
+use crate::objects::{DamagedObject, ignore_damage};
+
+/// An object takes no further commit from this size on.
+pub const TARGET_COMMITS_BYTES: usize = 8 << 20;
+const MAX_OBJECT_BYTES: u64 = 2 * MAX_REPLY_FRAME_BYTES as u64;
+/// The heights of one directory. An object of commits spans fewer.
+const GROUP_HEIGHTS: u64 = 16_384;
+/// Per generation. A restore needs an older one only if all of these are unusable.
+const MAX_LISTED_CHECKPOINTS: usize = 16;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Kind {
+    Commits,
+    Checkpoints,
+    /// An empty object for each use of some rows, which precedes them. Its digest is the root of their manifest.
+    Roots,
+}
+
+/// The file name of an object. The heights are those of the block before its commits and of their last one, or else equal.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct ObjectId {
+    start: Height,
+    end: Height,
+    digest: Digest,
+}
+
+fn parse_id(name: &str) -> Option<ObjectId> {
+    let [start, end, digest] = <[&str; 3]>::try_from(name.split('-').collect::<Vec<_>>()).ok()?;
+    Some(ObjectId {
+        start: Height(start.parse().ok()?),
+        end: Height(end.parse().ok()?),
+        digest: digest.parse().ok()?,
+    })
+}
+
+pub fn count_commit_bytes(archived: &ArchivedCommit) -> usize {
+    borsh::object_length(archived).unwrap_or(0)
+}
+
+pub struct ArchivedInputs<'a> {
+    archive: &'a Archive,
+    shard: ShardId,
+    /// The objects of commits by generation and group, as first listed.
+    commit_ids: Mutex<BTreeMap<(usize, u64), Vec<ObjectId>>>,
+}
+
+impl<'a> ArchivedInputs<'a> {
+    pub fn new(archive: &'a Archive, shard: ShardId) -> Self {
+        Self { archive, shard, commit_ids: Mutex::default() }
+    }
+
+    fn get_directory(&self, kind: Kind, generation: usize) -> String {
+        let kind = ["commits", "checkpoints", "roots"][kind as usize];
+        format!("inputs/{}/{kind}/{generation:06}", self.shard)
+    }
+
+    fn get_name(&self, kind: Kind, generation: usize, ObjectId { start, end, digest }: ObjectId) -> String {
+        let (directory, group) = (self.get_directory(kind, generation), start.0 / GROUP_HEIGHTS);
+        format!("{directory}/{group:010}/{:014}-{:014}-{digest}", start.0, end.0)
+    }
+
+    fn get_rows_directory(&self, root: Digest) -> String {
+        format!("inputs/{}/rows/{root}", self.shard)
+    }
+
+    /// Returns them in ascending order.
+    fn list_group(&self, kind: Kind, generation: usize, group: u64) -> Result<Vec<ObjectId>> {
+        let directory = format!("{}/{group:010}", self.get_directory(kind, generation));
+        let parse_object = |name: &str, _| parse_id(name).filter(|id| id.start.0 / GROUP_HEIGHTS == group);
+        let mut ids = self.archive.objects.list_objects(&directory, parse_object)?;
+        ids.sort_unstable();
+        Ok(ids)
+    }
+
+    /// Visits the objects in descending order, until `visit` returns false.
+    fn visit_ids(
+        &self,
+        kind: Kind,
+        generation: usize,
+        mut visit: impl FnMut(ObjectId) -> Result<bool>,
+    ) -> Result<()> {
+        for group in
+            self.archive.objects.list_directories(&self.get_directory(kind, generation))?.into_iter().rev()
+        {
+            for id in self.list_group(kind, generation, group)?.into_iter().rev() {
+                if !visit(id)? {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// A damaged object counts as missing.
+    fn read_value<T: BorshDeserialize>(
+        &self,
+        kind: Kind,
+        generation: usize,
+        id: ObjectId,
+    ) -> Result<Option<T>> {
+        let name = self.get_name(kind, generation, id);
+        let decode_object = |bytes: bytes::Bytes| {
+            Ok(decode(&bytes)
+                .ok()
+                .filter(|_| hash_bulk(&bytes) == id.digest)
+                .ok_or(DamagedObject(name.clone()))?)
+        };
+        ignore_damage(
+            self.archive
+                .objects
+                .read(&name, MAX_OBJECT_BYTES)
+                .and_then(|bytes| bytes.map(decode_object).transpose()),
+        )
+    }
+
+    fn write_value(
+        &self,
+        (kind, generation): (Kind, usize),
+        (start, end): (Height, Height),
+        value: &(impl BorshSerialize + ?Sized),
+    ) -> Result<()> {
+        let bytes = borsh::to_vec(value)?;
+        let name = self.get_name(kind, generation, ObjectId { start, end, digest: hash_bulk(&bytes) });
+        self.archive.objects.write(&name, bytes.into())
+    }
+
+    /// `commits` must be consecutive and of one generation.
+    pub fn store_commits(&self, mut commits: &[ArchivedCommit]) -> Result<()> {
+        while let Some(first) = commits.first() {
+            let mut size_bytes = 0;
+            let is_fitting = |archived: &&ArchivedCommit| {
+                size_bytes += count_commit_bytes(archived);
+                size_bytes < 2 * TARGET_COMMITS_BYTES
+                    && archived.get_height() - first.previous_height < GROUP_HEIGHTS
+            };
+            let (run, remainder) = commits.split_at(commits.iter().take_while(is_fitting).count().max(1));
+            let generation = first.certificate.header.epoch.get_generation();
+            self.write_value(
+                (Kind::Commits, generation),
+                (first.previous_height, run[run.len() - 1].get_height()),
+                run,
+            )?;
+            commits = remainder;
+        }
+        Ok(())
+    }
+
+    /// Copies the rows with the manifest `root`, which the block at `height` of `generation` needs. Returns their size, or
+    /// `None` if `sources` lack a part.
+    pub fn store_rows(
+        &self,
+        (generation, height): (usize, Height),
+        root: Digest,
+        sources: Sources<'_>,
+    ) -> Result<Option<usize>> {
+        let (objects, directory, mut size_bytes) = (&self.archive.objects, self.get_rows_directory(root), 0);
+        let id = ObjectId { start: height, end: height, digest: root };
+        objects.write(&self.get_name(Kind::Roots, generation, id), Default::default())?;
+        let is_complete = download_rows(sources, root, |part| match part {
+            RowPart::Page { index, page } => {
+                objects.write(&format!("{directory}/page-{index:06}"), encode(&page).into())
+            }
+            RowPart::Chunks { first_index, chunks } => std::thread::scope(|scope| {
+                size_bytes += chunks.iter().map(Vec::len).sum::<usize>();
+                let start_write = |(index, chunk): (usize, Vec<u8>)| {
+                    let name = format!("{directory}/{index:08}");
+                    scope.spawn(move || {
+                        objects.write(&name, lz4_flex::block::compress_prepend_size(&chunk).into())
+                    })
+                };
+                let writes: Vec<_> = (first_index..).zip(chunks).map(start_write).collect();
+                writes.into_iter().try_for_each(|write| write.join().expect("a write does not panic"))
+            }),
+        })?;
+        Ok(is_complete.then_some(size_bytes))
+    }
+
+    /// Its rows must be stored.
+    pub fn store_checkpoint(&self, checkpoint: &CertifiedCheckpoint) -> Result<()> {
+        let header = &checkpoint.certificate.header;
+        self.write_value(
+            (Kind::Checkpoints, header.epoch.get_generation()),
+            (header.height, header.height),
+            checkpoint,
+        )
+    }
+
+    /// Returns the height of the last commit of the newest generation whose certificate is valid.
+    pub fn find_last_height(&self) -> Result<Option<Height>> {
+        let (network, mut height) = (&self.archive.objects.network, None);
+        self.visit_ids(Kind::Commits, network.get_generation(), |id| {
+            let last = self
+                .read_value::<Vec<ArchivedCommit>>(Kind::Commits, network.get_generation(), id)?
+                .and_then(|mut run| run.pop());
+            let is_valid = |last: &ArchivedCommit| last.certificate.verify(network, &mut rand::rng()).is_ok();
+            height = last.filter(is_valid).map(|last| last.get_height());
+            Ok(height.is_none())
+        })?;
+        Ok(height)
+    }
+
+    fn read_runs(&self, generation: usize, height: Height) -> Result<Vec<Vec<ArchivedCommit>>> {
+        let (last_group, mut ids) = (height.0 / GROUP_HEIGHTS, Vec::new());
+        for group in last_group.saturating_sub(1)..=last_group {
+            let mut listings = self.commit_ids.lock().unwrap_or_else(PoisonError::into_inner);
+            if !listings.contains_key(&(generation, group)) {
+                listings.insert((generation, group), self.list_group(Kind::Commits, generation, group)?);
+            }
+            ids.extend(
+                listings[&(generation, group)].iter().filter(|id| (id.start..id.end).contains(&height)),
+            );
+        }
+        let read_run = |id| {
+            let mut run: Vec<ArchivedCommit> =
+                self.read_value(Kind::Commits, generation, id)?.unwrap_or_default();
+            run.retain(|archived| archived.previous_height >= height);
+            Ok(run)
+        };
+        ids.into_iter().map(read_run).collect()
+    }
+
+    fn read_checkpoints(&self) -> Result<Vec<CertifiedCheckpoint>> {
+        let mut checkpoints = Vec::new();
+        for generation in 0..=self.archive.objects.network.get_generation() {
+            let end_count = checkpoints.len() + MAX_LISTED_CHECKPOINTS;
+            let last_height = self.archive.objects.network.get_last_kept_height(self.shard, generation);
+            self.visit_ids(Kind::Checkpoints, generation, |id| {
+                if id.start <= last_height {
+                    checkpoints.extend(self.read_value::<CertifiedCheckpoint>(
+                        Kind::Checkpoints,
+                        generation,
+                        id,
+                    )?);
+                }
+                Ok(checkpoints.len() < end_count)
+            })?;
+        }
+        Ok(checkpoints)
+    }
+
+    fn read_row_object(&self, root: Digest, file_name: &str) -> Result<Option<bytes::Bytes>, ArchiveError> {
+        let name = format!("{}/{file_name}", self.get_rows_directory(root));
+        let result = ignore_damage(self.archive.objects.read(&name, MAX_OBJECT_BYTES));
+        self.archive.report_error(self.archive.confirm_absence(result, Option::is_none))
+    }
+
+    /// Deletes what only a replay from before the checkpoint at `height` of the newest generation needs.
+    pub(crate) fn delete_inputs_before(&self, height: Height) -> Result<()> {
+        let (objects, newest) = (&self.archive.objects, self.archive.objects.network.get_generation());
+        let next_commits =
+            self.read_runs(newest, height)?.into_iter().filter_map(|run| run.into_iter().next());
+        let mut kept_roots: BTreeSet<_> = next_commits.flat_map(|archived| archived.bucket_roots).collect();
+        // A checkpoint goes before its rows, and those before the object that names them.
+        for kind in [Kind::Checkpoints, Kind::Commits, Kind::Roots] {
+            for generation in (0..=newest).rev() {
+                self.visit_ids(kind, generation, |id| {
+                    if generation == newest && (id.start >= height || id.end > height) {
+                        kept_roots.extend((kind == Kind::Roots).then_some(id.digest));
+                    } else if kind != Kind::Roots {
+                        objects.delete(&self.get_name(kind, generation, id))?;
+                    } else if !kept_roots.contains(&id.digest) {
+                        objects.delete_directory(&self.get_rows_directory(id.digest))?;
+                        objects.delete(&self.get_name(kind, generation, id))?;
+                    }
+                    Ok(true)
+                })?;
+            }
+        }
+        Ok(())
+    }
+}
+
+impl InputSource for ArchivedInputs<'_> {
+    fn list_checkpoints(&self) -> Result<Vec<CertifiedCheckpoint>, ArchiveError> {
+        self.archive.report_error(self.archive.confirm_absence(self.read_checkpoints(), |_| true))
+    }
+
+    fn read_manifest_page(&self, root: Digest, index: usize) -> Result<Option<ManifestPage>, ArchiveError> {
+        Ok(self.read_row_object(root, &format!("page-{index:06}"))?.and_then(|bytes| decode(&bytes).ok()))
+    }
+
+    fn read_chunk(&self, root: Digest, index: usize) -> Result<Option<Vec<u8>>, ArchiveError> {
+        let decompress = |bytes: bytes::Bytes| {
+            let (size_bytes, body) = lz4_flex::block::uncompressed_size(&bytes).ok()?;
+            (size_bytes <= MAX_REPLY_FRAME_BYTES)
+                .then(|| lz4_flex::block::decompress(body, size_bytes).ok())?
+        };
+        Ok(self.read_row_object(root, &format!("{index:08}"))?.and_then(decompress))
+    }
+
+    fn read_commits(
+        &self,
+        generation: usize,
+        height: Height,
+    ) -> Result<Vec<Vec<ArchivedCommit>>, ArchiveError> {
+        let is_absent = |runs: &Vec<Vec<_>>| runs.iter().all(Vec::is_empty);
+        self.archive.report_error(self.archive.confirm_absence(self.read_runs(generation, height), is_absent))
+    }
+}

@@ -1,0 +1,47 @@
+//! What the plan of a restore adds to the archive besides inputs: the blocks and volumes that the archiver has missed.
+
+use anyhow::Result;
+use mojave_crypto::Digest;
+use mojave_types::volume::{ProvenPages, VolumeKey};
+use mojave_types::{ClientCredential, Height, ShardId};
+
+use crate::archive::Archive;
+
+impl Archive {
+    /// Checks that the store accepts writes, and marks the location as this network's archive.
+    pub fn prepare_writing(&self) -> Result<()> {
+        self.probe_writing()?;
+        self.create_marker().map(drop)
+    }
+
+    /// Stores verified, encoded and consecutive `blocks`.
+    pub fn store_blocks(
+        &self,
+        credential: &ClientCredential,
+        (shard, mut first_height): (ShardId, Height),
+        mut blocks: &[Vec<u8>],
+    ) -> Result<()> {
+        let segments = self.get_segments(shard);
+        while !blocks.is_empty() {
+            let segment;
+            (segment, blocks) = blocks.split_at(segments.count_fitting_blocks(first_height, blocks));
+            segments.store_segment(credential, first_height, segment)?;
+            first_height += segment.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// It reads only the volume's manifest. The archiver checks and repairs the rest.
+    pub fn has_volume(&self, root: Digest) -> Result<bool> {
+        self.get_volume(root).has_manifest()
+    }
+
+    /// `fetch_pages` must return verified pages, one of which covers its key.
+    pub fn store_volume(
+        &self,
+        root: Digest,
+        fetch_pages: impl FnMut(VolumeKey) -> Result<ProvenPages>,
+    ) -> Result<()> {
+        crate::volumes::store_volume(self.get_volume(root), fetch_pages)
+    }
+}

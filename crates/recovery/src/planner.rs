@@ -1,0 +1,156 @@
+//! Executes the commits of all shards in a causal order until none can follow, or those of one shard up to a known cut.
+
+use std::sync::Arc;
+
+use mojave_consensus::Commit;
+use mojave_crypto::Digest;
+use mojave_execution::{CacheConfig, ExecutedBlock};
+use mojave_sync::StateStore;
+use mojave_types::checkpoint::{CertifiedCheckpoint, CheckpointRoot};
+use mojave_types::storage::StateReader;
+use mojave_types::volume::SealTask;
+use mojave_types::{BlockHeader, BlockId, Height, ShardId};
+use mojave_validator::Replay;
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+use crate::shard::{ReplayContext, ShardLimits, ShardReplay};
+use crate::{Generations, InputSource, Origin, PlanError, Sources};
+
+pub struct ReplayedCommit<'a> {
+    pub previous_height: Height,
+    pub commit: &'a Commit,
+    /// The manifests of the staged buckets that the state needs before or after it.
+    pub bucket_roots: Vec<Digest>,
+    pub origin: Origin,
+    pub blocks: Vec<ExecutedBlock>,
+}
+
+/// Each shard calls it from a thread of its own. An error ends the work.
+pub trait PlanEnvironment: Sync {
+    /// Returns an empty store. The previous one of `shard` is no longer in use.
+    fn create_store(&self, shard: ShardId) -> Result<Arc<dyn StateStore>, PlanError>;
+    fn get_cache_config(&self) -> CacheConfig;
+    /// The commit is in the cut unless a [`Self::create_store`] of its shard follows.
+    fn observe_commit(&self, shard: ShardId, commit: ReplayedCommit<'_>) -> Result<(), PlanError>;
+
+    /// Reports the size of some downloaded chunks.
+    fn observe_download(&self, _size_bytes: usize) -> Result<(), PlanError> {
+        Ok(())
+    }
+
+    /// Reports a finished seal, while `state` still has the records of its volume.
+    fn observe_seal(
+        &self,
+        _: ShardId,
+        _: &SealTask,
+        _root: Digest,
+        _state: &dyn StateReader,
+    ) -> Result<(), PlanError> {
+        Ok(())
+    }
+}
+
+pub struct ShardCut {
+    /// Where the replay has started, or `None` for genesis.
+    pub checkpoint: Option<(CheckpointRoot, CertifiedCheckpoint)>,
+    /// The state after the last block.
+    pub replay: Replay,
+    /// Those of the last commit, if no source shows its decision.
+    pub tentative_blocks: Vec<BlockId>,
+    /// The certified blocks that the next commit needs, if a source has that. The cut lacks at least one of them.
+    pub next_dependencies: Vec<BlockId>,
+}
+
+impl ShardCut {
+    pub fn get_header(&self) -> &BlockHeader {
+        self.replay.get_executor().get_header()
+    }
+}
+
+/// Runs `run_task` on each of `tasks` in a thread of its own, with a generator derived from `rng`.
+fn run_in_threads<Task: Send, Output: Send>(
+    tasks: impl IntoIterator<Item = Task>,
+    rng: &mut ChaCha20Rng,
+    run_task: impl Fn(Task, &mut ChaCha20Rng) -> Result<Output, PlanError> + Sync,
+) -> Result<Vec<Output>, PlanError> {
+    std::thread::scope(|scope| {
+        let start_thread = |task| {
+            let (mut rng, run_task) = (ChaCha20Rng::from_rng(rng), &run_task);
+            scope.spawn(move || run_task(task, &mut rng))
+        };
+        let threads: Vec<_> = tasks.into_iter().map(start_thread).collect();
+        threads
+            .into_iter()
+            .map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+            .collect()
+    })
+}
+
+/// Returns false if an attempt with the tightened limits must follow.
+fn replay_shards(shards: &mut [ShardReplay<'_>], rng: &mut ChaCha20Rng) -> Result<bool, PlanError> {
+    let mut results = run_in_threads(&mut *shards, rng, ShardReplay::load_next_commit)?;
+    while !results.is_empty() {
+        if results.contains(&false) {
+            return Ok(false);
+        }
+        let is_executed =
+            |id: &BlockId| shards.get(id.shard.index()).is_some_and(|shard| shard.has_block(id));
+        let can_continue =
+            |shard: &ShardReplay<'_>| shard.get_dependencies().is_some_and(|ids| ids.iter().all(is_executed));
+        let are_ready: Vec<_> = shards.iter().map(can_continue).collect();
+        let ready =
+            shards.iter_mut().zip(are_ready).filter_map(|(shard, is_ready)| is_ready.then_some(shard));
+        results = run_in_threads(ready, rng, ShardReplay::execute_next_commit)?;
+    }
+    // No replayed commit is ahead of its sources, so such a shard was ahead in its checkpoint.
+    match shards.iter().position(|shard| shards.iter().any(|peer| shard.is_ahead_of(peer))) {
+        Some(index) => shards[index].exclude_checkpoint().map(|()| false),
+        None => Ok(true),
+    }
+}
+
+/// Returns each shard's part of a consistent cut that no further commit extends. `sources` is indexed by shard. A cut keeps
+/// a commit only with the source block of each of its bundles, and with each bucket that it needs next.
+pub fn plan_restore(
+    generations: &Generations,
+    sources: &[Vec<&dyn InputSource>],
+    environment: &dyn PlanEnvironment,
+    rng: &mut ChaCha20Rng,
+) -> Result<Vec<ShardCut>, PlanError> {
+    let (network, context) = (generations.get_newest(), ReplayContext { generations, environment });
+    let mut limits: Vec<_> = network.shards().map(|_| ShardLimits::default()).collect();
+    loop {
+        let mut shards = run_in_threads(network.shards().zip(&mut limits), rng, |(shard, limits), rng| {
+            let sources = sources.get(shard.index()).map_or(&[][..], Vec::as_slice);
+            ShardReplay::open(&context, (shard, sources), limits, rng)
+        })?;
+        if replay_shards(&mut shards, rng)? {
+            return Ok(shards.into_iter().map(ShardReplay::into_cut).collect());
+        }
+    }
+}
+
+/// Returns the state with which `shard` starts the newest generation. The restore that begins it must be by execution.
+pub fn replay_shard(
+    generations: &Generations,
+    (shard, sources): (ShardId, Sources<'_>),
+    environment: &dyn PlanEnvironment,
+    rng: &mut ChaCha20Rng,
+) -> Result<ShardCut, PlanError> {
+    let (context, mut limits) = (ReplayContext { generations, environment }, ShardLimits::default());
+    let generation = generations.get_newest().get_generation();
+    loop {
+        let mut replay = ShardReplay::open(&context, (shard, sources), &mut limits, rng)?;
+        let mut is_usable = replay.load_next_commit(rng)?;
+        while is_usable && replay.get_generation() < generation {
+            if replay.get_dependencies().is_none() {
+                return Err(PlanError::MissingCommit { shard, height: replay.get_executor().get_height() });
+            }
+            is_usable = replay.execute_next_commit(rng)?;
+        }
+        if is_usable {
+            return Ok(replay.into_cut());
+        }
+    }
+}

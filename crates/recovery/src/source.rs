@@ -1,0 +1,90 @@
+//! The sources of a shard's inputs, and the verified download of rows from them.
+
+use mojave_crypto::Digest;
+use mojave_types::Height;
+use mojave_types::archive::ArchiveError;
+use mojave_types::checkpoint::{CertifiedCheckpoint, ChunkInfo, ManifestPage, ManifestVerifier};
+use mojave_validator::ArchivedCommit;
+
+/// The chunks that are downloaded at once.
+const CHUNK_WINDOW: usize = 8;
+
+/// What an archive or a surviving validator has of one shard. No result is trusted.
+///
+/// An empty result means that the source lacks the data. An error ends the plan, since it proves no absence.
+pub trait InputSource: Send + Sync {
+    fn list_checkpoints(&self) -> Result<Vec<CertifiedCheckpoint>, ArchiveError>;
+    /// `root` is that of the manifest of a checkpoint or of a staged bucket.
+    fn read_manifest_page(&self, root: Digest, index: usize) -> Result<Option<ManifestPage>, ArchiveError>;
+    fn read_chunk(&self, root: Digest, index: usize) -> Result<Option<Vec<u8>>, ArchiveError>;
+
+    /// Returns runs of commits of `generation` that start after the block at `height`. They are alternatives.
+    fn read_commits(
+        &self,
+        _generation: usize,
+        _height: Height,
+    ) -> Result<Vec<Vec<ArchivedCommit>>, ArchiveError> {
+        Ok(Vec::new())
+    }
+
+    /// Returns some records of the write-ahead log from `first_index` on, or none at its end. The log must be finite.
+    fn read_log_records(
+        &self,
+        _generation: usize,
+        _first_index: usize,
+    ) -> Result<Vec<Vec<u8>>, ArchiveError> {
+        Ok(Vec::new())
+    }
+}
+
+pub type Sources<'a> = &'a [&'a dyn InputSource];
+
+/// Returns the first result of `read`.
+fn search_sources<T>(
+    sources: Sources<'_>,
+    mut read: impl FnMut(&dyn InputSource) -> Result<Option<T>, ArchiveError>,
+) -> Result<Option<T>, ArchiveError> {
+    sources.iter().find_map(|source| read(*source).transpose()).transpose()
+}
+
+/// A verified part of a checkpoint or of a staged bucket.
+pub enum RowPart {
+    Page { index: usize, page: ManifestPage },
+    Chunks { first_index: usize, chunks: Vec<Vec<u8>> },
+}
+
+/// Passes the rows with the manifest `root` to `accept` in order, each part from any source that has it, and each page
+/// after its chunks. Returns false at a part that no source has.
+pub fn download_rows<Error: From<ArchiveError>>(
+    sources: Sources<'_>,
+    root: Digest,
+    mut accept: impl FnMut(RowPart) -> Result<(), Error>,
+) -> Result<bool, Error> {
+    let (mut verifier, mut first_index) = (ManifestVerifier::new(root), 0);
+    while let Some(index) = verifier.get_next_page_index() {
+        let read_page = |source: &dyn InputSource| {
+            Ok(source.read_manifest_page(root, index)?.filter(|page| verifier.push_page(page)))
+        };
+        let Some(page) = search_sources(sources, read_page)? else { return Ok(false) };
+        for window in page.chunks.chunks(CHUNK_WINDOW) {
+            let chunks = std::thread::scope(|scope| {
+                let start_download = |(index, chunk): (usize, &ChunkInfo)| {
+                    let chunk = chunk.clone();
+                    let read_chunk = move |source: &dyn InputSource| {
+                        Ok(source.read_chunk(root, index)?.filter(|bytes| chunk.matches(bytes)))
+                    };
+                    scope.spawn(move || search_sources(sources, read_chunk))
+                };
+                let downloads: Vec<_> = (first_index..).zip(window).map(start_download).collect();
+                let results =
+                    downloads.into_iter().map(|download| download.join().expect("a source does not panic"));
+                results.collect::<Result<Option<_>, ArchiveError>>()
+            });
+            let Some(chunks) = chunks? else { return Ok(false) };
+            accept(RowPart::Chunks { first_index, chunks })?;
+            first_index += window.len();
+        }
+        accept(RowPart::Page { index, page })?;
+    }
+    Ok(true)
+}

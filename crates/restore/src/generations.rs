@@ -1,0 +1,74 @@
+//! Which generation a restore follows, and which it starts.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use mojave_archive::{Archive, ArchiveLocation, ArchivedInputs};
+use mojave_recovery::{Generations, can_start_from_genesis, list_checkpoints};
+use mojave_types::{Genesis, Network, Restore};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+/// What to do with a restore that the archive records and genesis lacks. Only the operator can tell a drill from a real one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ArchivedRestores {
+    Adopt,
+    Ignore,
+}
+
+pub fn replace_restores(network: &Network, restores: Vec<Restore>) -> Result<Arc<Network>> {
+    Ok(Arc::new(Network::new(Genesis { restores, ..network.genesis.clone() })?))
+}
+
+/// `network` must be the result of [`adopt_restores`], or a part of it.
+pub fn open_archive(location: &ArchiveLocation, network: &Arc<Network>) -> Result<Archive> {
+    Ok(Archive::open(location, network.clone())?.with_retries().without_later_restores())
+}
+
+/// Returns `own`, with the restores that the archive records and `choice` adopts.
+pub fn adopt_restores(
+    location: &ArchiveLocation,
+    own: &Arc<Network>,
+    choice: Option<ArchivedRestores>,
+) -> Result<Arc<Network>> {
+    let recorded = match choice {
+        Some(ArchivedRestores::Ignore) => {
+            Archive::open(location, own.clone())?.without_later_restores().read_restores()
+        }
+        _ => Archive::open(location, own.clone())?.read_restores(),
+    };
+    let recorded = recorded.with_context(|| format!("the archive {location} is not readable"))?;
+    let recorded_count = recorded.len();
+    ensure!(
+        recorded_count <= own.get_generation() || choice.is_some(),
+        "the archive records restore {recorded_count}, which genesis.json lacks. If this network has run since that restore, use \
+         its genesis.json or pass --archived-restores adopt. If it was a drill, pass --archived-restores ignore"
+    );
+    replace_restores(own, std::cmp::max_by_key(recorded, own.genesis.restores.clone(), Vec::len))
+}
+
+/// Returns the number of the restore that follows `lost`. It skips the generations that have started, but that neither
+/// genesis nor an archived block knows.
+pub fn find_unused_generation(archive: &Archive, lost: &Network) -> Result<usize> {
+    let mut generation = lost.get_generation() + 1;
+    while archive.has_start_record(generation)? {
+        generation += 1;
+    }
+    Ok(generation)
+}
+
+/// Returns whether the archive alone gives every shard a start for a restore by execution.
+pub fn has_checkpoints(location: &ArchiveLocation, network: &Arc<Network>) -> Result<bool> {
+    let (archive, generations) = (open_archive(location, network)?, Generations::new(network));
+    if can_start_from_genesis(&generations) {
+        return Ok(true);
+    }
+    for shard in network.shards() {
+        let (inputs, mut rng) =
+            (ArchivedInputs::new(&archive, shard), ChaCha20Rng::from_seed(rand::random()));
+        if list_checkpoints(&generations, shard, &[&inputs], &mut rng)?.is_empty() {
+            return Ok(false);
+        }
+    }
+    Ok(true)
+}

@@ -1,0 +1,174 @@
+//! A host's part of a restore: it serves what is left of its disks, waits for the plan, and replays its own shards.
+
+mod disk;
+mod replay;
+mod server;
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use mojave_archive::{Archive, ArchiveLocation};
+use mojave_crypto::Digest;
+use mojave_network::{Endpoint, EndpointConfig, Identity, Limits};
+use mojave_node::ValidatorKeys;
+use mojave_node::deployment::HostDirectory;
+use mojave_recovery::Generations;
+use mojave_types::{Network, ValidatorId};
+use serde::Serialize;
+
+use self::disk::SurvivingDisk;
+use self::replay::HostReplay;
+use self::server::{HostState, Server};
+use crate::installation::{Workspace, install_stores};
+use crate::progress::{RestoreProgress, lock};
+use crate::protocol::{HostOutcome, Plan};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// How long it stays for the plan to learn its outcome.
+const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
+/// So that the last reply leaves before the connection is closed.
+const CLOSING_DELAY: Duration = Duration::from_millis(200);
+
+#[derive(Debug, Serialize)]
+pub struct HostReport {
+    /// The number of this restore, from 1.
+    pub generation: usize,
+    pub generation_id: String,
+    pub validators: Vec<ValidatorId>,
+}
+
+fn start_server(
+    directory: &HostDirectory,
+    generations: &Generations,
+    id: ValidatorId,
+) -> Result<(Server, Endpoint)> {
+    let network = generations.get_newest();
+    let (_, keys) = ValidatorKeys::load_for_network(&directory.get_key_path(id), network)?;
+    let address = network.get_validator(id).map_or("", |validator| &validator.address);
+    let listener = mojave_node::bind_listener(address, None).context("stop this host's validators first")?;
+    let disk = SurvivingDisk::open(directory, generations, id, &keys)
+        .with_context(|| format!("cannot read {}", directory.get_data_directory(id).display()))?;
+    let endpoint = Endpoint::new(EndpointConfig {
+        network: network.clone(),
+        identity: Identity::Validator(id, keys.secret_key),
+        listener: Some(listener),
+        emulation: None,
+        limits: Limits { uses_datagrams: false, ..Limits::default() },
+    })?;
+    Ok((
+        Server { nonce: Digest(rand::random()), disk: Mutex::new(disk), has_reported: false.into() },
+        endpoint,
+    ))
+}
+
+fn install_plan(
+    (directory, workspace): (&HostDirectory, &Workspace),
+    location: &ArchiveLocation,
+    (validators, servers): (&[ValidatorId], &[Server]),
+    Plan { genesis, source_genesis }: &Plan,
+    progress: &RestoreProgress,
+) -> Result<HostReport> {
+    progress.set_stage("Replaying this host's shards")?;
+    let network = Arc::new(Network::new(genesis.clone())?);
+    for (id, server) in validators.iter().zip(servers) {
+        let manifest = genesis.restores.last().and_then(|restore| restore.manifest.get(id.shard.index()));
+        let nonces = manifest.into_iter().flat_map(|manifest| &manifest.nonces);
+        ensure!(
+            nonces.map(|nonce| (nonce.index, nonce.value)).any(|nonce| nonce == (id.index, server.nonce)),
+            "the plan has not reached validator {id}; run it again"
+        );
+    }
+    let source = source_genesis.clone().map(Network::new).transpose()?.map_or(network.clone(), Arc::new);
+    let generations = Generations::new(&source);
+    let archive = Archive::open(location, network.clone())?.with_retries().without_later_restores();
+    archive.probe_reading()?;
+    let shards: BTreeSet<_> = validators.iter().map(|id| id.shard).collect();
+    let replay = HostReplay::new((&network, &generations), &archive, workspace, progress, shards.len());
+    std::thread::scope(|scope| {
+        let replay = &replay;
+        let start_replay =
+            |shard| scope.spawn(move || replay.write_store(shard, &workspace.get_store_path(shard)));
+        let threads: Vec<_> = shards.into_iter().map(start_replay).collect();
+        threads
+            .into_iter()
+            .try_for_each(|thread| thread.join().map_err(|_| anyhow!("a replay has panicked"))?)
+    })?;
+    progress.set_stage("Writing the data directories")?;
+    // An open database would act on the directory that takes its path.
+    servers.iter().for_each(|server| *lock(&server.disk) = SurvivingDisk::default());
+    install_stores(directory, workspace, &network, validators)?;
+    let generation_id = network.compute_generation_id().to_string();
+    Ok(HostReport { generation: network.get_generation(), generation_id, validators: validators.to_vec() })
+}
+
+/// Returns once this host has installed a plan. Until it starts to, it changes no ledger data.
+pub fn restore_host(
+    directory: &HostDirectory,
+    location: &ArchiveLocation,
+    progress: &RestoreProgress,
+) -> Result<HostReport> {
+    progress.set_stage("Reading the data directories")?;
+    let (validators, workspace) = (directory.list_validators()?, Workspace::create(&directory.0)?);
+    for id in directory.list_validator_directories()? {
+        let path = directory.get_data_directory(id);
+        ensure!(
+            validators.contains(&id) || !path.try_exists()?,
+            "{} is missing; put it back, because {} may have blocks that the archive lacks",
+            directory.get_key_path(id).display(),
+            path.display()
+        );
+    }
+    let network = mojave_node::load_network(directory.get_genesis_path())?;
+    let generations = Generations::new(&network);
+    let started = validators.iter().map(|id| start_server(directory, &generations, *id));
+    let (servers, endpoints): (Vec<_>, Vec<_>) = started.collect::<Result<_>>()?;
+    let host = HostState {
+        network,
+        progress,
+        plan: Default::default(),
+        outcome: Default::default(),
+        is_stopping: false.into(),
+    };
+    std::thread::scope(|scope| {
+        let host = &host;
+        let start_thread =
+            |(server, endpoint)| scope.spawn(move || Server::serve_requests(server, host, endpoint));
+        let threads: Vec<_> = servers.iter().zip(endpoints).map(start_thread).collect();
+        let wait_for_plan = || {
+            progress.set_stage("Waiting for `mojave restore plan`")?;
+            loop {
+                if let Some(plan) = host.plan.get() {
+                    return install_plan(
+                        (directory, &workspace),
+                        location,
+                        (&validators, &servers),
+                        plan,
+                        progress,
+                    );
+                }
+                progress.require_active()?;
+                ensure!(!threads.iter().any(|thread| thread.is_finished()), "cannot poll the sockets");
+                std::thread::sleep(POLL_INTERVAL);
+            }
+        };
+        let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(wait_for_plan));
+        let result = result.unwrap_or_else(|_| Err(anyhow!("the replay has panicked")));
+        host.outcome.get_or_init(|| match &result {
+            Ok(_) => HostOutcome::Restored,
+            Err(error) => HostOutcome::Failed(format!("{error:#}")),
+        });
+        let deadline =
+            Instant::now() + if host.plan.get().is_some() { REPORT_TIMEOUT } else { Duration::ZERO };
+        while Instant::now() < deadline
+            && !servers.iter().all(|server| server.has_reported.load(Ordering::Relaxed))
+        {
+            std::thread::sleep(POLL_INTERVAL);
+        }
+        std::thread::sleep(CLOSING_DELAY);
+        host.is_stopping.store(true, Ordering::Relaxed);
+        result
+    })
+}

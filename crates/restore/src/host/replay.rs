@@ -1,0 +1,82 @@
+//! Replays a host's shards up to the cut of a plan, and writes the stores from which their validators start.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Context, Result};
+use mojave_archive::{Archive, ArchivedInputs};
+use mojave_execution::CacheConfig;
+use mojave_recovery::{
+    Generations, Origin, PlanEnvironment, PlanError, ReplayedCommit, build_first_rows, replay_shard,
+};
+use mojave_sync::StateStore;
+use mojave_types::{Certificate, Network, ShardId};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+use crate::installation::Workspace;
+use crate::progress::{RestoreProgress, lock};
+use crate::scratch_stores::{ScratchStores, convert_error, divide_cache};
+
+pub struct HostReplay<'a> {
+    /// The network that is to run.
+    network: &'a Network,
+    /// Of the network that has made the blocks.
+    generations: &'a Generations,
+    archive: &'a Archive,
+    stores: ScratchStores<'a>,
+    progress: &'a RestoreProgress,
+    shard_count: usize,
+    /// Of each shard's last replayed block.
+    certificates: Mutex<BTreeMap<ShardId, Certificate>>,
+}
+
+impl PlanEnvironment for HostReplay<'_> {
+    fn create_store(&self, shard: ShardId) -> Result<Arc<dyn StateStore>, PlanError> {
+        lock(&self.certificates).remove(&shard);
+        self.stores.create_store(shard).map_err(convert_error)
+    }
+
+    fn get_cache_config(&self) -> CacheConfig {
+        divide_cache(self.shard_count)
+    }
+
+    fn observe_commit(&self, shard: ShardId, commit: ReplayedCommit<'_>) -> Result<(), PlanError> {
+        let Origin::Archived { certificate, .. } = commit.origin else { return Ok(()) };
+        let (height, cut_height) = (
+            certificate.header.height,
+            self.network.get_last_kept_height(shard, self.network.get_generation() - 1),
+        );
+        lock(&self.certificates).insert(shard, *certificate);
+        self.progress.set_height(shard, height, cut_height).map_err(convert_error)
+    }
+
+    fn observe_download(&self, size_bytes: usize) -> Result<(), PlanError> {
+        self.progress.add_download(size_bytes).map_err(convert_error)
+    }
+}
+
+impl<'a> HostReplay<'a> {
+    pub fn new(
+        (network, generations): (&'a Network, &'a Generations),
+        archive: &'a Archive,
+        workspace: &'a Workspace,
+        progress: &'a RestoreProgress,
+        shard_count: usize,
+    ) -> Self {
+        let (stores, certificates) = (ScratchStores::new(workspace), Mutex::default());
+        Self { network, generations, archive, stores, progress, shard_count, certificates }
+    }
+
+    /// Writes the genesis store of the new generation of `shard` to `path`.
+    pub fn write_store(&self, shard: ShardId, path: &Path) -> Result<()> {
+        let (inputs, mut rng) =
+            (ArchivedInputs::new(self.archive, shard), ChaCha20Rng::from_seed(rand::random()));
+        let cut = replay_shard(self.generations, (shard, &[&inputs]), self, &mut rng)?;
+        let certificate = lock(&self.certificates).remove(&shard);
+        let rows = build_first_rows(self.network, cut, certificate)
+            .context("the archive has commits after the new restore")?;
+        Ok(mojave_storage::write_genesis_store(path, self.network.compute_generation_id(), shard, rows)?)
+    }
+}

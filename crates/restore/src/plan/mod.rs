@@ -1,0 +1,317 @@
+//! `mojave restore plan`: finds the cut by executing the commits of the archive and of the survivors, and has the hosts
+//! install it.
+
+mod hosts;
+mod publication;
+mod recorder;
+mod report;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use mojave_archive::{Archive, ArchiveLocation, ArchivedInputs};
+use mojave_node::deployment::HostDirectory;
+use mojave_recovery::{Generations, InputSource, ShardCut};
+use mojave_types::{
+    ClientCredential, Genesis, HeaderTree, Height, Network, Restore, RestoreNonce, ShardManifest,
+};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+use self::hosts::{Hosts, Survivor};
+use self::publication::ShardPublication;
+use self::recorder::{Recorder, Recording};
+pub use self::report::{PlanReport, PlannedShard};
+use crate::generations::{
+    ArchivedRestores, adopt_restores, find_unused_generation, open_archive, replace_restores,
+};
+use crate::installation::Workspace;
+use crate::progress::{RestoreProgress, lock};
+use crate::protocol::Plan;
+use crate::scratch_stores::ScratchStores;
+
+/// The subdirectory for the plan's temporary files. A host's restore may run in the same directory.
+const WORKSPACE_NAME: &str = "restore-plan";
+/// A running archiver stores the blocks on which its last ones depend within this time.
+const ARCHIVER_DELAY: Duration = Duration::from_secs(15);
+
+/// The network whose ledger a new one copies.
+pub struct SourceNetwork {
+    pub network: Arc<Network>,
+    pub archive: ArchiveLocation,
+}
+
+pub struct PlanOptions {
+    /// Its genesis is that of the validators that are to run.
+    pub directory: HostDirectory,
+    pub archive: ArchiveLocation,
+    pub archived_restores: Option<ArchivedRestores>,
+    /// With more known blocks after the cut, nothing is changed.
+    pub max_discarded_block_count: u64,
+    /// Per committee.
+    pub max_missing_validator_count: usize,
+    pub source: Option<SourceNetwork>,
+}
+
+/// The result of a planning run.
+struct PlannedCut<'a> {
+    cuts: Vec<ShardCut>,
+    recorder: Recorder<'a>,
+    report: PlanReport,
+}
+
+fn list_sources<'a>(
+    inputs: &'a ArchivedInputs<'a>,
+    survivors: &'a [Survivor<'a>],
+) -> Vec<&'a dyn InputSource> {
+    [inputs as &dyn InputSource].into_iter().chain(survivors.iter().map(|survivor| survivor as _)).collect()
+}
+
+fn read_last_heights(archive: &Archive, network: &Network) -> Result<Vec<Height>> {
+    network.shards().map(|shard| Ok(archive.find_last_height(shard)?)).collect()
+}
+
+/// Without survivors the network may be running. If the run then ends before a block that was archived at its start, it is
+/// repeated once.
+fn find_cut<'a>(
+    generations: &Generations,
+    (archive, survivors): (&'a Archive, &[Vec<Survivor<'_>>]),
+    recording: Recording,
+    workspace: &'a Workspace,
+    progress: &'a RestoreProgress,
+) -> Result<PlannedCut<'a>> {
+    let network = generations.get_newest();
+    let (stores, records) =
+        (ScratchStores::new(workspace), network.shards().map(|_| Default::default()).collect());
+    let archived_heights = read_last_heights(archive, network)?;
+    let recorder = Recorder { archive, recording, archived_heights, stores, progress, records };
+    let run_planner = || {
+        progress.set_stage("Replaying all shards to find the cut")?;
+        let inputs: Vec<_> = network.shards().map(|shard| ArchivedInputs::new(archive, shard)).collect();
+        let sources: Vec<_> =
+            inputs.iter().zip(survivors).map(|(inputs, survivors)| list_sources(inputs, survivors)).collect();
+        let result = mojave_recovery::plan_restore(
+            generations,
+            &sources,
+            &recorder,
+            &mut ChaCha20Rng::from_seed(rand::random()),
+        );
+        let mut cuts = result.map_err(|error| match error {
+            mojave_recovery::PlanError::NoCheckpoint(_) if !mojave_recovery::can_start_from_genesis(generations) => anyhow::anyhow!(
+                "{error}. If the network has not run protocol 5, restore it with --nonces, as docs/restore.md describes"
+            ),
+            error => error.into(),
+        })?;
+        // A running network has always certified blocks that are not archived yet.
+        cuts.iter_mut().filter(|_| recording != Recording::Missing).for_each(|cut| {
+            let archived_heights = &recorder.archived_heights;
+            cut.next_dependencies
+                .iter_mut()
+                .for_each(|id| id.height = id.height.min(archived_heights[id.shard.index()]));
+        });
+        anyhow::Ok((PlanReport::new(generations, &cuts, &recorder.archived_heights, survivors), cuts))
+    };
+    let (mut report, mut cuts) = run_planner()?;
+    if recording != Recording::Missing && report.discarded_block_count > 0 {
+        progress.set_stage("Waiting for the archiver, in case it runs")?;
+        std::thread::sleep(ARCHIVER_DELAY);
+        if read_last_heights(archive, network)? != recorder.archived_heights {
+            drop(cuts);
+            (report, cuts) = run_planner()?;
+        }
+    }
+    Ok(PlannedCut { cuts, recorder, report })
+}
+
+fn create_publications<'a>(
+    generations: &'a Generations,
+    (cuts, recorder): (&'a [ShardCut], &'a Recorder<'a>),
+    survivors: &'a [Vec<Survivor<'a>>],
+) -> Vec<ShardPublication<'a>> {
+    let create_publication = |shard: mojave_types::ShardId| ShardPublication {
+        generations,
+        shard,
+        cut: &cuts[shard.index()],
+        record: std::mem::take(&mut *lock(&recorder.records[shard.index()])),
+        source: recorder.archive,
+        survivors: &survivors[shard.index()],
+        volumes: recorder.stores.find_volumes(shard),
+    };
+    generations.get_newest().shards().map(create_publication).collect()
+}
+
+fn run_in_workspace<T>(directory: &Path, run: impl FnOnce(&Workspace) -> Result<T>) -> Result<T> {
+    let path = directory.join(WORKSPACE_NAME);
+    std::fs::create_dir_all(&path).with_context(|| format!("cannot create {}", path.display()))?;
+    let result = run(&Workspace::create(&path)?);
+    _ = std::fs::remove_dir(&path);
+    result
+}
+
+/// Returns what a restore would keep after the loss of every disk. It only reads the archive, so the network may run.
+pub fn rehearse_restore(options: &PlanOptions, progress: &RestoreProgress) -> Result<PlanReport> {
+    let own = mojave_node::load_network(options.directory.get_genesis_path())?;
+    let lost = adopt_restores(&options.archive, &own, options.archived_restores)?;
+    let (archive, generations) = (open_archive(&options.archive, &lost)?, Generations::new(&lost));
+    archive.probe_reading()?;
+    let survivors: Vec<_> = lost.shards().map(|_| Vec::new()).collect();
+    run_in_workspace(&options.directory.0, |workspace| {
+        let PlannedCut { cuts, recorder, mut report } =
+            find_cut(&generations, (&archive, &survivors), Recording::Nothing, workspace, progress)?;
+        for (publication, shard) in
+            create_publications(&generations, (&cuts, &recorder), &survivors).iter().zip(&mut report.shards)
+        {
+            shard.missing_volumes = publication.store_volumes(None)?;
+        }
+        Ok(PlanReport { generation: find_unused_generation(&archive, &lost)?, ..report })
+    })
+}
+
+/// Returns the genesis of a new network: the ledger of `source` with the name, the validators and the keys of `own`.
+fn derive_genesis(source: &Network, own: &Network) -> Result<Genesis> {
+    ensure!(
+        (own.shard_count(), own.committee_size) == (source.shard_count(), source.committee_size),
+        "the new network needs {} shards of {} validators",
+        source.shard_count(),
+        source.committee_size.0
+    );
+    ensure!(
+        own.genesis.committees != source.genesis.committees,
+        "--directory has the validators of the network to copy; create new ones with `mojave genesis`"
+    );
+    let Genesis { name, committees, operator_key, planner_key, is_test_network, .. } = own.genesis.clone();
+    let is_test_network = is_test_network || source.genesis.is_test_network;
+    Ok(Genesis { name, committees, operator_key, planner_key, is_test_network, ..source.genesis.clone() })
+}
+
+/// Fails if a host knows a restore that the plan does not.
+fn require_known_generations(hosts: &Hosts, generations: &Generations) -> Result<()> {
+    for (id, summary) in &hosts.summaries {
+        let (generation, generation_id) = summary.generation;
+        ensure!(
+            generations
+                .find_network(generation as usize)
+                .is_some_and(|network| network.compute_generation_id() == generation_id),
+            "the host of validator {id} has restore {generation}, which this genesis.json lacks; use the genesis.json of that host"
+        );
+    }
+    Ok(())
+}
+
+/// Returns the restore that ends at the cuts of `publications`.
+fn build_restore(
+    publications: &mut [ShardPublication<'_>],
+    hosts: &Hosts,
+    recorder: &Recorder<'_>,
+    credential: &ClientCredential,
+) -> Result<Restore> {
+    let mut restore = Restore { ledger_time_ms: u64::MAX, ..Restore::default() };
+    for publication in publications {
+        let (shard, header) = (publication.shard, publication.cut.get_header());
+        let kept_headers = if recorder.recording == Recording::Copy {
+            restore.uncertified_blocks.extend(publication.remove_signatures());
+            HeaderTree::new(header)
+        } else {
+            restore.uncertified_blocks.extend(publication.collect_certificates()?);
+            publication.store_earlier_blocks(credential, recorder.archived_heights[shard.index()])?;
+            let headers = Some(&publication.record.headers[..]).filter(|headers| !headers.is_empty());
+            recorder.archive.build_header_tree(headers.unwrap_or(std::slice::from_ref(header)))?
+        };
+        let members = hosts.summaries.iter().filter(|(id, _)| id.shard == shard);
+        let nonces =
+            members.map(|(id, summary)| RestoreNonce { index: id.index, value: summary.nonce }).collect();
+        restore.manifest.push(ShardManifest { kept_headers, nonces, is_executed: true });
+        restore.heights.push(header.height);
+        restore.shard_times_ms.push(header.ledger_time_ms);
+        restore.ledger_time_ms = restore.ledger_time_ms.min(header.ledger_time_ms);
+    }
+    Ok(restore)
+}
+
+/// Plans the restore and has the hosts install it, unless it discards too many blocks. `credential` is the operator's key.
+pub fn restore_network(
+    options: &PlanOptions,
+    credential: &ClientCredential,
+    progress: &RestoreProgress,
+) -> Result<PlanReport> {
+    let own = mojave_node::load_network(options.directory.get_genesis_path())?;
+    let max_faulty = own.committee_size.max_faulty();
+    ensure!(
+        credential.secret_key.public_key() == own.genesis.operator_key,
+        "a restore needs the operator's key"
+    );
+    ensure!(
+        options.max_missing_validator_count <= max_faulty,
+        "--max-missing-validators is {}, but the limit is {max_faulty}",
+        options.max_missing_validator_count
+    );
+    let (source, location) =
+        options.source.as_ref().map_or((&own, &options.archive), |source| (&source.network, &source.archive));
+    let lost = adopt_restores(location, source, options.archived_restores)?;
+    let new_genesis = options.source.as_ref().map(|_| derive_genesis(&lost, &own)).transpose()?;
+    let (archive, generations) = (open_archive(location, &lost)?, Generations::new(&lost));
+    archive.probe_reading()?;
+    let hosts = Hosts::connect(&own, credential, options.max_missing_validator_count, progress)?;
+    let mut survivors: Vec<_> = lost.shards().map(|_| Vec::new()).collect();
+    if new_genesis.is_none() {
+        require_known_generations(&hosts, &generations)?;
+        archive.prepare_writing()?;
+        hosts.list_survivors().for_each(|survivor| survivors[survivor.id.shard.index()].push(survivor));
+    }
+    let recording = if new_genesis.is_some() { Recording::Copy } else { Recording::Missing };
+    let (plan, mut report) = run_in_workspace(&options.directory.0, |workspace| {
+        let PlannedCut { cuts, recorder, mut report } =
+            find_cut(&generations, (&archive, &survivors), recording, workspace, progress)?;
+        report.generation = find_unused_generation(&archive, &lost)?;
+        if recording == Recording::Missing {
+            report.list_discarded_requests(&options.directory.0, &archive, &cuts)?;
+        }
+        if report.discarded_block_count > options.max_discarded_block_count {
+            return Ok((None, report));
+        }
+        progress.set_stage("Completing the archive")?;
+        let mut publications = create_publications(&generations, (&cuts, &recorder), &survivors);
+        let restore = build_restore(&mut publications, &hosts, &recorder, credential)?;
+        // A generation that has started without an archived block keeps none.
+        let mut restores = [&lost.genesis.restores[..], std::slice::from_ref(&restore)].concat();
+        restores.resize(report.generation, Restore { uncertified_blocks: Vec::new(), ..restore });
+        let restored = replace_restores(&lost, restores.clone())?;
+        let plan = match new_genesis {
+            Some(genesis) => Plan {
+                genesis: Genesis { restores, ..genesis },
+                source_genesis: Some(restored.genesis.clone()),
+            },
+            None => Plan { genesis: restored.genesis.clone(), source_genesis: None },
+        };
+        let network = Arc::new(Network::new(plan.genesis.clone())?);
+        let destination = open_archive(&options.archive, &network)?;
+        destination.prepare_writing()?;
+        // Only this genesis authenticates the unsigned blocks that follow.
+        mojave_node::save_genesis(options.directory.get_genesis_path(), &plan.genesis)?;
+        for (publication, shard) in publications.iter_mut().zip(&mut report.shards) {
+            let inputs = ArchivedInputs::new(&archive, shard.shard);
+            publication.store_inputs(
+                &destination,
+                credential,
+                &list_sources(&inputs, &survivors[shard.shard.index()]),
+            )?;
+            shard.missing_volumes = publication.store_volumes(Some(&destination))?;
+        }
+        destination.record_start()?;
+        report.generation_id = Some(network.compute_generation_id().to_string());
+        Ok((Some(plan), report))
+    })?;
+    let Some(plan) = plan else { return Ok(report) };
+    let mut failures = hosts.install_plan(&plan, credential, progress)?;
+    failures.extend(
+        own.validators()
+            .filter(|id| !hosts.summaries.contains_key(id))
+            .map(|id| (id, "its host is missing".to_owned())),
+    );
+    report.is_restored =
+        own.shards().all(|shard| failures.keys().filter(|id| id.shard == shard).count() <= max_faulty);
+    report.unrestored_validators = failures.into_iter().map(|(id, cause)| (id.to_string(), cause)).collect();
+    Ok(report)
+}

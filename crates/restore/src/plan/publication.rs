@@ -1,0 +1,246 @@
+//! Completes the archive up to the cut, so that hosts, readers and later restores need no survivor.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use anyhow::{Context, Result};
+use mojave_archive::{Archive, ArchivedInputs};
+use mojave_crypto::Digest;
+use mojave_recovery::{Generations, InputSource, ShardCut, Sources};
+use mojave_types::archive::ArchiveReader;
+use mojave_types::volume::{ProvenPages, SharedVolumeStore, VolumeKey};
+use mojave_types::{
+    BlockHeader, BlockId, CertifiedBlock, ClientCredential, Height, MAX_CERTIFICATE_DESCENDANTS, ShardId,
+    decode, encode,
+};
+use mojave_volume::{Extent, read_pages};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+use super::hosts::Survivor;
+use super::recorder::{ShardRecord, create_unsigned_certificate};
+
+/// One shard's cut, and where its data is.
+pub struct ShardPublication<'a> {
+    pub generations: &'a Generations,
+    pub shard: ShardId,
+    pub cut: &'a ShardCut,
+    pub record: ShardRecord,
+    /// The archive that the run has read.
+    pub source: &'a Archive,
+    pub survivors: &'a [Survivor<'a>],
+    /// Those that the run has built.
+    pub volumes: Option<SharedVolumeStore>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("no source has the volume")]
+struct MissingPages;
+
+impl ShardPublication<'_> {
+    fn find_header(&self, height: Height) -> Option<&BlockHeader> {
+        let first_height = self.record.headers.first()?.height;
+        self.record.headers.get(height.0.checked_sub(first_height.0)? as usize)
+    }
+
+    /// Gives each block to store a certificate: its own from a survivor, or that of a descendant. Returns those that have none.
+    pub fn collect_certificates(&mut self) -> Result<Vec<BlockId>> {
+        let mut rng = ChaCha20Rng::from_seed(rand::random());
+        for survivor in self.survivors {
+            let mut start_height = Height(0);
+            while let Some(&height) = self
+                .record
+                .block_bodies
+                .range(start_height..)
+                .map(|(height, _)| height)
+                .find(|height| !self.record.certificates.contains_key(height))
+            {
+                let certificates = survivor.read_certificates(height)?;
+                let Some(last) = certificates.last() else { break };
+                start_height = last.header.height.max(height).saturating_add(1);
+                for certificate in certificates {
+                    let height = certificate.header.height;
+                    if !self.record.certificates.contains_key(&height)
+                        && self.find_header(height) == Some(&certificate.header)
+                        && self.generations.verify_certificate(&certificate, &mut rng)
+                    {
+                        self.record.certificates.insert(height, certificate);
+                    }
+                }
+            }
+        }
+        let mut uncertified_ids = Vec::new();
+        for height in Vec::from_iter(self.record.block_bodies.keys().rev().copied()) {
+            let header = self.find_header(height).context("a block was not replayed")?.clone();
+            if self.record.certificates.contains_key(&height) {
+                continue;
+            }
+            let child = self.record.certificates.get(&(height + 1)).filter(|child| {
+                !child.signatures.is_empty()
+                    && child.descendants.len() < MAX_CERTIFICATE_DESCENDANTS
+                    && child.header.epoch.get_generation() == header.epoch.get_generation()
+            });
+            let certificate = match child.cloned() {
+                Some(mut certificate) => {
+                    certificate.descendants.insert(0, std::mem::replace(&mut certificate.header, header));
+                    certificate
+                }
+                None => {
+                    uncertified_ids.push(header.compute_id());
+                    create_unsigned_certificate(header)
+                }
+            };
+            self.record.certificates.insert(height, certificate);
+        }
+        uncertified_ids.reverse();
+        Ok(uncertified_ids)
+    }
+
+    /// Makes the blocks to store unsigned, since a new network accepts no old signature. Returns them.
+    pub fn remove_signatures(&mut self) -> Vec<BlockId> {
+        let mut headers = Vec::from_iter(
+            self.record.block_bodies.keys().filter_map(|height| self.find_header(*height)).cloned(),
+        );
+        headers.extend(
+            Some(self.cut.get_header().clone())
+                .filter(|header| headers.is_empty() && header.height > Height(0)),
+        );
+        let ids = headers.iter().map(BlockHeader::compute_id).collect();
+        self.record.certificates =
+            headers.into_iter().map(|header| (header.height, create_unsigned_certificate(header))).collect();
+        ids
+    }
+
+    /// Copies the survivors' blocks between `archived_height` and the start of the replay into the source archive.
+    pub fn store_earlier_blocks(&self, credential: &ClientCredential, archived_height: Height) -> Result<()> {
+        let last_height = self.cut.checkpoint.as_ref().map_or(Height(0), |(root, _)| root.height);
+        let (mut height, mut rng) = (archived_height + 1, ChaCha20Rng::from_seed(rand::random()));
+        while height <= last_height {
+            let (mut blocks, mut next_height) = (BTreeMap::new(), last_height + 1);
+            for survivor in self.survivors {
+                let stored = survivor.read_blocks(height)?.into_iter();
+                for (block, bytes) in
+                    stored.filter_map(|bytes| Some((decode::<CertifiedBlock>(&bytes).ok()?, bytes)))
+                {
+                    let header = &block.certificate.header;
+                    if (height..=last_height).contains(&header.height)
+                        && !blocks.contains_key(&header.height)
+                        && header.shard == self.shard
+                        && block.verify_contents().is_ok()
+                        && self.generations.verify_certificate(&block.certificate, &mut rng)
+                    {
+                        next_height = next_height.min(header.height);
+                        blocks.insert(header.height, bytes);
+                    }
+                }
+                if next_height == height {
+                    break;
+                }
+            }
+            let run: Vec<_> = (next_height.0..).map_while(|height| blocks.remove(&Height(height))).collect();
+            self.source.store_blocks(credential, (self.shard, next_height), &run)?;
+            height = next_height + run.len() as u64;
+        }
+        Ok(())
+    }
+
+    /// Stores what the replay has read or made, unless `destination` has it. `sources` are those of the replay.
+    pub fn store_inputs(
+        &mut self,
+        destination: &Archive,
+        credential: &ClientCredential,
+        sources: Sources<'_>,
+    ) -> Result<()> {
+        let inputs = ArchivedInputs::new(destination, self.shard);
+        let store_rows = |header: &BlockHeader, root| {
+            if mojave_recovery::download_rows::<anyhow::Error>(&[&inputs], root, |_| Ok(()))? {
+                return Ok(());
+            }
+            let size_bytes =
+                inputs.store_rows((header.epoch.get_generation(), header.height), root, sources)?;
+            size_bytes.map(drop).with_context(|| {
+                format!("the rows of block {} have disappeared; run the plan again", header.height)
+            })
+        };
+        self.record.buckets.iter().try_for_each(|(root, header)| store_rows(header, *root))?;
+        // Those of a checkpoint without a later commit.
+        let required_roots = mojave_recovery::list_required_roots(self.cut.replay.get_executor());
+        required_roots.into_iter().try_for_each(|root| store_rows(self.cut.get_header(), root))?;
+        if let Some((root, checkpoint)) = &self.cut.checkpoint {
+            store_rows(&checkpoint.certificate.header, root.manifest_root)?;
+            if !inputs.list_checkpoints()?.iter().any(|stored| stored.find_root() == Some(*root)) {
+                inputs.store_checkpoint(checkpoint)?;
+            }
+        }
+        for archived in
+            self.record.commits.iter_mut().filter(|archived| archived.certificate.signatures.is_empty())
+        {
+            archived.certificate =
+                self.record.certificates.get(&archived.get_height()).unwrap_or(&archived.certificate).clone();
+        }
+        let get_generation =
+            |archived: &mojave_recovery::ArchivedCommit| archived.certificate.header.epoch.get_generation();
+        for run in self.record.commits.chunk_by(|left, right| {
+            (left.get_height(), get_generation(left)) == (right.previous_height, get_generation(right))
+        }) {
+            inputs.store_commits(run)?;
+        }
+        let encode_block = |(height, body): (Height, Vec<u8>)| {
+            (height, [encode(&self.record.certificates[&height]), body].concat())
+        };
+        let mut blocks: BTreeMap<_, _> =
+            std::mem::take(&mut self.record.block_bodies).into_iter().map(encode_block).collect();
+        while let Some(first_height) = blocks.keys().next().copied() {
+            let run: Vec<_> = (first_height.0..).map_while(|height| blocks.remove(&Height(height))).collect();
+            destination.store_blocks(credential, (self.shard, first_height), &run)?;
+        }
+        Ok(())
+    }
+
+    fn fetch_nodes(&self, root: Digest, key: VolumeKey) -> Result<VecDeque<ProvenPages>> {
+        let built =
+            self.volumes.as_ref().and_then(|volumes| read_pages(&**volumes, &root, key, Extent::Node));
+        let mut nodes = match built {
+            Some(node) => vec![node],
+            None if self.source.has_volume(root)? => self.source.read_nodes(&root, key)?,
+            None => Vec::new(),
+        };
+        for survivor in self.survivors {
+            if nodes.is_empty() {
+                nodes.extend(
+                    survivor
+                        .read_volume_nodes(root, key)?
+                        .into_iter()
+                        .take(1)
+                        .filter(|node| node.verify(&root, key)),
+                );
+            }
+        }
+        Ok(nodes.into())
+    }
+
+    /// Returns the live volumes that no source has. With a `destination`, it stores there the others that it lacks.
+    pub fn store_volumes(&self, destination: Option<&Archive>) -> Result<Vec<Digest>> {
+        let mut missing_roots = Vec::new();
+        for root in
+            self.cut.replay.get_executor().borrow_sealed().get_volumes().iter().map(|volume| volume.root)
+        {
+            let mut nodes = VecDeque::new();
+            let mut fetch_pages = |key| {
+                if nodes.is_empty() {
+                    nodes = self.fetch_nodes(root, key)?;
+                }
+                anyhow::Ok(nodes.pop_front().ok_or(MissingPages)?)
+            };
+            let result = match destination {
+                _ if destination.unwrap_or(self.source).has_volume(root)? => Ok(()),
+                Some(destination) => destination.store_volume(root, fetch_pages),
+                None => fetch_pages(VolumeKey::MIN).map(drop),
+            };
+            match result {
+                Err(error) if error.is::<MissingPages>() => missing_roots.push(root),
+                result => result?,
+            }
+        }
+        Ok(missing_roots)
+    }
+}

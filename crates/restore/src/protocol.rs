@@ -1,0 +1,120 @@
+//! The messages between `mojave restore plan` and the hosts, which listen at their validators' addresses.
+//!
+//! All hosts of a restore run one release, so the format has no version.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_crypto::{Digest, Domain, Signature, hash_bulk};
+use mojave_types::checkpoint::{CertifiedCheckpoint, ManifestPage};
+use mojave_types::volume::{ProvenPages, VolumeKey};
+use mojave_types::{Certificate, Genesis, Height, Network, ServerMessage, decode, encode};
+use serde::{Deserialize, Serialize};
+
+/// It starts each frame, and is the tag of no message of a validator.
+const FRAME_TAG: u8 = u8::MAX;
+/// The id of each [`HostRequest::GetSummary`], and of no other request.
+pub const SUMMARY_CALL_ID: u64 = 0;
+pub const MAX_PLAN_BYTES: usize = 256 << 20;
+
+/// What the hosts install, as JSON.
+#[derive(Serialize, Deserialize)]
+pub struct Plan {
+    /// It ends with the new restore.
+    pub genesis: Genesis,
+    /// For a restore as a new network: the network that has made the blocks, with the same restores.
+    pub source_genesis: Option<Genesis>,
+}
+
+/// Returns what the operator of `network` signs for the JSON of a [`Plan`].
+pub fn compute_plan_message(network: &Network, json: &[u8]) -> (Domain, Digest) {
+    (Domain::new("mojave/restore-plan", &network.id), hash_bulk(json))
+}
+
+/// It counts only on a connection with an archiver's credential or the operator's key.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum HostRequest {
+    GetSummary,
+    GetPage {
+        root: Digest,
+        index: u64,
+    },
+    GetChunk {
+        root: Digest,
+        index: u64,
+    },
+    GetLogRecords {
+        first_index: u64,
+    },
+    GetBlocks {
+        first_height: Height,
+    },
+    GetCertificates {
+        first_height: Height,
+    },
+    GetVolumeNodes {
+        root: Digest,
+        key: VolumeKey,
+    },
+    /// Replaces the JSON of the plan from `offset` on.
+    WritePlan {
+        offset: u64,
+        bytes: Vec<u8>,
+    },
+    /// Makes the host replay and install that plan. A repetition has no effect.
+    Install(Signature),
+    GetOutcome,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct DiskSummary {
+    /// That of its log.
+    pub generation: u64,
+    /// Whether its log has everything that the validator has signed.
+    pub is_intact: bool,
+    pub checkpoint: Option<CertifiedCheckpoint>,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct ValidatorSummary {
+    pub nonce: Digest,
+    /// The number of restores in the host's genesis, and the result of `Network::compute_generation_id`.
+    pub generation: (u64, Digest),
+    /// `None` if the state or the log is lost.
+    pub disk: Option<DiskSummary>,
+    /// Of its newest stored block.
+    pub certificate: Option<Certificate>,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub enum HostOutcome {
+    /// With a description of its progress.
+    Running(String),
+    Restored,
+    Failed(String),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub enum HostReply {
+    Summary(Box<ValidatorSummary>),
+    /// A validator answers at that address.
+    ValidatorRunning,
+    Page(Option<ManifestPage>),
+    Chunk(Option<Vec<u8>>),
+    /// Log records or encoded blocks.
+    Records(Vec<Vec<u8>>),
+    Certificates(Vec<Certificate>),
+    VolumeNodes(Vec<ProvenPages>),
+    Outcome(HostOutcome),
+}
+
+pub fn encode_frame(call_id: u64, message: &impl BorshSerialize) -> Vec<u8> {
+    encode(&(FRAME_TAG, call_id, message))
+}
+
+pub fn decode_frame<Message: BorshDeserialize>(bytes: &[u8]) -> Option<(u64, Message)> {
+    decode(bytes.strip_prefix(&[FRAME_TAG])?).ok()
+}
+
+pub fn decode_reply(bytes: &[u8]) -> Option<(u64, HostReply)> {
+    let is_validator = || decode::<ServerMessage>(bytes).is_ok();
+    decode_frame(bytes).or_else(|| is_validator().then_some((SUMMARY_CALL_ID, HostReply::ValidatorRunning)))
+}

@@ -1,0 +1,303 @@
+//! Plans of a restore from the durable bytes of surviving disks, under traffic with moves.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+
+use mojave_consensus::Commit;
+use mojave_crypto::Digest;
+use mojave_execution::CacheConfig;
+use mojave_recovery::{
+    ArchivedCommit, Generations, InputSource, PlanEnvironment, PlanError, ReplayedCommit, plan_restore,
+};
+use mojave_simulator::{Counter, Fault, Scenario, World};
+use mojave_storage::memory::MemoryDisk;
+use mojave_sync::{StateStore, StoredInputs, StoredRows};
+use mojave_types::archive::ArchiveError;
+use mojave_types::checkpoint::{CertifiedCheckpoint, CheckpointRoot, ManifestPage};
+use mojave_types::storage::Log;
+use mojave_types::{BlockId, Height, ShardEvent, ShardId};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
+
+use crate::support::{Script, TestResult, create_forgetful_scenario};
+
+const SAMPLE_INTERVAL: u64 = 137_000;
+
+#[derive(Clone)]
+struct TestSource {
+    inputs: Arc<StoredInputs>,
+    checkpoint_rows: Arc<Option<StoredRows>>,
+    records: Vec<Vec<u8>>,
+    commits: BTreeMap<Height, ArchivedCommit>,
+    has_buckets: bool,
+    corrupts_chunks: bool,
+}
+
+impl TestSource {
+    /// Returns what the disk of `node` has after a loss of power.
+    fn read_disk(world: &World, node: usize) -> Self {
+        let (mut disk, config) = world.copy_disk(node);
+        disk.crash();
+        let (directory, mut records) = (disk.open(), Vec::new());
+        directory.log.replay(&mut |_, record| records.push(record.to_vec()));
+        let inputs = StoredInputs::open(&(directory.store as Arc<dyn StateStore>));
+        let checkpoint_rows = inputs.get_checkpoint().map(|checkpoint| {
+            let height = checkpoint.scope.height;
+            inputs.hash_checkpoint(height, config.tuning.sync.chunk_bytes).unwrap()
+        });
+        Self {
+            inputs: inputs.into(),
+            checkpoint_rows: checkpoint_rows.into(),
+            records,
+            commits: BTreeMap::new(),
+            has_buckets: true,
+            corrupts_chunks: false,
+        }
+    }
+
+    fn find_rows(&self, root: Digest) -> Option<&StoredRows> {
+        let checkpoint_rows = self.checkpoint_rows.iter().find(|rows| rows.manifest.get_root() == root);
+        checkpoint_rows.or(self.inputs.find_bucket_by_root(root).filter(|_| self.has_buckets))
+    }
+}
+
+fn flip_last_bit(bytes: &mut [u8]) {
+    bytes.last_mut().into_iter().for_each(|byte| *byte ^= 1);
+}
+
+impl InputSource for TestSource {
+    fn list_checkpoints(&self) -> Result<Vec<CertifiedCheckpoint>, ArchiveError> {
+        Ok(Vec::from_iter(self.inputs.get_checkpoint()))
+    }
+
+    fn read_manifest_page(&self, root: Digest, index: usize) -> Result<Option<ManifestPage>, ArchiveError> {
+        Ok(self.find_rows(root).and_then(|rows| rows.manifest.get_page(index)))
+    }
+
+    fn read_chunk(&self, root: Digest, index: usize) -> Result<Option<Vec<u8>>, ArchiveError> {
+        let mut chunk = self.find_rows(root).and_then(|rows| rows.read_chunk(index));
+        chunk.iter_mut().filter(|_| self.corrupts_chunks).for_each(|bytes| flip_last_bit(bytes));
+        Ok(chunk)
+    }
+
+    fn read_commits(&self, _: usize, height: Height) -> Result<Vec<Vec<ArchivedCommit>>, ArchiveError> {
+        Ok(vec![self.commits.range(height..).map(|(_, archived)| archived.clone()).take(5).collect()])
+    }
+
+    fn read_log_records(&self, _: usize, first_index: usize) -> Result<Vec<Vec<u8>>, ArchiveError> {
+        Ok(self.records.iter().skip(first_index).take(200).cloned().collect())
+    }
+}
+
+/// The replayed commits of each shard, with their blocks.
+type History = BTreeMap<ShardId, Vec<(Commit, Vec<BlockId>)>>;
+
+#[derive(Default)]
+struct TestEnvironment(Mutex<History>);
+
+impl PlanEnvironment for TestEnvironment {
+    fn create_store(&self, shard: ShardId) -> Result<Arc<dyn StateStore>, PlanError> {
+        self.0.lock().unwrap().insert(shard, Vec::new());
+        Ok(MemoryDisk::default().open().store)
+    }
+
+    fn get_cache_config(&self) -> CacheConfig {
+        CacheConfig { account_bytes: 1 << 16, row_bytes: 1 << 16, ..CacheConfig::default() }
+    }
+
+    fn observe_commit(&self, shard: ShardId, replayed: ReplayedCommit<'_>) -> Result<(), PlanError> {
+        let ids = replayed.blocks.iter().map(|block| block.header.compute_id()).collect();
+        self.0.lock().unwrap().get_mut(&shard).unwrap().push((replayed.commit.clone(), ids));
+        Ok(())
+    }
+}
+
+#[derive(Debug, PartialEq)]
+struct ShardCut {
+    checkpoint: Option<CheckpointRoot>,
+    last_block: BlockId,
+    tentative_blocks: Vec<BlockId>,
+}
+
+fn read_disks(world: &World, indexes: &[usize]) -> Vec<Vec<TestSource>> {
+    let read_shard = |shard| {
+        indexes.iter().map(|index| TestSource::read_disk(world, world.list_nodes(shard)[*index])).collect()
+    };
+    world.get_network().shards().map(read_shard).collect()
+}
+
+/// Also asserts that every channel can continue from the cut.
+fn plan_cut(world: &World, sources: &[Vec<TestSource>]) -> (Vec<ShardCut>, History) {
+    let sources: Vec<Vec<_>> = sources
+        .iter()
+        .map(|sources| sources.iter().map(|source| source as &dyn InputSource).collect())
+        .collect();
+    let (generations, environment) = (Generations::new(world.get_network()), TestEnvironment::default());
+    let cuts =
+        plan_restore(&generations, &sources, &environment, &mut ChaCha20Rng::seed_from_u64(0)).unwrap();
+    for (sender, receiver) in
+        cuts.iter().flat_map(|sender| cuts.iter().map(move |receiver| (sender, receiver)))
+    {
+        let sent = sender.replay.get_executor().get_channel_progress(receiver.get_header().shard);
+        let received = receiver.replay.get_executor().get_channel_progress(sender.get_header().shard);
+        assert!(
+            sent.acknowledged_count <= received.received_count && received.next_missing <= sent.sent_count,
+            "{:?} has {sent:?}, and {:?} has {received:?}",
+            sender.get_header(),
+            receiver.get_header()
+        );
+    }
+    let summarize_cut = |cut: mojave_recovery::ShardCut| ShardCut {
+        last_block: cut.get_header().compute_id(),
+        checkpoint: cut.checkpoint.map(|(root, _)| root),
+        tentative_blocks: cut.tentative_blocks,
+    };
+    (cuts.into_iter().map(summarize_cut).collect(), environment.0.into_inner().unwrap())
+}
+
+fn assert_certified_blocks_are_kept(world: &World, (cuts, history): &(Vec<ShardCut>, History)) {
+    for (shard, cut) in world.get_network().shards().zip(cuts) {
+        assert!(
+            cut.last_block.height >= world.get_height(shard),
+            "{cut:?} ends before {}",
+            world.get_height(shard)
+        );
+        for id in history[&shard].iter().flat_map(|(_, ids)| ids) {
+            let certified = world.get_blocks(shard).get(id.height.0 as usize - 1);
+            assert!(
+                certified.is_none_or(|block| block.certificate.header.compute_id() == *id),
+                "{id:?} is not certified"
+            );
+        }
+    }
+}
+
+/// Calls `check` before, during and after a move of bucket 1 from shard 1 to shard 2.
+fn sample_move(scenario: Scenario, mut check: impl FnMut(&mut Script, usize) -> TestResult) -> TestResult {
+    let mut script = Script::start(scenario)?;
+    script.start_traffic();
+    for sample_index in 0..40 {
+        if sample_index == 8 {
+            script.start_move(1, 1, 2);
+        }
+        script.run_for(SAMPLE_INTERVAL)?;
+        check(&mut script, sample_index)?;
+    }
+    assert!(script.get_count(Counter::Moves) > 0);
+    Ok(())
+}
+
+#[test]
+fn two_survivors_of_four_keep_every_certified_block_although_one_is_far_behind() -> TestResult {
+    let (mut checkpoint_count, mut tentative_count) = (0, 0);
+    for seed in 0..4 {
+        let mut scenario = Scenario { seed, ..create_forgetful_scenario(3) };
+        scenario.parameters.staging_grace_ms = 200;
+        sample_move(scenario, |script, sample_index| {
+            if sample_index == 3 && seed % 2 == 0 {
+                [3, 7, 11]
+                    .into_iter()
+                    .try_for_each(|node| script.inject_fault(Fault::SetStopped(node, true)))?;
+            }
+            let plan = plan_cut(script, &read_disks(script, &[3, sample_index % 3]));
+            assert_certified_blocks_are_kept(script, &plan);
+            checkpoint_count += plan.0.iter().filter(|cut| cut.checkpoint.is_some()).count();
+            tentative_count += plan.0.iter().filter(|cut| !cut.tentative_blocks.is_empty()).count();
+            Ok(())
+        })?;
+    }
+    assert!(checkpoint_count > 0 && tentative_count > 0, "{checkpoint_count}, {tentative_count}");
+    Ok(())
+}
+
+#[test]
+fn survivor_with_corrupt_chunks_and_records_does_not_change_the_cut() -> TestResult {
+    sample_move(create_forgetful_scenario(3), |script, _| {
+        let mut sources = read_disks(script, &[0, 1]);
+        let (expected, _) = plan_cut(script, &sources);
+        for sources in &mut sources {
+            let mut faulty = TestSource { corrupts_chunks: true, ..sources[0].clone() };
+            faulty.records.iter_mut().for_each(|record| flip_last_bit(record));
+            sources.insert(0, faulty);
+        }
+        assert_eq!(plan_cut(script, &sources).0, expected);
+        Ok(())
+    })
+}
+
+#[test]
+fn loss_of_one_shard_takes_the_others_back_to_checkpoints_that_do_not_depend_on_it() -> TestResult {
+    for lost_shard in 0..3 {
+        let (mut sources, mut older_count) = (vec![Vec::new(); 3], 0);
+        sample_move(create_forgetful_scenario(3), |script, sample_index| {
+            for sender in 0..3 {
+                let request = script.sign_transfer(sender, (sender + 1) % 3, 1);
+                script.submit(request);
+            }
+            sources
+                .iter_mut()
+                .zip(read_disks(script, &[0]))
+                .for_each(|(sources, disks)| sources.extend(disks));
+            if sample_index > 10 && sample_index % 3 == 0 {
+                let mut remaining = sources.clone();
+                remaining[lost_shard].truncate(sample_index % 13 + 1);
+                for (cut, sources) in plan_cut(script, &remaining).0.iter().zip(&remaining) {
+                    let newest = sources.last().unwrap().inputs.get_checkpoint();
+                    older_count += usize::from(
+                        cut.checkpoint.map(|root| root.height) < newest.map(|newest| newest.scope.height),
+                    );
+                }
+            }
+            Ok(())
+        })?;
+        assert!(older_count > 0, "no checkpoint has depended on shard {lost_shard}");
+    }
+    Ok(())
+}
+
+#[test]
+fn cut_ends_before_the_ready_of_a_bucket_that_no_source_has() -> TestResult {
+    let mut script = Script::start_quiet(3)?;
+    script.transfer(1, 6, 1)?;
+    script.move_bucket(1, 1, 2)?;
+    let mut sources = read_disks(&script, &[0, 1]);
+    assert_certified_blocks_are_kept(&script, &plan_cut(&script, &sources));
+    sources[2].iter_mut().for_each(|source| source.has_buckets = false);
+    let is_staged = |event: &ShardEvent| matches!(event, ShardEvent::BucketStaged { .. });
+    let ready =
+        script.get_blocks(ShardId(2)).iter().find(|block| block.events.iter().any(is_staged)).unwrap();
+    let (cuts, _) = plan_cut(&script, &sources);
+    assert_eq!(cuts[2].last_block.height + 1, ready.certificate.header.height);
+    assert!(cuts[1].last_block.height < script.get_height(ShardId(1)));
+    Ok(())
+}
+
+#[test]
+fn archived_commits_replace_the_logs_and_a_forged_one_is_ignored() -> TestResult {
+    let mut script = Script::start_quiet(3)?;
+    script.move_bucket(1, 1, 2)?;
+    (0..5).try_for_each(|sender| script.transfer(sender, 6, 1).map(drop))?;
+    script.run_until("an idle network", |world| world.is_settled())?;
+    let mut sources = read_disks(&script, &[0]);
+    let (expected, history) = plan_cut(&script, &sources);
+    for (shard, commits) in history {
+        let archive = &mut sources[shard.index()][0];
+        archive.records.clear();
+        for (commit, ids) in commits {
+            let certificate =
+                script.get_blocks(shard)[ids.last().unwrap().height.0 as usize - 1].certificate.clone();
+            let previous_height = ids[0].height - 1;
+            archive.commits.insert(
+                previous_height,
+                ArchivedCommit { previous_height, commit, bucket_roots: Vec::new(), certificate },
+            );
+        }
+        let mut forged = archive.clone();
+        forged.commits.values_mut().skip(1).for_each(|archived| archived.commit.batches.clear());
+        sources[shard.index()].insert(0, forged);
+    }
+    let plan = plan_cut(&script, &sources);
+    assert_certified_blocks_are_kept(&script, &plan);
+    assert!(plan.0.iter().map(|cut| cut.last_block).eq(expected.iter().map(|cut| cut.last_block)));
+    Ok(())
+}
