@@ -15,6 +15,7 @@ use mojave_types::archive::ConfirmedBlocks;
 use mojave_types::{BlockHeader, Height, ShardId};
 
 use crate::archive::Archive;
+use crate::inputs::ArchivedInputs;
 use crate::objects::{OfflineObject, ignore_damage};
 use crate::snapshots::{Snapshot, SnapshotPart};
 
@@ -206,6 +207,8 @@ impl Scrubber {
     pub fn check_snapshot(&mut self) -> Result<()> {
         let snapshot = self.find_intact_snapshot()?;
         let height = snapshot.and_then(|snapshot| Some(snapshot.headers.get(self.shard.index())?.height));
+        // A restore by execution needs no block before the last commit.
+        let height = height.max(ArchivedInputs::new(&self.archive, self.shard).find_last_height()?);
         let next_blocks = self.find_readable_blocks(height.unwrap_or_default().saturating_add(1))?;
         let next_header =
             next_blocks.map(|segment| BlockHeader::deserialize(&mut segment.blocks[0].as_slice()));
@@ -214,7 +217,7 @@ impl Scrubber {
             next_header.transpose()?.map_or(0, |header| now_ms.saturating_sub(header.ledger_time_ms));
         self.set_gauge(
             "snapshot_height",
-            "The last block in the newest intact snapshot, or 0.",
+            "The last block in the newest intact snapshot or with an archived commit, or 0.",
             height.unwrap_or_default().0,
         );
         self.set_gauge(
