@@ -82,6 +82,26 @@ pub fn create_verification_rng() -> ChaCha8Rng {
     ChaCha8Rng::seed_from_u64(0)
 }
 
+/// A restore by execution renumbers the epochs, and changes nothing else. So the check uses only their indexes.
+pub fn remove_generation(header: BlockHeader) -> BlockHeader {
+    BlockHeader { epoch: header.epoch.move_to_generation(0), ..header }
+}
+
+/// The first block after such a restore announces the new number.
+fn remove_restore_marker(
+    network: &Network,
+    header: &BlockHeader,
+    mut events: Vec<ShardEvent>,
+) -> Vec<ShardEvent> {
+    let restore =
+        header.epoch.get_generation().checked_sub(1).and_then(|index| network.genesis.restores.get(index));
+    let cut_height = restore.and_then(|restore| restore.heights.get(header.shard.index()));
+    if cut_height.is_some_and(|height| height.saturating_add(1) == header.height) {
+        events.retain(|event| *event != ShardEvent::EpochStarted { moves: Vec::new() });
+    }
+    events
+}
+
 fn verify_certificates(
     network: &Network,
     mesh: &Mesh,
@@ -104,8 +124,8 @@ fn verify_certificates(
                 let block = Block {
                     hash: certificate.header.compute_hash(),
                     signed_descendant: descendant.map(|last| Box::new((last.height, last.compute_hash()))),
-                    header: certificate.header,
-                    events,
+                    events: remove_restore_marker(network, &certificate.header, events),
+                    header: remove_generation(certificate.header),
                     entry_count,
                     origin: Some(Origin::new(mesh, *frame_index)),
                 };

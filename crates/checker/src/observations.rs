@@ -22,12 +22,18 @@ fn check_shard_read(context: &Context, block: BlockIndex, read: &ReadEvent) -> b
         (Query::Header, Answer::Header(actual)) if header.height == Height(0) => {
             (actual.shard, actual.height, actual.epoch) == (header.shard, Height(0), Epoch(0))
         }
-        (Query::Header, Answer::Header(actual)) => **actual == *header,
-        (Query::Ownership, Answer::Ownership(actual)) => *actual == context.ownership.build_map(header.epoch),
+        (Query::Header, Answer::Header(actual)) => {
+            crate::logs::remove_generation((**actual).clone()) == *header
+        }
+        (Query::Ownership, Answer::Ownership(actual)) => {
+            actual.epoch.move_to_generation(0) == header.epoch
+                && actual.owners == context.ownership.build_map(header.epoch).owners
+        }
         (Query::Control, Answer::Control(view)) => {
-            view.ownership.epoch >= header.epoch
-                && view.ownership == context.ownership.build_map(view.ownership.epoch)
-                && view.system_config == *context.system.get_config(view.ownership.epoch)
+            let epoch = view.ownership.epoch.move_to_generation(0);
+            epoch >= header.epoch
+                && view.ownership.owners == context.ownership.build_map(epoch).owners
+                && view.system_config == *context.system.get_config(epoch)
         }
         (Query::Control, Answer::Refused(_)) => header.shard != mojave_types::CONTROL_SHARD,
         _ => false,

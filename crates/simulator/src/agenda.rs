@@ -75,6 +75,12 @@ impl Agenda {
         self.schedule_at(self.now.saturating_add(delay), event);
     }
 
+    /// Loses every frame in transit.
+    pub fn drop_deliveries(&mut self) {
+        self.events
+            .retain(|_, event| !matches!(event, Event::DeliverToNode(..) | Event::DeliverToClient { .. }));
+    }
+
     /// Advances the clock to the next event and returns it. If there is none until `deadline`, advances it to that.
     pub fn pop_until(&mut self, deadline: Micros) -> Option<Event> {
         let next = self.events.first_entry().filter(|entry| entry.key().0 <= deadline);

@@ -40,22 +40,33 @@ impl Chains {
     pub fn collect_blocks(&mut self, cluster: &mut Cluster, node: NodeIndex) -> Result<(), String> {
         let shard = cluster.nodes[node].id().shard;
         while let Some(bytes) = cluster.nodes[node].read_block(self.get_height(shard) + 1) {
-            if bytes.len() > MAX_REPLY_FRAME_BYTES {
-                return Err(format!(
-                    "block size: {} bytes do not fit in a reply of {MAX_REPLY_FRAME_BYTES}",
-                    bytes.len()
-                ));
-            }
-            for member in cluster.nodes.iter_mut().filter(|member| member.id().shard == shard) {
-                member.usage.written_bytes += bytes.len() as u64;
-            }
-            let block = decode(&bytes).map_err(|error| format!("an archived block is malformed: {error}"))?;
-            check_time_lead(&block, cluster.agenda.now + cluster.scenario.max_clock_skew)?;
-            self.count_block_contents(cluster, &block);
-            self.blocks[shard.index()].push(block);
-            cluster.records.summary.extend_fingerprint(cluster.agenda.now, &bytes);
-            cluster.records.blocks.push_encoded(bytes);
+            self.record_block(cluster, shard, bytes)?;
         }
+        Ok(())
+    }
+
+    /// Checks and records the next block of `shard`.
+    pub fn record_block(
+        &mut self,
+        cluster: &mut Cluster,
+        shard: ShardId,
+        bytes: Vec<u8>,
+    ) -> Result<(), String> {
+        if bytes.len() > MAX_REPLY_FRAME_BYTES {
+            return Err(format!(
+                "block size: {} bytes do not fit in a reply of {MAX_REPLY_FRAME_BYTES}",
+                bytes.len()
+            ));
+        }
+        for member in cluster.nodes.iter_mut().filter(|member| member.id().shard == shard) {
+            member.usage.written_bytes += bytes.len() as u64;
+        }
+        let block = decode(&bytes).map_err(|error| format!("an archived block is malformed: {error}"))?;
+        check_time_lead(&block, cluster.agenda.now + cluster.scenario.max_clock_skew)?;
+        self.count_block_contents(cluster, &block);
+        self.blocks[shard.index()].push(block);
+        cluster.records.summary.extend_fingerprint(cluster.agenda.now, &bytes);
+        cluster.records.blocks.push_encoded(bytes);
         Ok(())
     }
 

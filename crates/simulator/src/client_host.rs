@@ -65,6 +65,26 @@ impl ClientHost {
         }
     }
 
+    /// Restarts the client with the genesis of a restore. It repeats its open requests and reads.
+    pub fn replace_network(
+        &mut self,
+        network: Arc<Network>,
+        scenario: &Scenario,
+        seed: [u8; 32],
+        agenda: &mut Agenda,
+    ) {
+        self.core = ClientCore::new(network.clone(), scenario.build_client_config(), seed);
+        (self.network, self.plan_call) = (network, None);
+        for call in std::mem::take(&mut self.calls).into_values() {
+            let id = match &call {
+                Call::Submit(_, request) => self.core.submit(SignedRequest::clone(request), agenda.now),
+                Call::Read { query, .. } => self.core.read(query.clone(), agenda.now),
+                Call::Follow { .. } => continue,
+            };
+            self.track(id, call, agenda);
+        }
+    }
+
     pub fn wake(&mut self, agenda: &mut Agenda) {
         self.poll_timer.request(agenda.now + TURN_DURATION, Event::PollClient(self.index), agenda);
     }

@@ -46,7 +46,7 @@ impl Cluster {
                 self.crash_node(node)?;
                 self.count(Counter::Wipes);
                 self.nodes[node].disk.wipe();
-                self.nodes[node].was_wiped = true;
+                (self.nodes[node].was_wiped, self.nodes[node].has_lost_log) = (true, true);
             }
             Fault::Partition(pairs) => {
                 self.records.summary.add(Counter::Partitions, (!pairs.is_empty()).into());

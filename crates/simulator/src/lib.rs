@@ -30,6 +30,7 @@ mod planted_bugs;
 mod process;
 mod random_faults;
 mod read_bursts;
+mod restores;
 mod routing;
 mod scenario;
 mod scripting;
@@ -61,6 +62,9 @@ pub fn simulate_seed(seed: u64) -> Result<RunSummary, String> {
 pub fn simulate_scenario(scenario: Scenario) -> Result<RunSummary, String> {
     let mut world = World::new(scenario);
     focus::run_focus(&mut world)?;
+    if world.cluster.scenario.has_restores() {
+        world.run_restores()?;
+    }
     if world.cluster.scenario.has_upgrade {
         world.heal()?;
         upgrade::complete_upgrade(&mut world)?;

@@ -28,6 +28,8 @@ pub struct Node {
     /// While set, `start` does nothing.
     pub is_stopped: bool,
     pub was_wiped: bool,
+    /// Whether its disk was wiped since the last restore.
+    pub has_lost_log: bool,
     pub incarnation: u64,
     pub usage: Usage,
     /// The node crashes after this many further flush or bulk jobs, before it learns their result.
@@ -77,6 +79,7 @@ impl Node {
             is_paused: false,
             is_stopped: false,
             was_wiped: false,
+            has_lost_log: false,
             incarnation: 0,
             usage: Usage::default(),
             crash_after_job_count: None,

@@ -115,6 +115,11 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    /// Returns whether the fault phase ends with restores. The seeds below 400 have none.
+    pub fn has_restores(&self) -> bool {
+        self.seed >= 400 && self.seed % 5 == 1 && self.focus.has_random_faults() && !self.has_upgrade
+    }
+
     /// Returns a network with even delays, default settings and no faulty validator, for a directed test.
     pub fn create_quiet(shard_count: u16, committee_size: u8) -> Self {
         Self {

@@ -42,6 +42,9 @@ define_counters! {
     CoalitionMessages,
     /// Signed blocks that were reproduced from the durable bytes of their signer.
     DurableReplays,
+    Restores,
+    /// The blocks that a restore has kept although no validator had archived their certificates.
+    RestoredUncertifiedBlocks,
     Crashes,
     CrashesAtPrepare,
     CrashesAtManifest,

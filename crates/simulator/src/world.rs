@@ -52,6 +52,8 @@ pub struct World {
     pub(crate) durable_replay: DurableReplayMonitor,
     /// Per shard, and empty outside the fault phase of a coalition.
     pub(crate) fetches: Vec<FetchMonitor>,
+    /// What each restore has read.
+    pub(crate) surviving_disks: Vec<crate::restores::SurvivingDisk>,
     /// Per node.
     pub(crate) searches: Vec<SearchMonitor>,
     /// Per node, the requests on `PROBE_CONNECTION` since its last reply.
@@ -72,6 +74,7 @@ impl World {
             ledger_time: LedgerTimeMonitor::default(),
             durable_replay: DurableReplayMonitor::default(),
             fetches: Vec::new(),
+            surviving_disks: Vec::new(),
             searches: vec![SearchMonitor::default(); cluster.nodes.len()],
             unanswered_probe_counts: vec![0; cluster.nodes.len()],
             cluster,

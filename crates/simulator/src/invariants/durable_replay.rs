@@ -52,7 +52,7 @@ fn ingest_rows(
 }
 
 /// Returns why `disk` does not reproduce `block` after a loss of power. It is false if the disk need not, because it has had no
-/// checkpoint since the activation.
+/// checkpoint since the activation or the last restore.
 fn reproduce_block(config: &Config, disk: &MemoryDisk, block: SignedBlock) -> Result<bool, String> {
     let (network, shard, mut rng) = (&config.network, config.id.shard, ChaCha20Rng::from_seed([0; 32]));
     let mut disk = disk.clone();
@@ -68,7 +68,9 @@ fn reproduce_block(config: &Config, disk: &MemoryDisk, block: SignedBlock) -> Re
                 .ok_or(format!("the checkpoint at height {} differs from its root", root.height))?;
             store
         }
-        None if network.genesis.protocol_version.get_config().has_checkpoints => {
+        None if network.genesis.protocol_version.get_config().has_checkpoints
+            && network.get_generation() == 0 =>
+        {
             disk.wipe();
             disk.open().store
         }

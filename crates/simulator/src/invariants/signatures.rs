@@ -21,6 +21,14 @@ impl SignatureMonitor {
         self.rolled_back.insert(validator);
     }
 
+    /// Forgets what the previous generation of `network` has signed after its cut.
+    pub fn start_generation(&mut self, network: &mojave_types::Network) {
+        self.headers.retain(|(shard, height), _| {
+            *height <= network.get_last_kept_height(*shard, network.get_generation() - 1)
+        });
+        (self.tentative_signers, self.votes) = Default::default();
+    }
+
     pub fn find_decided_hash(&self, shard: ShardId, height: Height) -> Option<Digest> {
         self.headers.get(&(shard, height)).copied()
     }

@@ -6,6 +6,7 @@ use rayon::prelude::*;
 const SEED_COUNT: u64 = 400;
 /// Only later seeds reach these.
 const CLOCK_COUNTERS: [Counter; 2] = [Counter::ClockLags, Counter::ClockLeads];
+const RESTORE_COUNTERS: [Counter; 2] = [Counter::Restores, Counter::RestoredUncertifiedBlocks];
 
 fn run_seed(seed: u64) -> RunSummary {
     simulate_seed(seed)
@@ -15,7 +16,9 @@ fn run_seed(seed: u64) -> RunSummary {
 #[test]
 fn first_seeds_pass_and_reach_every_counted_state() {
     let summary = (0..SEED_COUNT).par_bridge().map(run_seed).reduce(RunSummary::default, RunSummary::merge);
-    for counter in Counter::ALL.iter().filter(|counter| !CLOCK_COUNTERS.contains(counter)) {
+    for counter in
+        Counter::ALL.iter().filter(|counter| ![CLOCK_COUNTERS, RESTORE_COUNTERS].concat().contains(counter))
+    {
         assert!(summary.get_count(*counter) > 0, "no seed reached {counter:?}:\n{summary}");
     }
     assert!(summary.get_count(Counter::Moves) > 2 * SEED_COUNT, "too few moves:\n{summary}");
@@ -33,6 +36,15 @@ fn first_seeds_with_clock_steps_pass() {
     assert!(
         CLOCK_COUNTERS.iter().all(|counter| summary.get_count(*counter) > 40),
         "too few steps:\n{summary}"
+    );
+}
+
+#[test]
+fn first_seeds_with_restores_pass() {
+    let summary = run_matching_seeds(60, |scenario| scenario.has_restores());
+    assert!(
+        RESTORE_COUNTERS.iter().all(|counter| summary.get_count(*counter) > 20),
+        "too few restores:\n{summary}"
     );
 }
 
