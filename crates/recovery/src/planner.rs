@@ -1,6 +1,6 @@
 //! Executes the commits of all shards in a causal order until none can follow, or those of one shard up to a known cut.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use mojave_consensus::Commit;
 use mojave_crypto::Digest;
@@ -13,6 +13,8 @@ use mojave_types::{BlockHeader, BlockId, Height, ShardId};
 use mojave_validator::Replay;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
+use rayon::prelude::*;
+use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::shard::{ReplayContext, ShardLimits, ShardReplay};
 use crate::{Generations, InputSource, Origin, PlanError, Sources};
@@ -26,7 +28,7 @@ pub struct ReplayedCommit<'a> {
     pub blocks: Vec<ExecutedBlock>,
 }
 
-/// Each shard calls it from a thread of its own. An error ends the work.
+/// Shards call it concurrently. An error ends the work.
 pub trait PlanEnvironment: Sync {
     /// Returns an empty store. The previous one of `shard` is no longer in use.
     fn create_store(&self, shard: ShardId) -> Result<Arc<dyn StateStore>, PlanError>;
@@ -68,28 +70,27 @@ impl ShardCut {
     }
 }
 
-/// Runs `run_task` on each of `tasks` in a thread of its own, with a generator derived from `rng`.
-fn run_in_threads<Task: Send, Output: Send>(
+/// Runs `work` in a pool of its own. Its tasks block, and the caller may be a worker of the global pool.
+fn run_in_pool<Output: Send>(work: impl FnOnce() -> Output + Send) -> Output {
+    static POOL: LazyLock<ThreadPool> =
+        LazyLock::new(|| ThreadPoolBuilder::new().build().expect("the system starts threads"));
+    let result = std::thread::scope(|scope| scope.spawn(|| POOL.install(work)).join());
+    result.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}
+
+/// Runs `run_task` on all `tasks` in parallel, each with a generator derived from `rng`.
+fn run_in_parallel<Task: Send, Output: Send>(
     tasks: impl IntoIterator<Item = Task>,
     rng: &mut ChaCha20Rng,
     run_task: impl Fn(Task, &mut ChaCha20Rng) -> Result<Output, PlanError> + Sync,
 ) -> Result<Vec<Output>, PlanError> {
-    std::thread::scope(|scope| {
-        let start_thread = |task| {
-            let (mut rng, run_task) = (ChaCha20Rng::from_rng(rng), &run_task);
-            scope.spawn(move || run_task(task, &mut rng))
-        };
-        let threads: Vec<_> = tasks.into_iter().map(start_thread).collect();
-        threads
-            .into_iter()
-            .map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
-            .collect()
-    })
+    let tasks: Vec<_> = tasks.into_iter().map(|task| (task, ChaCha20Rng::from_rng(rng))).collect();
+    tasks.into_par_iter().with_max_len(1).map(|(task, mut rng)| run_task(task, &mut rng)).collect()
 }
 
 /// Returns false if an attempt with the tightened limits must follow.
 fn replay_shards(shards: &mut [ShardReplay<'_>], rng: &mut ChaCha20Rng) -> Result<bool, PlanError> {
-    let mut results = run_in_threads(&mut *shards, rng, ShardReplay::load_next_commit)?;
+    let mut results = run_in_parallel(&mut *shards, rng, ShardReplay::load_next_commit)?;
     while !results.is_empty() {
         if results.contains(&false) {
             return Ok(false);
@@ -101,7 +102,7 @@ fn replay_shards(shards: &mut [ShardReplay<'_>], rng: &mut ChaCha20Rng) -> Resul
         let are_ready: Vec<_> = shards.iter().map(can_continue).collect();
         let ready =
             shards.iter_mut().zip(are_ready).filter_map(|(shard, is_ready)| is_ready.then_some(shard));
-        results = run_in_threads(ready, rng, ShardReplay::execute_next_commit)?;
+        results = run_in_parallel(ready, rng, ShardReplay::execute_next_commit)?;
     }
     // No replayed commit is ahead of its sources, so such a shard was ahead in its checkpoint.
     match shards.iter().position(|shard| shards.iter().any(|peer| shard.is_ahead_of(peer))) {
@@ -120,15 +121,18 @@ pub fn plan_restore(
 ) -> Result<Vec<ShardCut>, PlanError> {
     let (network, context) = (generations.get_newest(), ReplayContext { generations, environment });
     let mut limits: Vec<_> = network.shards().map(|_| ShardLimits::default()).collect();
-    loop {
-        let mut shards = run_in_threads(network.shards().zip(&mut limits), rng, |(shard, limits), rng| {
-            let sources = sources.get(shard.index()).map_or(&[][..], Vec::as_slice);
-            ShardReplay::open(&context, (shard, sources), limits, rng)
-        })?;
-        if replay_shards(&mut shards, rng)? {
-            return Ok(shards.into_iter().map(ShardReplay::into_cut).collect());
+    run_in_pool(|| {
+        loop {
+            let mut shards =
+                run_in_parallel(network.shards().zip(&mut limits), rng, |(shard, limits), rng| {
+                    let sources = sources.get(shard.index()).map_or(&[][..], Vec::as_slice);
+                    ShardReplay::open(&context, (shard, sources), limits, rng)
+                })?;
+            if replay_shards(&mut shards, rng)? {
+                return Ok(shards.into_iter().map(ShardReplay::into_cut).collect());
+            }
         }
-    }
+    })
 }
 
 /// Returns the state with which `shard` starts the newest generation. The restore that begins it must be by execution.
@@ -140,17 +144,22 @@ pub fn replay_shard(
 ) -> Result<ShardCut, PlanError> {
     let (context, mut limits) = (ReplayContext { generations, environment }, ShardLimits::default());
     let generation = generations.get_newest().get_generation();
-    loop {
-        let mut replay = ShardReplay::open(&context, (shard, sources), &mut limits, rng)?;
-        let mut is_usable = replay.load_next_commit(rng)?;
-        while is_usable && replay.get_generation() < generation {
-            if replay.get_dependencies().is_none() {
-                return Err(PlanError::MissingCommit { shard, height: replay.get_executor().get_height() });
+    run_in_pool(|| {
+        loop {
+            let mut replay = ShardReplay::open(&context, (shard, sources), &mut limits, rng)?;
+            let mut is_usable = replay.load_next_commit(rng)?;
+            while is_usable && replay.get_generation() < generation {
+                if replay.get_dependencies().is_none() {
+                    return Err(PlanError::MissingCommit {
+                        shard,
+                        height: replay.get_executor().get_height(),
+                    });
+                }
+                is_usable = replay.execute_next_commit(rng)?;
             }
-            is_usable = replay.execute_next_commit(rng)?;
+            if is_usable {
+                return Ok(replay.into_cut());
+            }
         }
-        if is_usable {
-            return Ok(replay.into_cut());
-        }
-    }
+    })
 }

@@ -8,6 +8,8 @@ use mojave_validator::ArchivedCommit;
 
 /// The chunks that are downloaded at once.
 const CHUNK_WINDOW: usize = 8;
+/// Smaller ones are not worth a thread.
+const SMALL_CHUNK_BYTES: u32 = 4096;
 
 /// What an archive or a surviving validator has of one shard. No result is trusted.
 ///
@@ -67,19 +69,24 @@ pub fn download_rows<Error: From<ArchiveError>>(
         };
         let Some(page) = search_sources(sources, read_page)? else { return Ok(false) };
         for window in page.chunks.chunks(CHUNK_WINDOW) {
-            let chunks = std::thread::scope(|scope| {
-                let start_download = |(index, chunk): (usize, &ChunkInfo)| {
-                    let chunk = chunk.clone();
-                    let read_chunk = move |source: &dyn InputSource| {
-                        Ok(source.read_chunk(root, index)?.filter(|bytes| chunk.matches(bytes)))
-                    };
-                    scope.spawn(move || search_sources(sources, read_chunk))
+            let download_chunk = |(index, chunk): (usize, &ChunkInfo)| {
+                search_sources(sources, |source| {
+                    Ok(source.read_chunk(root, index)?.filter(|bytes| chunk.matches(bytes)))
+                })
+            };
+            let indexed = (first_index..).zip(window);
+            let chunks: Result<Option<_>, ArchiveError> =
+                match window.iter().all(|chunk| chunk.size_bytes < SMALL_CHUNK_BYTES) {
+                    true => indexed.map(download_chunk).collect(),
+                    false => std::thread::scope(|scope| {
+                        let downloads: Vec<_> =
+                            indexed.map(|chunk| scope.spawn(move || download_chunk(chunk))).collect();
+                        downloads
+                            .into_iter()
+                            .map(|download| download.join().expect("a source does not panic"))
+                            .collect()
+                    }),
                 };
-                let downloads: Vec<_> = (first_index..).zip(window).map(start_download).collect();
-                let results =
-                    downloads.into_iter().map(|download| download.join().expect("a source does not panic"));
-                results.collect::<Result<Option<_>, ArchiveError>>()
-            });
             let Some(chunks) = chunks? else { return Ok(false) };
             accept(RowPart::Chunks { first_index, chunks })?;
             first_index += window.len();

@@ -19,7 +19,7 @@ use mojave_types::{BlockId, Height, ShardEvent, ShardId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
-use crate::support::{Script, TestResult, create_forgetful_scenario};
+use crate::support::{SECOND, Script, TestResult, create_forgetful_scenario};
 
 const SAMPLE_INTERVAL: u64 = 137_000;
 
@@ -277,6 +277,8 @@ fn archived_commits_replace_the_logs_and_a_forged_one_is_ignored() -> TestResult
     let mut script = Script::start_quiet(3)?;
     script.move_bucket(1, 1, 2)?;
     (0..5).try_for_each(|sender| script.transfer(sender, 6, 1).map(drop))?;
+    // The attestations of a checkpoint may still be on their way.
+    script.run_for(2 * SECOND)?;
     script.run_until("an idle network", |world| world.is_settled())?;
     let mut sources = read_disks(&script, &[0]);
     let (expected, history) = plan_cut(&script, &sources);
