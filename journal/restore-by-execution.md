@@ -1,9 +1,9 @@
-# Planning a restore by ordinary execution
+# Restoring by ordinary execution
 
 ## Problem
 
-`mojave restore` applies entries with a second state machine, trusts one key for its snapshots, and needs running survivors to agree on their uncertified blocks.
-With certified checkpoints, the ordinary executor can do the same work from inputs that need no trust. `mojave-recovery` is the planner for that. No command uses it yet.
+`mojave restore` applied entries with a second state machine, trusted one key for its snapshots, and needed running survivors to agree on their uncertified blocks.
+With certified checkpoints, the ordinary executor can do the same work from inputs that need no trust. `mojave-recovery` is the planner for that.
 
 ## Design
 
@@ -15,7 +15,7 @@ Execution cannot go back, so each rule of the cut is checked at the earliest mom
 | Rule | Checked | If it fails |
 |---|---|---|
 | Each bundle's source block is in the cut, be it only an acknowledgement | Before the commit | The shard waits, perhaps for good |
-| An archived commit yields its certificate's header | After the commit | The plan starts again without that source's commits |
+| An archived commit yields its certificate's header | After the commit | The plan starts again without that commit |
 | A commit that sends `Ready` has its bucket in some source | After the commit | It starts again, and ends the shard before that commit |
 | No checkpoint has received what its peer's cut has not sent | At the end, from the channels' cursors | It starts again from an older checkpoint |
 
@@ -33,11 +33,32 @@ Each new attempt has tighter limits, so the plan ends. Without a loss or a forge
 `simulator/tests/simulator/restore_plans.rs` plans from the synced bytes of disks on 3 shards of 4, under traffic and during a move. In 160 plans from two survivors per shard,
 one of them stopped early in half of the runs, every certified block was kept.
 
+## Decisions around the planner
+
+None of the alternatives was built or timed.
+
+| Question | Choice | Alternative, and why not |
+|---|---|---|
+| Who serves a survivor's log? | The host's own `mojave restore`, from the stopped disk | A running validator could certify further blocks after the plan has read it, and a damaged one does not start. The same connection also carries the nonces and the plan. |
+| Do hosts replay, or download the planned state? | They replay | A download halves the time, but whoever makes the plan could then forge balances. |
+| How does the archiver trust a commit? | f+1 equal digests | Only execution proves it, and an archiver that executes needs the state of every shard. |
+| Where does a validator keep commits? | An index of digests into its log | A ring in memory costs the batches' size, and covers a shorter outage of the archiver. |
+| How do epochs continue? | A shard keeps its index and takes the new generation; a marker is compared by its index | Applying the missed epochs in the first block needs their moves in the manifest, and would overtake the messages before each marker. |
+| A staged bucket after `Ready`? | It becomes part of the state at the restore | Installing it as a staged copy needs a checkpoint of its own on each new disk. |
+| A second restore before the first new checkpoint? | The replay repeats earlier restores at their cuts, and each plan completes the archive | A checkpoint of the restored state would have no certificate. |
+| A volume that was sealed but not archived? | The replay builds it at the commit that ends its seal | Ending the cut before that commit would lose settled payments to keep old outcomes. |
+| When are inputs deleted? | 5 minutes behind a checkpoint of every shard, with unbroken commits since | The exact rule needs the channel cursors of each checkpoint, and so an executor. |
+
+## What failed
+
+- **The first drill had production's network id.** The id covers no address, and test networks of one name have the same keys. A copy now gets a random suffix in its name.
+- **A dry run on a running network reported a loss.** The last archived commit of one shard names a block of another that is certified but not archived yet. A dry run now counts only
+  the blocks that were archived at its start.
+- **A thread per shard and step deadlocked the simulator.** Its workers waited for threads that needed the same pool to verify signatures. The replay now has a pool of its own.
+
 ## Open
 
-- Validators do not serve commits or logs, and the archiver stores no inputs.
-- The shards run on one thread.
-- A generation starts by resetting channels and totals and by raising the epoch. If channels continue instead, an epoch marker in transit has a lower epoch than its
-  receiver, which ignores it. So the first block must apply the missed epochs, or the generation must leave the epoch.
-- A checkpoint can hold another shard's certificate as proof of a lead. The cursors do not show whether the cut discards that block.
-- A restore in the first moments of a generation has no checkpoint of that generation to start from.
+- A drill that keeps production's keys and writes to its archive still makes the direct reads of `indexer --archive` fail. Ignoring that restore would let an indexer with an
+  outdated genesis read discarded blocks.
+- Between the activation of protocol 5 and the first archived checkpoints, a loss of every disk leaves only the replay of entries, which knows no operation of protocol 5.
+- The simulator has no archiver, and no restore that loses blocks.

@@ -5,7 +5,6 @@ Apply one with `git cherry-pick RANGE`, and regenerate the unreleased fixtures. 
 
 | Change | Range | Why it is not in the tree |
 |---|---|---|
-| A restore planner that runs the ordinary executor | `b98c54f1..1ee9d063` | It needs the certified checkpoints, and only simulator tests call it. |
 
 ## A drill on the production archive
 

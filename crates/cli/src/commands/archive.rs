@@ -130,7 +130,8 @@ fn verify_archive(arguments: VerifyArguments) -> Result<()> {
     let shards: Vec<_> =
         network.shards().filter(|shard| arguments.shard.is_none_or(|id| id == shard.0)).collect();
     ensure!(!shards.is_empty(), "--shard must be below {}", network.shards().count());
-    let archive = Archive::open(&choose_location(arguments.archive, directory)?, network.clone())?;
+    let archive = Archive::open(&choose_location(arguments.archive, directory)?, network.clone())?
+        .without_later_restores();
     archive.probe_reading()?;
     let credential = arguments.network.credential.load_command_credential(&network, directory)?;
     let session = arguments.network.connect()?;

@@ -31,6 +31,8 @@ struct Deployment {
     subnet: String,
     /// The environment variables of the hosts.
     variables: Vec<(&'static str, String)>,
+    /// Further options of the hosts, each after a space.
+    host_options: &'static str,
 }
 
 /// A `mojave host` process. Dropping it sends SIGKILL, and its validators then stop by themselves.
@@ -45,7 +47,12 @@ fn split_words(line: &str) -> Vec<&str> {
 
 impl Deployment {
     fn new() -> Self {
-        Self { root: tempfile::tempdir().unwrap(), subnet: create_random_subnet(), variables: Vec::new() }
+        Self {
+            root: tempfile::tempdir().unwrap(),
+            subnet: create_random_subnet(),
+            variables: Vec::new(),
+            host_options: "",
+        }
     }
 
     fn write_hosts_file(&self, extra_lines: &str) {
@@ -105,7 +112,8 @@ impl Deployment {
     fn start_host_with_log(&self, host: usize, log_path: PathBuf) -> HostProcess {
         let metrics_address = format!("{}.{host}:{FIRST_METRICS_PORT}", self.subnet);
         let line = format!(
-            "host --directory h{host} --allow-no-archive --log-json --metrics-listen {metrics_address}"
+            "host --directory h{host} --allow-no-archive --log-json --metrics-listen {metrics_address}{}",
+            self.host_options
         );
         let mut command = create_command(self.root.path(), &split_words(&line));
         command.env_remove("RUST_LOG").envs(self.variables.clone());

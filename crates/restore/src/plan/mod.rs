@@ -182,6 +182,8 @@ fn derive_genesis(source: &Network, own: &Network) -> Result<Genesis> {
         "--directory has the validators of the network to copy; create new ones with `mojave genesis`"
     );
     let Genesis { name, committees, operator_key, planner_key, is_test_network, .. } = own.genesis.clone();
+    // The network id covers the name but no address, and each copy needs another one.
+    let name = format!("{name}-copy-{:016x}", rand::random::<u64>());
     let is_test_network = is_test_network || source.genesis.is_test_network;
     Ok(Genesis { name, committees, operator_key, planner_key, is_test_network, ..source.genesis.clone() })
 }

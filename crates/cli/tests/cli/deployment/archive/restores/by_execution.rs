@@ -250,3 +250,36 @@ fn drill_copies_a_running_network_under_another_id_and_leaves_it_alone() {
     production.deployment.run_command(&format!("archive verify --network h1 {ARCHIVE_OPTION}"));
     production.index_all_blocks("direct.sqlite", "");
 }
+
+#[test]
+fn network_of_protocol_4_is_restored_by_entries_and_after_the_activation_by_execution() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_with_wallets();
+    (0..4).for_each(|index| fixture.settle_transfer(index, index + 1));
+    fixture.wait_until_archived();
+    fixture.stop_network();
+    (1..=4).for_each(|host| fixture.delete_data(host, ""));
+    fixture.assert_plan_fails("", "restore it with --nonces");
+    fixture.restore_hosts(1..=4, "--max-discarded-blocks 1000");
+    fixture.start_restored_network();
+    fixture.resend_requests();
+
+    fixture.deployment.run_command("protocol activate 5 --network h1");
+    wait_until("both shards have an archived checkpoint", || {
+        (0..2).all(|shard| !fixture.list_inputs(shard, "checkpoints").is_empty())
+    });
+    wait_until("a dry run reaches the newest blocks", || {
+        fixture.settle_transfer(0, 1);
+        fixture.wait_until_archived();
+        let line = format!("restore --dry-run {ARCHIVE_OPTION} --directory h1");
+        fixture.start_command(&line).wait_with_output().unwrap().status.success()
+    });
+    fixture.stop_network();
+    (1..=4).for_each(|host| fixture.delete_data(host, ""));
+    assert_eq!(fixture.restore_network(&[1, 2, 3, 4], "--max-discarded-blocks 1000")["generation"], 2);
+    fixture.start_restored_network();
+    fixture.settle_transfer(1, 2);
+    fixture.assert_each_request_is_paid_once();
+    fixture.resend_requests();
+    fixture.assert_each_request_is_paid_once();
+}

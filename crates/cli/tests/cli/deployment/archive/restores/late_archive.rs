@@ -141,6 +141,8 @@ fn snapshot_waits_for_the_first_segment_of_a_late_archive_also_after_an_empty_sn
 fn snapshot_of_a_complete_archive_needs_no_validator_although_a_shard_has_no_block() {
     let _lock = lock_machine();
     let mut fixture = create_fixture();
+    // The report of a newer version would make a block.
+    fixture.deployment.host_options = " --max-protocol-version 4";
     fixture.restart_hosts(true);
     fixture.restart_archiver("");
     fixture.settle_transfer(0, 2);
