@@ -2,6 +2,7 @@
 //!
 //! A restore verifies them against certificates, so they need no confirmation.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Mutex, PoisonError};
 
@@ -219,8 +220,8 @@ impl<'a> ArchivedInputs<'a> {
         let (last_group, mut ids) = (height.0 / GROUP_HEIGHTS, Vec::new());
         for group in last_group.saturating_sub(1)..=last_group {
             let mut listings = self.commit_ids.lock().unwrap_or_else(PoisonError::into_inner);
-            if !listings.contains_key(&(generation, group)) {
-                listings.insert((generation, group), self.list_group(Kind::Commits, generation, group)?);
+            if let Entry::Vacant(entry) = listings.entry((generation, group)) {
+                entry.insert(self.list_group(Kind::Commits, generation, group)?);
             }
             ids.extend(
                 listings[&(generation, group)].iter().filter(|id| (id.start..id.end).contains(&height)),

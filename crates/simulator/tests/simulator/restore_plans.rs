@@ -43,7 +43,9 @@ impl TestSource {
         let inputs = StoredInputs::open(&(directory.store as Arc<dyn StateStore>));
         let checkpoint_rows = inputs.get_checkpoint().map(|checkpoint| {
             let height = checkpoint.scope.height;
-            inputs.hash_checkpoint(height, config.tuning.sync.chunk_bytes).unwrap()
+            inputs
+                .hash_checkpoint(height, config.tuning.sync.chunk_bytes)
+                .expect("the checkpoint is readable")
         });
         Self {
             inputs: inputs.into(),
@@ -97,7 +99,7 @@ struct TestEnvironment(Mutex<History>);
 
 impl PlanEnvironment for TestEnvironment {
     fn create_store(&self, shard: ShardId) -> Result<Arc<dyn StateStore>, PlanError> {
-        self.0.lock().unwrap().insert(shard, Vec::new());
+        self.0.lock().expect("no thread has panicked").insert(shard, Vec::new());
         Ok(MemoryDisk::default().open().store)
     }
 
@@ -107,7 +109,12 @@ impl PlanEnvironment for TestEnvironment {
 
     fn observe_commit(&self, shard: ShardId, replayed: ReplayedCommit<'_>) -> Result<(), PlanError> {
         let ids = replayed.blocks.iter().map(|block| block.header.compute_id()).collect();
-        self.0.lock().unwrap().get_mut(&shard).unwrap().push((replayed.commit.clone(), ids));
+        self.0
+            .lock()
+            .expect("no thread has panicked")
+            .entry(shard)
+            .or_default()
+            .push((replayed.commit.clone(), ids));
         Ok(())
     }
 }
@@ -133,8 +140,8 @@ fn plan_cut(world: &World, sources: &[Vec<TestSource>]) -> (Vec<ShardCut>, Histo
         .map(|sources| sources.iter().map(|source| source as &dyn InputSource).collect())
         .collect();
     let (generations, environment) = (Generations::new(world.get_network()), TestEnvironment::default());
-    let cuts =
-        plan_restore(&generations, &sources, &environment, &mut ChaCha20Rng::seed_from_u64(0)).unwrap();
+    let cuts = plan_restore(&generations, &sources, &environment, &mut ChaCha20Rng::seed_from_u64(0))
+        .expect("each shard has a start");
     for (sender, receiver) in
         cuts.iter().flat_map(|sender| cuts.iter().map(move |receiver| (sender, receiver)))
     {
@@ -152,7 +159,10 @@ fn plan_cut(world: &World, sources: &[Vec<TestSource>]) -> (Vec<ShardCut>, Histo
         checkpoint: cut.checkpoint.map(|(root, _)| root),
         tentative_blocks: cut.tentative_blocks,
     };
-    (cuts.into_iter().map(summarize_cut).collect(), environment.0.into_inner().unwrap())
+    (
+        cuts.into_iter().map(summarize_cut).collect(),
+        environment.0.into_inner().expect("no thread has panicked"),
+    )
 }
 
 fn assert_certified_blocks_are_kept(world: &World, (cuts, history): &(Vec<ShardCut>, History)) {
