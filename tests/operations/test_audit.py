@@ -83,7 +83,7 @@ def test_audit_balances_during_a_sale_with_fees_royalties_moves_and_clock_skew(d
     wait_until("the sale runs", lambda: run_json_command(deployment, "status")["shards"][0]["height"] > 50)
     with run_overlapping_moves(deployment, 3):
         reports = [run_json_command(deployment, "audit") for _ in range(AUDIT_COUNT)]
-    assert any(report["requests"] for report in reports), "no audit saw a request in flight"
+    assert any(report["channels"] for report in reports), "no audit saw value in flight"
     assert any(int(report["moving"]["money"]) for report in reports), "no audit saw a bucket between its owners"
     assert reports[0]["epoch"] < reports[-1]["epoch"], "no bucket moved between the audits"
 
@@ -123,12 +123,9 @@ def test_audit_balances_while_a_channel_is_stalled_for_longer_than_blocks_are_ke
     line = f"transfer --network h1 --from treasury --to {recipient} --amount 77 --timeout 5"
     deployment.run_command(line, check=False)
 
-    def is_older_than_blocks() -> bool:
+    for _ in range(5):
         for _ in range(20):
             deployment.run_command("transfer --network h1 --from treasury --to treasury --amount 1")
-        report = run_json_command(deployment, "audit")
+        report = run_json_command(deployment, "audit --accounts")
         assert int(report["in_flight"]["money"]) == 77
-        assert int(report["unverified"]["money"]) == 0
-        return not report["requests"]
-
-    wait_until("the block of the transfer is deleted", is_older_than_blocks)
+        assert [int(channel["value"]["money"]) for channel in report["channels"]] == [77]

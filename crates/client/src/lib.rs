@@ -18,7 +18,7 @@ mod pending;
 mod protocol;
 mod worker;
 
-pub use audit::{AccountSum, AuditError, AuditOptions, AuditReport, InFlightRequest, ShardBalance, audit};
+pub use audit::{AccountSum, AuditError, AuditOptions, AuditReport, ChannelBalance, ShardBalance, audit};
 pub use call_table::CallTable;
 pub use client::Client;
 pub use config::ClientConfig;

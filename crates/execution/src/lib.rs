@@ -21,6 +21,7 @@ mod query;
 mod restore;
 mod routing;
 mod sealed_lookup;
+mod segment_values;
 mod shard_row;
 mod shard_timer;
 mod snapshot;

@@ -12,13 +12,14 @@ use mojave_state::keys::RowKey;
 use mojave_state::{FrozenRecord, State};
 use mojave_types::{
     Account, AccountId, Answer, Availability, BUCKET_COUNT, BlockHeader, BucketId, CONTROL_SHARD,
-    Certificate, EventId, Height, MAX_PAGE_SIZE, MAX_SEGMENTS_PER_QUERY, Ownership, Parameters,
-    ProtocolConfig, Query, Refusal, SegmentCounts, ShardId, Ticket, TicketId,
+    Certificate, ChannelBooks, EventId, Height, MAX_PAGE_SIZE, MAX_SEGMENTS_PER_QUERY, Ownership, Parameters,
+    ProtocolConfig, Query, Refusal, SegmentCounts, ShardBooks, ShardId, Ticket, TicketId,
 };
 
 use crate::channels::sum_segment_values;
 use crate::hops::{RecordKeeper, RowReader, get_account_time_ms};
 use crate::routing::check_route;
+use crate::segment_values::SegmentValues;
 
 /// The most readable heights. It bounds their memory while ledger time stands still.
 const MAX_VERSION_COUNT: usize = 512;
@@ -49,6 +50,8 @@ pub struct Version {
 pub struct VersionHistory {
     /// In ascending order. The last is that of the newest block.
     versions: VecDeque<Version>,
+    /// Indexed by the peer shard.
+    segment_values: Vec<SegmentValues>,
     /// The work of the queries since `take_read_row_count`.
     read_row_count: u64,
 }
@@ -74,6 +77,13 @@ fn count_other_rows(answer: &Answer) -> usize {
             1 + seat_count as usize / (4 * SEATS_PER_ROW)
         }
         Answer::SegmentCounts(counts) => counts.len(),
+        Answer::Books(books) => {
+            let count_rows = |channel: &ChannelBooks| {
+                (channel.queued_count - channel.acknowledged_count) as usize / BUCKETS_PER_ROW
+            };
+            books.channels.len() + books.channels.iter().map(count_rows).sum::<usize>()
+        }
+        Answer::BucketTotals { buckets, .. } => 1 + buckets.len(),
         Answer::SegmentValue { message_count, .. } => 1 + *message_count as usize,
         Answer::Ownership(_) | Answer::Control(_) | Answer::InheritedTimes { .. } => {
             BUCKET_COUNT / BUCKETS_PER_ROW
@@ -97,7 +107,14 @@ fn count_other_rows(answer: &Answer) -> usize {
 }
 
 impl VersionHistory {
-    pub fn push_version(&mut self, version: Version) {
+    pub fn push_version(&mut self, state: &State, version: Version) {
+        self.segment_values.resize_with(version.segment_counts.len(), Default::default);
+        let oldest = self.versions.front().unwrap_or(&version);
+        for (index, values) in self.segment_values.iter_mut().enumerate() {
+            values.remove_before(oldest.acknowledged_counts[index]);
+            let sequences = version.acknowledged_counts[index]..version.segment_counts[index].queued_count;
+            values.add_segments(&state.rows, ShardId(index as u16), sequences);
+        }
         self.versions.push_back(version);
     }
 
@@ -177,6 +194,17 @@ impl VersionHistory {
         Some(Answer::SegmentValue { value: Some(value), message_count })
     }
 
+    fn build_books(&self, version: &Version) -> ShardBooks {
+        let build_channel = |(index, values): (usize, &SegmentValues)| {
+            let SegmentCounts { queued_count, executed_count } = version.segment_counts[index];
+            let acknowledged_count = version.acknowledged_counts[index];
+            let segment_values = values.list_values(acknowledged_count..queued_count);
+            ChannelBooks { acknowledged_count, queued_count, executed_count, segment_values }
+        };
+        let channels = self.segment_values.iter().enumerate().map(build_channel).collect();
+        ShardBooks { header: version.header.clone(), channels }
+    }
+
     fn build_answer(
         &self,
         state: &mut State,
@@ -211,6 +239,15 @@ impl VersionHistory {
                 }
                 false => Answer::Refused(Refusal::Malformed),
             },
+            Query::BOOKS => Answer::Books(Box::new(self.build_books(version))),
+            Query::BUCKET_TOTALS if have_buckets_moved(state, height) => return None,
+            Query::BUCKET_TOTALS => {
+                let State { buckets, journal, .. } = state;
+                let totals = buckets
+                    .list_active()
+                    .map(|bucket| (bucket, buckets.get_held_at(journal, height, bucket)));
+                Answer::BucketTotals { held: version.header.totals.held, buckets: totals.collect() }
+            }
             Query::SEGMENT_COUNTS => match version.protocol.returns_pruned_outcomes {
                 true => {
                     let mut counts = version.segment_counts.clone();
@@ -301,14 +338,18 @@ impl VersionHistory {
     }
 }
 
+/// Returns whether a bucket has arrived or left since `height`.
+fn have_buckets_moved(state: &State, height: Height) -> bool {
+    (0..BUCKET_COUNT as u16).any(|bucket| state.buckets.get_status_height(BucketId(bucket)) > height)
+}
+
 /// Returns `None` if a bucket has arrived or left since `header`.
 fn list_inherited_times(
     state: &State,
     parameters: &Parameters,
     header: &BlockHeader,
 ) -> Option<Vec<(BucketId, u64)>> {
-    let mut buckets = (0..BUCKET_COUNT as u16).map(BucketId);
-    buckets.all(|bucket| state.buckets.get_status_height(bucket) <= header.height).then(|| {
+    (!have_buckets_moved(state, header.height)).then(|| {
         (state.buckets.list_active())
             .map(|bucket| (bucket, get_account_time_ms(state, parameters, header.ledger_time_ms, bucket)))
             .filter(|(_, time_ms)| *time_ms > header.ledger_time_ms)

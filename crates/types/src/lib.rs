@@ -5,6 +5,7 @@
 pub mod archive;
 mod availability;
 mod block;
+mod books;
 mod channel;
 pub mod checkpoint;
 mod committee;
@@ -48,6 +49,7 @@ mod wire;
 
 pub use availability::*;
 pub use block::*;
+pub use books::*;
 pub use channel::*;
 pub use committee::*;
 pub use control::*;

@@ -100,6 +100,11 @@ impl Query {
     /// Asks a shard for [`Answer::SegmentCounts`], in the same way.
     pub const SEGMENT_COUNTS: Self = Self::Accounts { bucket: BucketId(u16::MAX - 1), after: None, limit: 0 };
 
+    /// Asks a shard for [`Answer::Books`] under any protocol. A release before protocol 5 refuses it as malformed.
+    pub const BOOKS: Self = Self::Accounts { bucket: BucketId(u16::MAX - 2), after: None, limit: 0 };
+    /// Asks a shard for [`Answer::BucketTotals`], in the same way.
+    pub const BUCKET_TOTALS: Self = Self::Accounts { bucket: BucketId(u16::MAX - 3), after: None, limit: 0 };
+
     /// Returns its share of [`crate::MAX_READ_WEIGHT`]: 1, or more if the answer can be large.
     pub fn get_weight(&self) -> usize {
         const LARGE_QUERY_WEIGHT: usize = 32;
@@ -144,7 +149,7 @@ impl Query {
             | Self::Availability { event, .. }
             | Self::Buyer { event, .. }
             | Self::SeatMap { event, .. } => Some(event.issuer.bucket()),
-            &Self::INHERITED_TIMES | &Self::SEGMENT_COUNTS => None,
+            &Self::INHERITED_TIMES | &Self::SEGMENT_COUNTS | &Self::BOOKS | &Self::BUCKET_TOTALS => None,
             Self::Accounts { bucket, .. } => Some(*bucket),
             Self::Header
             | Self::Ownership
@@ -287,6 +292,13 @@ pub enum Answer {
     Demand(DemandView),
     Availability(Option<Availability>),
     OrderLimits(Option<crate::OrderLimits>),
+    Books(Box<crate::ShardBooks>),
+    BucketTotals {
+        /// That of the header.
+        held: Value,
+        /// The active buckets.
+        buckets: Vec<(BucketId, Value)>,
+    },
 }
 
 /// The progress of a shard's two channels with one peer.

@@ -1,17 +1,17 @@
 //! `mojave audit`.
 
 use anyhow::{Result, ensure};
-use mojave_client::{AuditError, AuditOptions, AuditReport, audit};
+use mojave_client::{AuditOptions, audit};
 
 use crate::session::NetworkArguments;
 
 /// Verify recent blocks and print a trial balance of the whole network
 #[derive(clap::Args)]
 pub struct Arguments {
-    /// Also add up every account; this needs a small or an idle network
+    /// Also add up every account
     #[arg(long)]
     accounts: bool,
-    /// List every request in flight
+    /// List every channel with value in flight
     #[arg(long)]
     all: bool,
     #[command(flatten)]
@@ -20,15 +20,8 @@ pub struct Arguments {
 
 pub fn run(arguments: Arguments) -> Result<()> {
     let session = arguments.network.connect()?;
-    let print_report = |report: &AuditReport| {
-        session.options.print(if arguments.all { format!("{report:#}") } else { report.to_string() }, report)
-    };
-    let result = audit(&session.client, &AuditOptions { sums_accounts: arguments.accounts });
-    if let Err(AuditError::Inconclusive(report)) = &result {
-        print_report(report)?;
-    }
-    let report = result?;
-    print_report(&report)?;
+    let report = audit(&session.client, &AuditOptions { sums_accounts: arguments.accounts })?;
+    session.options.print(if arguments.all { format!("{report:#}") } else { report.to_string() }, &report)?;
     ensure!(report.is_balanced(), "the audit failed: {}", report.list_discrepancies().join("; "));
     Ok(())
 }

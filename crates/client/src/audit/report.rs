@@ -3,15 +3,18 @@
 use std::fmt;
 
 use mojave_crypto::Digest;
-use mojave_types::{AccountId, BlockHeader, Epoch, Height, Network, RequestKey, ShardId, Totals, Value};
+use mojave_types::{Epoch, Height, Network, SegmentValue, ShardBooks, ShardId, Totals, Value};
 use serde::Serialize;
 
-/// `Display` lists this many requests in flight, and all of them in its alternate form.
-const MAX_DISPLAYED_REQUESTS: usize = 10;
+use super::cut::ChannelId;
+
+/// `Display` lists this many channels, and all of them in its alternate form.
+const MAX_DISPLAYED_CHANNELS: usize = 10;
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct AccountSum {
     pub account_count: u64,
+    /// What the shard holds at the cut, plus each difference between its header and its buckets, or a bucket and its accounts.
     pub held: Value,
 }
 
@@ -25,12 +28,12 @@ pub struct ShardBalance {
     pub accounts: Option<AccountSum>,
 }
 
-/// A request whose value is on a channel or parked.
-#[derive(Clone, Debug, Serialize)]
-pub struct InFlightRequest {
-    pub key: RequestKey,
-    pub counterparty: Option<AccountId>,
-    pub started_at_ms: u64,
+/// The segments of a channel that are queued and not executed.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct ChannelBalance {
+    pub sender: ShardId,
+    pub recipient: ShardId,
+    pub segment_count: u64,
     pub value: Value,
 }
 
@@ -44,21 +47,14 @@ pub struct AuditReport {
     /// On channels: all that was sent minus all that was received.
     pub in_flight: Value,
     pub shards: Vec<ShardBalance>,
-    /// Oldest first. With `moving` and `sent_before_window`, they add up to `parked` plus `in_flight`.
-    pub requests: Vec<InFlightRequest>,
+    /// Those that hold value.
+    pub channels: Vec<ChannelBalance>,
     /// The part of `in_flight` in buckets that are between their owners.
     pub moving: Value,
-    /// The part of `in_flight` that a stalled channel has held since before the oldest blocks that could be read.
-    pub sent_before_window: Value,
-    /// The part of `parked` and `in_flight` that neither arrived nor was found in the stored segments. It may include
-    /// a lost receipt, so the report is balanced only if it is zero.
-    pub unverified: Value,
-    /// Why `unverified` could not be compared with the stored segments.
-    pub unverified_reason: Option<&'static str>,
-    /// The value that has not arrived, minus that of the unexecuted segments. Anything but zero is a discrepancy.
+    /// `in_flight` minus the value in `channels`. Anything but zero is a discrepancy.
     pub missing: Value,
-    /// The sender and the recipient of each channel with segments that are acknowledged but not executed.
-    pub broken_channels: Vec<(ShardId, ShardId)>,
+    /// The sender and the recipient of each channel of which one end has lost segments that the other has seen.
+    pub broken_channels: Vec<ChannelId>,
     /// The blocks whose header and entries disagree about the change in held money.
     pub mismatched_blocks: Vec<(ShardId, Height)>,
     pub verified_block_count: u64,
@@ -69,43 +65,47 @@ fn sum_values(values: impl Iterator<Item = Value>) -> Value {
 }
 
 impl AuditReport {
-    pub(super) fn new(network: &Network, cut: &[BlockHeader]) -> Self {
-        let sum =
-            |get_value: fn(&Totals) -> Value| sum_values(cut.iter().map(|header| get_value(&header.totals)));
+    pub(super) fn new(network: &Network, cut: &[ShardBooks], broken_channels: Vec<ChannelId>) -> Self {
+        let sum = |get_value: fn(&Totals) -> Value| {
+            sum_values(cut.iter().map(|books| get_value(&books.header.totals)))
+        };
         let issued = sum(|totals| Value { money: 0, tickets: totals.issued_tickets });
-        let shards = cut.iter().map(|header| ShardBalance {
+        let shards = cut.iter().map(|ShardBooks { header, .. }| ShardBalance {
             shard: header.shard,
             height: header.height,
             header_hash: header.compute_hash(),
             totals: header.totals,
             accounts: None,
         });
+        let (mut channels, mut stored) = (Vec::new(), SegmentValue::default());
+        for (sender, books) in network.shards().zip(cut) {
+            for (recipient, channel) in network.shards().zip(&books.channels) {
+                let executed_count = cut[recipient.index()].channels[sender.index()].executed_count;
+                let skipped_count = executed_count.saturating_sub(channel.acknowledged_count) as usize;
+                let values = channel.segment_values.iter().copied().skip(skipped_count);
+                let value = values.fold(SegmentValue::default(), SegmentValue::wrapping_add);
+                stored = stored.wrapping_add(value);
+                if value.total != Value::default() {
+                    let segment_count = channel.queued_count.saturating_sub(executed_count);
+                    channels.push(ChannelBalance { sender, recipient, segment_count, value: value.total });
+                }
+            }
+        }
+        let in_flight = sum(|totals| totals.sent.wrapping_sub(totals.received));
         Self {
-            epoch: cut.first().map_or(Epoch(0), |header| header.epoch),
+            epoch: cut.first().map_or(Epoch(0), |books| books.header.epoch),
             supply: Value { money: network.genesis.compute_supply() as u64, ..issued },
             held: sum(|totals| totals.held),
             parked: sum(|totals| totals.parked),
-            in_flight: sum(|totals| totals.sent.wrapping_sub(totals.received)),
+            in_flight,
             shards: shards.collect(),
-            requests: Vec::new(),
-            moving: Value::default(),
-            sent_before_window: Value::default(),
-            unverified: Value::default(),
-            unverified_reason: None,
-            missing: Value::default(),
-            broken_channels: Vec::new(),
+            channels,
+            moving: stored.moving,
+            missing: in_flight.wrapping_sub(stored.total),
+            broken_channels,
             mismatched_blocks: Vec::new(),
             verified_block_count: 0,
         }
-    }
-
-    pub(super) fn sum_requests(&self) -> Value {
-        sum_values(self.requests.iter().map(|request| request.value))
-    }
-
-    fn is_itemized(&self) -> bool {
-        self.sum_requests().wrapping_add(self.moving).wrapping_add(self.sent_before_window)
-            == self.parked.wrapping_add(self.in_flight)
     }
 
     fn compute_total(&self) -> Value {
@@ -122,14 +122,10 @@ impl AuditReport {
             let (money, tickets) = (self.missing.money.cast_signed(), self.missing.tickets.cast_signed());
             discrepancies
                 .push(format!("money {money} and {tickets} tickets are in flight but on no channel"));
-        } else if !self.is_itemized() {
-            let Value { money, tickets } = self.sum_requests();
-            discrepancies
-                .push(format!("the requests in flight add up to money {money} and {tickets} tickets"));
         }
         for (sender, recipient) in &self.broken_channels {
             discrepancies.push(format!(
-                "shard {recipient} has lost segments of shard {sender} that it had acknowledged"
+                "the channel from shard {sender} to shard {recipient} has lost segments at one end"
             ));
         }
         if let Some((shard, height)) = self.mismatched_blocks.first() {
@@ -148,13 +144,7 @@ impl AuditReport {
     }
 
     pub fn is_balanced(&self) -> bool {
-        self.unverified == Value::default() && self.list_discrepancies().is_empty()
-    }
-
-    pub(super) fn describe_unverified_value(&self) -> String {
-        let (Value { money, tickets }, reason) =
-            (self.unverified, self.unverified_reason.unwrap_or_default());
-        format!("money {money} and {tickets} tickets have not arrived, and may be delayed or lost; {reason}")
+        self.list_discrepancies().is_empty()
     }
 }
 
@@ -187,36 +177,26 @@ impl fmt::Display for AuditReport {
         write_row("total", self.compute_total())?;
         write_row("supply", self.supply)?;
 
-        let limit = if formatter.alternate() { usize::MAX } else { MAX_DISPLAYED_REQUESTS };
-        if !self.requests.is_empty() {
+        let limit = if formatter.alternate() { usize::MAX } else { MAX_DISPLAYED_CHANNELS };
+        if !self.channels.is_empty() {
+            writeln!(formatter, "\nChannels with value in flight: {}", self.channels.len())?;
+        }
+        for ChannelBalance { sender, recipient, segment_count, value } in self.channels.iter().take(limit) {
+            let Value { money, tickets } = value;
             writeln!(
                 formatter,
-                "\nRequests in flight: {} (sender, id, money, tickets)",
-                self.requests.len()
+                "shard {sender} to {recipient}: money {money} and {tickets} tickets in {segment_count} segments"
             )?;
         }
-        for InFlightRequest { key, value, .. } in self.requests.iter().take(limit) {
-            writeln!(formatter, "{} {} {:>10} {:>3}", key.account, key.id, value.money, value.tickets)?;
-        }
-        if self.requests.len() > limit {
-            writeln!(formatter, "and {} more", self.requests.len() - limit)?;
+        if self.channels.len() > limit {
+            writeln!(formatter, "and {} more", self.channels.len() - limit)?;
         }
         if self.moving != Value::default() {
             let Value { money, tickets } = self.moving;
             writeln!(formatter, "\nIn moving buckets: money {money} and {tickets} tickets")?;
         }
-        if self.sent_before_window != Value::default() {
-            let Value { money, tickets } = self.sent_before_window;
-            writeln!(
-                formatter,
-                "\nOn a stalled channel, and too old to list: money {money} and {tickets} tickets"
-            )?;
-        }
         match self.list_discrepancies() {
             _ if self.is_balanced() => write!(formatter, "\nBalanced."),
-            discrepancies if discrepancies.is_empty() => {
-                write!(formatter, "\nINCONCLUSIVE: {}.", self.describe_unverified_value())
-            }
             discrepancies => write!(formatter, "\nNOT BALANCED: {}.", discrepancies.join("; ")),
         }
     }

@@ -443,15 +443,18 @@ impl Executor {
     }
 
     fn publish_version(&mut self) {
-        self.history.push_version(Version {
-            header: self.block.get_finished_header().clone(),
-            protocol: self.protocol,
-            ownership: self.ownership.clone(),
-            control: self.control.clone(),
-            lead_certificate: self.lead_certificate.clone(),
-            segment_counts: self.channels.list_segment_counts(),
-            restored_receipt_count: self.count_restored_receipts(),
-            acknowledged_counts: self.channels.list_acknowledged_counts(),
-        });
+        self.history.push_version(
+            &self.state,
+            Version {
+                header: self.block.get_finished_header().clone(),
+                protocol: self.protocol,
+                ownership: self.ownership.clone(),
+                control: self.control.clone(),
+                lead_certificate: self.lead_certificate.clone(),
+                segment_counts: self.channels.list_segment_counts(),
+                restored_receipt_count: self.count_restored_receipts(),
+                acknowledged_counts: self.channels.list_acknowledged_counts(),
+            },
+        );
     }
 }

@@ -126,6 +126,12 @@ impl Batch {
         let is_match = |(query, answer): (&Query, &Answer)| match (query, answer) {
             (&Query::INHERITED_TIMES, Answer::InheritedTimes { .. }) => true,
             (&Query::SEGMENT_COUNTS, Answer::SegmentCounts(counts)) => counts.len() == network.shard_count(),
+            (&Query::BOOKS, Answer::Books(books)) => {
+                books.channels.len() == network.shard_count()
+                    && books.header.shard == self.shard
+                    && !network.is_discarded(&books.header)
+            }
+            (&Query::BUCKET_TOTALS, Answer::BucketTotals { .. }) => true,
             (Query::Ticket { ticket, .. }, Answer::Ticket(found)) => {
                 found.is_none_or(|found| found.id == *ticket)
             }
