@@ -6,3 +6,5 @@
 It showed in 10 of 21 audits under protocol 3 and 1 of 15 under protocol 4, but in none of 5 without moves or 23 without the delay. The audit without `--accounts` passed.
 
 **Cause.** Not established. Validators keep a height for about 5 s, which the wait for a common epoch may use up. No fix was tried, and it has no test.
+
+Superseded by [the audit from segments](audit-from-segments.md).

@@ -16,3 +16,5 @@ applied after it and its cause is not, and its entry gives its exact value. Thes
 The blocks before the cut are searched only for value that does not arrive.
 
 **Limit.** No block shows value that a stalled channel has held since before the oldest one. It is [compared with the stored segments](audit-passed-lost-receipt.md), but not listed by request.
+
+Superseded by [the audit from segments](audit-from-segments.md).

@@ -12,3 +12,5 @@
   By reading, protocol 4 may also pass an excess that equals a bucket awaiting its activation, or value that was forwarded during a stall. Neither was reproduced.
 - **Tests.** `created_money_fails_the_audit_although_the_first_arrivals_add_up`, `created_money_fails_the_audit_although_a_stalled_channel_holds_the_same_amount` and `created_money_fails_the_audit_although_the_same_amount_is_parked`.
   `created_money_fails_the_audit_beside_an_old_stall_of_the_same_amount_before_protocol_4` is expected to fail.
+
+Superseded by [the audit from segments](audit-from-segments.md).

@@ -240,7 +240,7 @@ impl VersionHistory {
                 false => Answer::Refused(Refusal::Malformed),
             },
             Query::BOOKS => Answer::Books(Box::new(self.build_books(version))),
-            Query::BUCKET_TOTALS if have_buckets_moved(state, height) => return None,
+            Query::BUCKET_TOTALS if have_buckets_moved(reader.state, height) => return None,
             Query::BUCKET_TOTALS => {
                 let State { buckets, journal, .. } = state;
                 let totals = buckets

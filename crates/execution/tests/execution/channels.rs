@@ -211,3 +211,30 @@ fn segment_value_is_readable_until_the_acknowledgement() {
     assert_eq!(executor.read(height, &query), None);
     assert_eq!(executor.read(executor.get_height(), &query), absent);
 }
+
+#[test]
+fn books_keep_the_values_of_acknowledged_segments_under_every_protocol() {
+    for version in [ProtocolVersion::V1, ProtocolVersion::LATEST] {
+        let mut test = TestNetwork::with_protocol(2, version);
+        let read_amounts = |test: &mut TestNetwork, height| {
+            let Some(Answer::Books(books)) = test.read_at(0, height, Query::BOOKS) else {
+                panic!("no books")
+            };
+            Vec::from_iter(books.channels[1].segment_values.iter().map(|value| value.total.money))
+        };
+        (1..=3).for_each(|count| send_transfers(&mut test, count));
+        test.restart_secondary(0);
+        let height = test.get_executor(0).get_height();
+        assert_eq!(read_amounts(&mut test, height), [1, 2, 3]);
+        test.drain();
+        assert_eq!(read_amounts(&mut test, height), [1, 2, 3]);
+        send_transfers(&mut test, 4);
+        let height = test.get_executor(0).get_height();
+        assert_eq!(read_amounts(&mut test, height), [4]);
+
+        (0..MAX_SEGMENTS_IN_FLIGHT + 2).for_each(|_| send_transfers(&mut test, 1));
+        let height = test.get_executor(0).get_height();
+        let amounts = read_amounts(&mut test, height);
+        assert_eq!((amounts.len() as u64, amounts.last()), (MAX_SEGMENTS_IN_FLIGHT + 1, Some(&3)));
+    }
+}
