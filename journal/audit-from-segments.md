@@ -31,3 +31,16 @@ Cumulative values would also name the channel that has lost value, and would fin
 ## Cost
 
 The report lists channels instead of requests. A validator decodes each outgoing segment once more; that was not measured by itself. The audit needs validators of this release.
+
+## Measurements
+
+Both executables audited one network alternately, three times each: 2 shards of 4 under protocol 4, with 600 accounts and back-to-back moves. Other work kept the machine's 32 cores full, and the new build had no link-time optimization.
+
+| Round trip | Command | `0979c1c` | From segments |
+|---|---|---|---|
+| 60 ms | `audit` | 1.6 to 2.1 s | 0.5 to 0.6 s |
+| 60 ms | `audit --accounts` | 2.7 to 8.9 s | 2.3 to 2.7 s |
+| 400 ms | `audit` | 9.5 to 10.2 s | 2.6 to 3.3 s |
+| 400 ms | `audit --accounts` | 14.6 to 25.0 s | 10.0 to 10.3 s |
+
+All 24 audits balanced, so these runs did not reproduce the missing verdict.

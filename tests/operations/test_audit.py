@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import itertools
 import json
+import shutil
 import threading
 from collections.abc import Iterator
 from pathlib import Path
@@ -129,3 +130,35 @@ def test_audit_balances_while_a_channel_is_stalled_for_longer_than_blocks_are_ke
         report = run_json_command(deployment, "audit --accounts")
         assert int(report["in_flight"]["money"]) == 77
         assert [int(channel["value"]["money"]) for channel in report["channels"]] == [77]
+
+
+def test_audit_finds_created_money_beside_a_stall_of_the_same_amount_under_protocol_3(deployment: Deployment) -> None:
+    deployment.create_network(2, "protocol_version = 3\n[parameters]\nsnapshot_interval_ms = 300")
+
+    def start_shards(genesis_paths: list[Path]) -> None:
+        for shard, path in enumerate(genesis_paths):
+            start_shard(deployment, shard, f"--genesis {path} --archive-retention-s 1")
+        wait_until_ready(deployment)
+
+    for host in HOSTS:
+        shutil.copytree(deployment.root / f"h{host}/validators", deployment.root / f"old{host}")
+    start_shards([deployment.root / "h1/genesis.json"] * 2)
+    treasury = run_json_command(deployment, "account show treasury")
+    for recipient in (f"recipient-{index}" for index in itertools.count()):
+        run_json_command(deployment, f"account open {recipient}")
+        if run_json_command(deployment, f"account show {recipient}")["shard"] != treasury["shard"]:
+            break
+    transfer = f"transfer --network h1 --from treasury --to {recipient} --amount 1000"
+    deployment.run_command(transfer)
+    for name in list(deployment.processes):
+        deployment.kill_process(name)
+    for host in HOSTS:
+        directory = next((deployment.root / f"h{host}/validators").glob(f"{treasury['shard']}-*"))
+        shutil.rmtree(directory)
+        shutil.copytree(deployment.root / f"old{host}" / directory.name, directory)
+
+    start_shards([write_genesis_without_other_shards(deployment, shard) for shard in range(2)])
+    deployment.run_command(f"{transfer} --timeout 5", check=False)
+    report = json.loads(deployment.run_command("audit --network h1 --json", check=False))
+    assert int(report["in_flight"]["money"]) == 0
+    assert int(report["missing"]["money"]) or report["broken_channels"], report
