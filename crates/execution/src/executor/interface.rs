@@ -146,14 +146,15 @@ impl Executor {
             });
         }
         let (fee_account, request) = (self.network.genesis.fee_account, &signed.request);
-        // Execution decides whether an order of another class needs its channel.
-        routing::check_backlog(&self.channels, &self.ownership, self.protocol, fee_account, request).or_else(
-            |refusal| {
-                (self.classify_request(request) != mojave_types::OrderClass::Ordinary)
-                    .then_some(())
-                    .ok_or(refusal)
-            },
-        )
+        // Only execution knows whether such an order needs its channel.
+        let is_deferred = request.operation.get_primary_order().is_some_and(|order| {
+            self.order_rates.has_rate(order.event)
+                || self.protocol.has_order_rates && order.get_held_seats().is_some()
+        });
+        if is_deferred {
+            return Ok(());
+        }
+        routing::check_backlog(&self.channels, &self.ownership, self.protocol, fee_account, request)
     }
 
     /// Returns the newest record of `key` in the bucket of `account`, or why this shard cannot tell.

@@ -1,34 +1,49 @@
 //! Decides which orders of a commit get the slots of an order rate, and tells admission how a request will fare.
 
 use mojave_crypto::{hash_bulk, hash_parts};
-use mojave_ledger::{SaleKey, SeatGrants};
-use mojave_state::PREFETCH_BATCH_SIZE;
-use mojave_state::keys::{RowKey, decode_row};
-use mojave_types::{Item, OrderClass, Request, ValidatorIndex, VerifiedItem};
+use mojave_ledger::{EventReader, SaleKey, SeatGrants, authenticate_sender};
+use mojave_state::{PREFETCH_BATCH_SIZE, StoreReads};
+use mojave_types::{Item, OrderClass, PrimaryOrder, Request, SignedRequest, ValidatorIndex, VerifiedItem};
 
 use super::Executor;
 use crate::block::ExecutionError;
+use crate::hops::HopExecutor;
 
 fn get_request(item: &VerifiedItem) -> Option<&Request> {
     if let Item::Request(signed) = item.item() { Some(&signed.request) } else { None }
 }
 
 impl Executor {
-    /// Returns how execution would treat `request` in the newest state. Only for a purchase of held seats it reads a
-    /// row, which may be in the store.
+    /// Returns how execution would treat `signed` in the newest state. It does not wait for the disk, so a confirmation
+    /// whose rows have left the caches counts as any other order.
     #[inline]
-    pub fn classify_request(&self, request: &Request) -> OrderClass {
-        let Some(order) = request.operation.get_primary_order() else { return OrderClass::Ordinary };
-        let (account, buckets) = (request.key.account, &self.state.buckets);
-        if order.get_held_seats().is_some() && buckets.is_active(account.bucket()) {
-            let key = SaleKey::SeatGrants(account, order.event);
-            let row =
-                self.state.rows.get_uncached(RowKey::for_sale_row(buckets[account.bucket()].partition, &key));
-            if row.is_some_and(|row| decode_row::<SeatGrants>(&row).matches_order(&order)) {
-                return OrderClass::Confirmation;
-            }
+    pub fn classify_request(&mut self, signed: &SignedRequest) -> OrderClass {
+        let Some(order) = signed.request.operation.get_primary_order() else { return OrderClass::Ordinary };
+        if order.get_held_seats().is_some()
+            && self.try_read(&mut StoreReads::default(), |executor| executor.uses_grants(signed, &order))
+                == Some(true)
+        {
+            OrderClass::Confirmation
+        } else if self.order_rates.has_rate(order.event) {
+            OrderClass::RateLimited
+        } else {
+            OrderClass::Ordinary
         }
-        if self.order_rates.has_rate(order.event) { OrderClass::RateLimited } else { OrderClass::Ordinary }
+    }
+
+    /// A request that its sender's checks reject keeps its grants, so it could claim their exemption for ever.
+    fn uses_grants(&mut self, signed: &SignedRequest, order: &PrimaryOrder<'_>) -> bool {
+        let account = signed.request.key.account;
+        if !self.state.buckets.is_active(account.bucket()) {
+            return false;
+        }
+        let HopExecutor { ledger, environment, .. } = &mut self.create_hop_executor();
+        ledger.load_sale_row::<SeatGrants>(SaleKey::SeatGrants(account, order.event)).matches_order(order)
+            && {
+                let slot = ledger.state.accounts.load(&ledger.state.buckets, account.bucket(), account);
+                authenticate_sender(ledger, environment, signed, slot)
+                    .is_ok_and(|sender| sender.can_pay(ledger, environment, signed, order.max_total))
+            }
     }
 
     /// Runs before the first hop under the active protocol in each commit.

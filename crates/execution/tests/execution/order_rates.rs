@@ -67,7 +67,7 @@ impl LimitedSale {
     }
 
     fn classify_operation(&mut self, account: AccountId, operation: Operation) -> OrderClass {
-        let request = self.test.build_request(account, operation);
+        let request = self.test.sign(account, operation);
         let shard = self.test.find_active_shard(account.bucket()).unwrap();
         self.test.get_executor(shard).classify_request(&request)
     }
@@ -135,6 +135,8 @@ fn a_granted_confirmation_passes_once_and_an_early_one_is_refused() {
 
     sale.test.relay(1, 0);
     assert_eq!(sale.classify_operation(buyer, confirmation.clone()), OrderClass::Confirmation);
+    let unfunded = sale.build_purchase(SeatChoice::Held(vec![7]), INITIAL_BALANCE + 1);
+    assert_eq!(sale.classify_operation(buyer, unfunded), OrderClass::RateLimited);
     let underpriced = sale.test.sign(buyer, sale.build_purchase(SeatChoice::Held(vec![7]), PRICE - 1));
     assert!(sale.test.submit(&underpriced).is_err());
     assert_eq!(sale.test.submit(&signed).unwrap().status, Saved);
@@ -155,9 +157,7 @@ fn a_confirmation_passes_a_full_channel() {
     assert!(sale.commit_purchases(1..100).len() < 99);
     let forged = sale.test.sign(buyer, sale.build_purchase(SeatChoice::Held(vec![1008]), PRICE));
     let real = sale.test.sign(buyer, sale.build_purchase(SeatChoice::Held(vec![7]), PRICE));
-    assert!(
-        sale.test.get_executor(0).check_admission(&forged).is_err() && sale.test.submit(&forged).is_err()
-    );
+    assert!(sale.test.submit(&forged).is_err());
     assert_eq!(sale.test.get_executor(0).check_admission(&real), Ok(()));
     assert_eq!(sale.test.settle(&real).status, Settled);
     sale.test.verify_history();

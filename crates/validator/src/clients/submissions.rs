@@ -1,6 +1,6 @@
 //! Passes a submitted request through the throttle to admission, and subscribes its client.
 
-use mojave_types::{ClientId, OverloadCause, Refusal, Request, RequestKey, SignedRequest};
+use mojave_types::{ClientId, OrderClass, OverloadCause, Refusal, RequestKey, SignedRequest};
 
 use super::watches::Watch;
 use super::{ClientContext, ClientService};
@@ -16,7 +16,7 @@ impl ClientService {
     ) {
         let key = request.request.key;
         let costs = RequestCosts::from(&request.request);
-        let counterparty = self.find_counterparty(&request.request, context);
+        let counterparty = self.find_counterparty(client, &request, context);
         let result = self.check_request(client, &request, context).and_then(|()| {
             match context.mempool.admission.throttle_request(client, request, counterparty, context.now)? {
                 Some((request, slot)) => self.admit_request(client, request, slot, context),
@@ -33,8 +33,30 @@ impl ClientService {
     }
 
     /// Decides which lane and which channel's window `request` is charged to.
-    fn find_counterparty(&self, request: &Request, context: &ClientContext<'_>) -> Option<Counterparty> {
+    fn find_counterparty(
+        &self,
+        client: ClientId,
+        signed: &SignedRequest,
+        context: &mut ClientContext<'_>,
+    ) -> Option<Counterparty> {
+        let request = &signed.request;
         let account = request.operation.get_counterparty()?;
+        let class = if context.can_read_state {
+            context.executor.classify_request(signed)
+        } else {
+            OrderClass::Ordinary
+        };
+        let local_priority = match class {
+            OrderClass::Confirmation if context.mempool.admission.may_exempt(client, request.key.account) => {
+                Some(Priority::Exempt)
+            }
+            // The rate bounds what reaches the channel, and most of these end at their commit.
+            OrderClass::RateLimited => Some(Priority::Hold),
+            OrderClass::Confirmation | OrderClass::Ordinary => None,
+        };
+        if let Some(priority) = local_priority {
+            return Some(Counterparty { shard: self.config.id.shard, account, priority });
+        }
         let shard = match context.executor.check_route(account.bucket()) {
             Err(Refusal::WrongShard { owner }) => owner,
             _ => self.config.id.shard,

@@ -26,6 +26,8 @@ use crate::submission::{CheckedSubmissions, Origin, check_submissions};
 /// Per client.
 const MAX_BAD_SIGNATURES_PER_S: u64 = 500;
 const BAD_SIGNATURE_BURST: u64 = 250;
+/// One per seat of the largest hold.
+const MAX_EXEMPT_PER_ACCOUNT: usize = mojave_types::MAX_SEATS_PER_PURCHASE;
 /// The signatures in one job. A larger batch is hardly cheaper per signature and delays the first request.
 const MAX_JOB_SIGNATURES: usize = 1024;
 /// Fewer signatures are cheaper to verify together with later ones.
@@ -85,6 +87,12 @@ impl Admission {
         let spent_count = (debt * MAX_BAD_SIGNATURES_PER_S).div_ceil(1_000_000);
         let count_pending = || self.client_counts.get_count(&client) as u64;
         spent_count <= BAD_SIGNATURE_BURST / 2 || spent_count + count_pending() <= BAD_SIGNATURE_BURST
+    }
+
+    /// Returns whether a confirmation may pass the windows. Its grants are used up only by its commit, and not by a replay.
+    pub fn may_exempt(&self, client: ClientId, account: AccountId) -> bool {
+        self.account_counts.get_count(&account) < MAX_EXEMPT_PER_ACCOUNT
+            && !self.throttle.ranks.is_wasteful(client)
     }
 
     /// Returns `request` if [`Self::admit`] may take it now, or `None` if the throttle has it.

@@ -10,7 +10,7 @@ const HOT_SLOT_COST: u64 = 16;
 pub(crate) enum Priority {
     /// Any operation that ends at its counterparty, other than a `Hold`.
     Payment,
-    /// A seat hold or its release.
+    /// A seat hold or its release, or an order for an event with a rate.
     Hold,
     /// Any operation that its counterparty answers with a receipt.
     Order,
@@ -73,5 +73,9 @@ pub(crate) struct Slot {
 impl Slot {
     pub fn is_light(&self) -> bool {
         self.class.rank.is_light()
+    }
+
+    pub fn is_exempt(&self) -> bool {
+        self.counterparty.is_some_and(|other| other.priority == Priority::Exempt)
     }
 }

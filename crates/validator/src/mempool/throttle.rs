@@ -77,7 +77,7 @@ impl Throttle {
         let is_protected = now < self.protected_until;
         let (slot, lane) = (Slot { class, counterparty, channel: None }, self.get_lane(counterparty));
         lane.window.record_arrival(slot.is_light());
-        if slot.is_light() || !is_protected || lane.has_free_slot() && !lane.has_queue() {
+        if slot.is_light() || slot.is_exempt() || !is_protected || lane.has_free_slot() && !lane.has_queue() {
             return Some((request, slot));
         }
         let dropped = lane.push_request(request, slot);

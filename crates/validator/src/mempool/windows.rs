@@ -110,8 +110,7 @@ impl Windows {
     /// Returns `slot` as it is then held. [`Self::record_commit`] or [`Self::free_slot`] must follow.
     pub fn occupy_slot(&mut self, slot: Slot, now: Micros) -> Result<Slot, OverloadCause> {
         let channel = self.check_channel(&slot, now)?;
-        let is_exempt = slot.counterparty.is_some_and(|other| other.priority == Priority::Exempt);
-        if self.count_pending() >= MAX_SLOT_COUNT || !is_exempt && !self.check_pending(&slot.class) {
+        if self.count_pending() >= MAX_SLOT_COUNT || !slot.is_exempt() && !self.check_pending(&slot.class) {
             return Err(OverloadCause::PendingRequests);
         }
         let slot = Slot { channel, ..slot };

@@ -198,6 +198,9 @@ impl Submission {
             self.is_replay = entry.step == Step::Replay;
             self.watch_seller(context);
             self.leave_send_queue(context);
+            if self.defers_watch && entry.account == self.key.account {
+                self.watch_recipient(context);
+            }
             let [sender, recipient] = &mut self.legs;
             if self.has_recipient || !sender.is_waiting() {
                 sender.stop();

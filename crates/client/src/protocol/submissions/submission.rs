@@ -36,6 +36,8 @@ pub struct Submission {
     pub(super) is_round_trip: bool,
     pub(super) class: SendClass,
     pub(super) was_queued: bool,
+    /// Whether it watches its recipient only once it is saved. Most holds for a hot issuer end on their own shard.
+    pub(super) defers_watch: bool,
     /// Whether the caller expects an `Allocated` event.
     pub(super) awaits_allocation: bool,
     /// Indexed by role. The recipient's leg is used only if `has_recipient`.
@@ -71,6 +73,7 @@ impl Submission {
             is_round_trip: false,
             class: SendClass::default(),
             was_queued: false,
+            defers_watch: false,
             awaits_allocation: false,
             legs: [Leg::new(key.account), Leg::new(counterparty)],
             permanent_refusals: Vec::new(),
@@ -97,8 +100,13 @@ impl Submission {
         let rank = context.sender_ranks.record_request((), (), &request);
         submission.class = SendClass::new(rank, submission.is_round_trip, is_hot)
             .with_destination(submission.get_counterparty_shard(context));
+        let order = body.operation.get_primary_order();
+        submission.defers_watch = is_hot && order.is_some();
+        // Only validators can tell a real confirmation, which they never refuse, from a forged one.
+        let claims_hold = order.is_some_and(|order| order.get_held_seats().is_some());
         submission.request = Some(request);
-        if context.shards[shard.index()].send_queues.try_bypass(submission.class, context.now) {
+        if claims_hold || context.shards[shard.index()].send_queues.try_bypass(submission.class, context.now)
+        {
             submission.send_submit(context);
         } else {
             submission.enqueue(shard, context);
@@ -109,6 +117,12 @@ impl Submission {
     /// Sends the `Submit`, and the watch that must reach another shard before the receipt does.
     fn send_submit(&mut self, context: &mut Context) {
         self.send(Role::Sender, context);
+        if !self.defers_watch {
+            self.watch_recipient(context);
+        }
+    }
+
+    pub(super) fn watch_recipient(&mut self, context: &mut Context) {
         if self.has_recipient && self.get_counterparty_shard(context) != self.get_sender_validator().shard {
             self.send(Role::Recipient, context);
         }
