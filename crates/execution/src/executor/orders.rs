@@ -3,11 +3,16 @@
 use mojave_crypto::{hash_bulk, hash_parts};
 use mojave_ledger::{EventReader, SaleKey, SeatGrants, authenticate_sender};
 use mojave_state::{PREFETCH_BATCH_SIZE, StoreReads};
-use mojave_types::{Item, OrderClass, PrimaryOrder, Request, SignedRequest, ValidatorIndex, VerifiedItem};
+use mojave_types::{
+    AccountId, Item, OrderClass, PrimaryOrder, Request, SignedRequest, ValidatorIndex, VerifiedItem,
+};
 
 use super::Executor;
 use crate::block::ExecutionError;
 use crate::hops::HopExecutor;
+
+/// By default 512 KiB, or about 4,000 orders.
+const SHORT_BACKLOG_DIVISOR: u64 = 32;
 
 fn get_request(item: &VerifiedItem) -> Option<&Request> {
     if let Item::Request(signed) = item.item() { Some(&signed.request) } else { None }
@@ -24,11 +29,17 @@ impl Executor {
                 == Some(true)
         {
             OrderClass::Confirmation
-        } else if self.order_rates.has_rate(order.event) {
+        } else if self.order_rates.has_rate(order.event) && self.has_short_backlog(order.event.issuer) {
             OrderClass::RateLimited
         } else {
             OrderClass::Ordinary
         }
+    }
+
+    /// A rate above what the issuer's shard executes protects nothing, so flow control must apply again.
+    fn has_short_backlog(&self, issuer: AccountId) -> bool {
+        let backlog_bytes = self.channels[self.ownership.get_owner(issuer.bucket())].get_backlog_bytes();
+        backlog_bytes <= self.network.genesis.parameters.max_channel_backlog_bytes / SHORT_BACKLOG_DIVISOR
     }
 
     /// A request that its sender's checks reject keeps its grants, so it could claim their exemption for ever.
