@@ -65,6 +65,8 @@ def check_execution(history: History) -> None:
                 raise ViolationError(f"the final state of {name}: expected {state}, got {value}")
     expected_seats = {event: sorted(state.unsold_seats) for event, state in model.events.items()}
     require_equal(history.unsold_seats, expected_seats, "the unsold seats")
+    for event, event_state in model.events.items():
+        require_equal(history.seat_ranges[event], event_state.sale.ranges, ("the ranges of", event))
 
 
 def check_conservation(history: History) -> None:

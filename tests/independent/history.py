@@ -94,6 +94,7 @@ class History:
     accounts: dict[str, mojave.Account] = field(default_factory=dict)
     tickets: dict[str, list[mojave.Ticket]] = field(default_factory=dict)
     unsold_seats: dict[mojave.EventId, list[int]] = field(default_factory=dict)
+    seat_ranges: dict[mojave.EventId, list[mojave.SeatRange]] = field(default_factory=dict)
     statements: dict[str, list[mojave.Entry]] = field(default_factory=dict)
     rebuilt_statements: dict[str, list[mojave.Entry]] = field(default_factory=dict)
     # The SHA-256 hashes of all contents that each object of the archive was seen with.
@@ -134,7 +135,7 @@ class History:
 
 def is_failed_hop(entry: mojave.Entry) -> bool:
     """Returns whether the entry says that its receipt goes back to the sender."""
-    return entry.status == "rejected" and entry.kind in ("credit", "ticket", "order", "refund_claim")
+    return entry.status == "rejected" and entry.kind in ("credit", "ticket", "order", "refund_claim", "recall")
 
 
 def get_key(item: mojave.Entry | mojave.Outcome) -> RequestKey:

@@ -7,7 +7,9 @@ from dataclasses import dataclass, field, replace
 
 import mojave_ledger as mojave
 
+from cluster import SHARD_COUNT
 from history import History, RequestKey, Submission, ViolationError, get_key, is_failed_hop, require_equal
+from sale_model import OrderRates, RejectionError, SaleState, reject_if
 
 BASIS_POINTS = 10_000
 MAX_PAYOUT_ROWS = 10_000_000
@@ -42,6 +44,7 @@ class EventState:
     unsold_seats: dict[int, mojave.SeatRange] = field(default_factory=dict)
     opening_times_ms: list[int] = field(default_factory=list)
     is_cancelled: bool = False
+    sale: SaleState = field(default_factory=SaleState)
 
 
 @dataclass
@@ -58,15 +61,6 @@ class Receipt:
     amount: int = 0
     tickets: tuple[mojave.Ticket, ...] = ()
     rejection: str | None = None
-
-
-class RejectionError(Exception):
-    """Its argument is the rejection code."""
-
-
-def reject_if(condition: bool, code: str) -> None:
-    if condition:
-        raise RejectionError(code)
 
 
 def mark_held(ticket: mojave.Ticket) -> mojave.Ticket:
@@ -119,6 +113,12 @@ class Model:
         self._history = history
         self._cancellations = Cancellations(history)
         self._submissions = history.find_executed_submissions()
+        rates = {
+            mojave.EventId(item.body.sender, operation.event_number): operation.limits.orders_per_s or 0
+            for item in self._submissions.values()
+            if isinstance(operation := item.body.operation, mojave.SetOrderLimits)
+        }
+        self._order_rates = OrderRates(rates, SHARD_COUNT)
         # None marks a finished request.
         self._next_receipts: dict[RequestKey, Receipt | None] = {}
         # A royalty or a fee may precede its sale in the feed, so these are matched at the end.
@@ -215,10 +215,28 @@ class Model:
                 return Receipt("open", operation.account)
             case mojave.Transfer(to=account, amount=amount) | mojave.Purchase(seller=account, max_total=amount):
                 reject_if(state.balance < amount, "insufficient_funds")
+                if isinstance(operation, mojave.Purchase) and account == operation.event.issuer:
+                    self._order_rates.check_order(operation.event, isinstance(operation.seats, mojave.HeldSeats), entry)
                 self._update_account(sender, -amount)
                 return Receipt("credit" if isinstance(operation, mojave.Transfer) else "order", account, amount)
             case mojave.Payout():
                 return self._apply_payout(sender, operation)
+            case mojave.HoldSeats(event=event_id, max_total=max_total):
+                reject_if(state.balance < max_total, "insufficient_funds")
+                self._order_rates.check_order(event_id, False, entry)
+                return Receipt("seat_hold", event_id.issuer)
+            case mojave.ReleaseSeats(event=event_id):
+                return Receipt("seat_release", event_id.issuer)
+            case mojave.RecallTicket():
+                return self._start_recall(operation, entry)
+            case mojave.SetSaleRules(number, rules):
+                self._get_sale(sender, number).allows_holds = rules.hold_ms is not None
+            case mojave.SetOrderLimits(number, limits):
+                self._get_sale(sender, number).max_hold_count = limits.max_holds_per_account
+            case mojave.UpdateSeats(number, span, opens_at_ms=int(opens_at_ms)):
+                self._get_sale(sender, number).update_seats(span, opens_at_ms)
+            case mojave.SetRows(number, first_seat, row_lengths):
+                self._get_sale(sender, number).set_rows(first_seat, list(row_lengths))
             case mojave.FreezeAccount():
                 self.accounts[sender] = replace(state, is_frozen=True)
             case mojave.UnfreezeAccount():
@@ -235,6 +253,7 @@ class Model:
                 event.issued_seats.update(seats)
                 event.unsold_seats.update(dict.fromkeys(seats, seat_range))
                 event.opening_times_ms.append(seat_range.opens_at_ms)
+                event.sale.add_range(seat_range)
             case mojave.CancelEvent(number):
                 self._get_running_event(mojave.EventId(sender, number)).is_cancelled = True
                 self._cancellations.inform_shard(mojave.EventId(sender, number), entry.shard)
@@ -267,6 +286,47 @@ class Model:
         reject_if(event not in self.events, "unknown_event")
         reject_if(self.events[event].is_cancelled, "event_cancelled")
         return self.events[event]
+
+    def _get_sale(self, issuer: str, event_number: int) -> SaleState:
+        return self._get_running_event(mojave.EventId(issuer, event_number)).sale
+
+    def _start_recall(self, recall: mojave.RecallTicket, entry: mojave.Entry) -> Receipt:
+        ticket, amount = recall.ticket, recall.refund + recall.premium
+        issuer, sale = self.accounts[ticket.event.issuer], self.events[ticket.event].sale
+        if ticket.seat in sale.seats_in_recall:
+            raise ViolationError(f"{entry} was not refused, although a recall of its seat is in transit")
+        reject_if(ticket in issuer.tickets and issuer.tickets[ticket].state == "void", "ticket_not_held")
+        reject_if(issuer.balance < amount, "insufficient_funds")
+        sale.seats_in_recall.add(ticket.seat)
+        self._update_account(ticket.event.issuer, -amount)
+        return Receipt("recall", recall.holder, amount)
+
+    def _continue_recall(self, receipt: Receipt, ticket_id: mojave.TicketId) -> Receipt | None:
+        """The workload refunds exactly the face price."""
+        issuer, event = ticket_id.event.issuer, self.events[ticket_id.event]
+        if receipt.kind == "recall":
+            ticket = self.accounts[receipt.account].tickets.get(ticket_id)
+            if ticket is None or ticket.state == "void":
+                return Receipt("recall_return", issuer, receipt.amount, rejection="ticket_not_held")
+            self._update_account(receipt.account, receipt.amount, removed=(ticket,))
+            return Receipt("recalled", issuer, tickets=(ticket,))
+        event.sale.seats_in_recall.remove(ticket_id.seat)
+        if receipt.rejection:
+            self._update_account(issuer, receipt.amount)
+            raise RejectionError(receipt.rejection)
+        if event.is_cancelled:
+            self._update_account(issuer, stored=(replace(mark_held(receipt.tickets[0]), state="void"),))
+        else:
+            event.unsold_seats[ticket_id.seat] = event.sale.find_range(ticket_id.seat)
+        return None
+
+    def _hold_seats(self, key: RequestKey, hold: mojave.HoldSeats, time_ms: int) -> None:
+        sale = self._get_running_event(hold.event).sale
+        sale.check_hold_limit(key[0])
+        tickets = self._select_unsold_tickets(key[0], hold, time_ms)
+        reject_if(sum(ticket.terms.face_price for ticket in tickets) > hold.max_total, "price_too_high")
+        sale.add_hold(key[0], [ticket.id.seat for ticket in tickets])
+        self.sold_seats[key] = [ticket.id.seat for ticket in tickets]
 
     def _reject_if_cancelled(self, event: mojave.EventId, entry: mojave.Entry) -> None:
         created_at = self._submissions[get_key(entry)].created_at
@@ -305,6 +365,15 @@ class Model:
             reject_if(receipt.account in self.accounts, "account_exists")
             self.accounts[receipt.account] = AccountState(0, operation.key, operation.recovery_key)
             return None
+        if isinstance(operation, mojave.RecallTicket):
+            return self._continue_recall(receipt, operation.ticket)
+        if isinstance(operation, mojave.HoldSeats):
+            self._hold_seats(submission.key, operation, entry.ledger_time_ms)
+            return None
+        if isinstance(operation, mojave.ReleaseSeats):
+            self.events[operation.event].sale.require_holds(sender, list(operation.seats))
+            self.events[operation.event].sale.remove_holds(list(operation.seats))
+            return None
         try:
             reject_if(receipt.account not in self.accounts, "unknown_recipient")
             if receipt.kind == "order" and isinstance(operation, mojave.Purchase):
@@ -328,7 +397,9 @@ class Model:
         self._update_account(issuer, -price, stored=(replace(ticket, state="void"),))
         return Receipt("refund", holder, price)
 
-    def _select_unsold_tickets(self, order: mojave.Purchase, time_ms: int) -> tuple[mojave.Ticket, ...]:
+    def _select_unsold_tickets(
+        self, buyer: str, order: mojave.Purchase | mojave.HoldSeats, time_ms: int
+    ) -> tuple[mojave.Ticket, ...]:
         event = self._get_running_event(order.event)
         unsold = event.unsold_seats
         if isinstance(order.seats, mojave.NamedSeats):
@@ -336,6 +407,11 @@ class Model:
             for seat in seats:
                 reject_if(seat not in unsold, "seat_unavailable")
                 reject_if(time_ms < unsold[seat].opens_at_ms, "sale_not_open")
+        elif isinstance(order.seats, mojave.HeldSeats):
+            seats = order.seats.numbers
+            event.sale.require_holds(buyer, list(seats))
+        elif isinstance(order.seats, mojave.AdjacentSeats):
+            seats = event.sale.find_adjacent_seats(unsold.keys() - event.sale.holders.keys(), order.seats.count)
         else:
             assert isinstance(order.seats, mojave.AnySeats)
             reject_if(time_ms < min(event.opening_times_ms), "sale_not_open")
@@ -357,7 +433,7 @@ class Model:
         reject_if(self.accounts[order.seller].is_frozen, "seat_unavailable")
         is_primary = order.seller == order.event.issuer
         if is_primary:
-            tickets = self._select_unsold_tickets(order, entry.ledger_time_ms)
+            tickets = self._select_unsold_tickets(key[0], order, entry.ledger_time_ms)
         else:
             self._reject_if_cancelled(order.event, entry)
             tickets = self._select_listed_tickets(order)
@@ -369,6 +445,7 @@ class Model:
         self.sold_seats[key] = [ticket.id.seat for ticket in tickets]
         for seat in self.sold_seats[key] if is_primary else []:
             del self.events[order.event].unsold_seats[seat]
+            self.events[order.event].sale.remove_holds([seat])
         for share in (("royalty", order.event.issuer, royalty), ("fee", self._history.fee_account, fee)):
             self._unmatched_shares[(key, *share)] += share[2] > 0
         return Receipt("delivery", key[0], order.max_total - total, tuple(map(mark_held, tickets)))

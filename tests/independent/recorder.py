@@ -258,7 +258,8 @@ class Recorder:
         bodies = [submission.body for submission in self._created]
         issues = [(b.sender, b.operation.event_number) for b in bodies if isinstance(b.operation, mojave.IssueTickets)]
         for event in {mojave.EventId(*issue) for issue in issues}:
-            if ledger.get_event(event):
+            if view := ledger.get_event(event):
+                history.seat_ranges[event] = view.ranges
                 history.unsold_seats[event] = list(ledger.list_unsold_seats(event))
 
     def rebuild_index(self) -> None:

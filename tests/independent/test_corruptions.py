@@ -135,6 +135,17 @@ def read_a_future_balance(history: History) -> None:
     history.reads.append(Read(history.fee_account, history.accounts[history.fee_account], 1e-3, 2e-3))
 
 
+def exceed_an_order_rate(history: History) -> None:
+    """Ledger time then stands still, so no credit accrues for the holds that pass."""
+    history.feed = [replace(e, ledger_time_ms=1) if e.kind == "hold_seats" else e for e in history.feed]
+
+
+def leave_a_range_split(history: History) -> None:
+    event, ranges = max(history.seat_ranges.items(), key=lambda item: item[0].number)
+    parts = [replace(ranges[0], seat_count=1), replace(ranges[0], first_seat=ranges[0].first_seat + 1)]
+    history.seat_ranges[event] = parts + ranges[1:]
+
+
 @pytest.mark.parametrize(
     ("corrupt_history", "check"),
     [
@@ -144,6 +155,8 @@ def read_a_future_balance(history: History) -> None:
         (fork_a_block, checks.check_saved_never_reverts),
         (repeat_a_credit, checks.check_execution),
         (lose_a_fee, checks.check_execution),
+        (exceed_an_order_rate, checks.check_execution),
+        (leave_a_range_split, checks.check_execution),
         (reject_before_the_cancellation_is_signed, checks.check_execution),
         (mint_one_unit, checks.check_conservation),
         (mint_one_unit, checks.check_statements),

@@ -10,6 +10,7 @@ import pytest
 from checks import CHECKS
 from cluster import Cluster
 from history import SEALED_AGE_MS, History
+from model import Model
 
 PROOF_SAMPLE_COUNT = 20
 MIN_CASE_COUNT = 10
@@ -45,10 +46,12 @@ def test_history_has_the_hard_cases(history: History) -> None:
     counts.update(read=len(history.reads), lookup=len(history.lookups))
     counts.update(payout_row=len(history.payout_rows), segment=sum("/segments/" in n for n in history.object_hashes))
     counts.update(returned_payout=len(history.list_returned_payouts()))
+    counts.update(range_merge=sum(event.sale.merge_count for event in Model(history).events.values()))
     print(dict(counts))
     expected = {"move", "read", "lookup", "delivery", "return", "ticket", "royalty", "fee", "redeem_ticket"}
     expected |= {"id_conflict", "timeout", "outcome_unknown", "seat_unavailable", "ticket_not_held"}
     expected |= {"payout", "returned_payout", "already_paid", "batch_changed", "payout_row", "segment"}
+    expected |= {"seat_hold", "oversubscribed", "hold_limit_exceeded", "recalled", "range_merge"}
     assert expected - set(+counts) == set()
 
 

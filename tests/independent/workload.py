@@ -9,6 +9,7 @@ import mojave_ledger as mojave
 
 from cluster import LARGE_BUCKET_ACCOUNT
 from history import SEALED_AGE_MS, Submission, SubmissionKind
+from sale_workload import SaleWorkload
 
 WALLET_COUNT = 60
 GUARDED_WALLET_COUNT = 4
@@ -46,6 +47,7 @@ class Workload:
         self._signers = {wallet.account: wallet for wallet in self.wallets}
         self._unknown_signer = self._create_signer()
         self.is_payout_enabled = False
+        self._sales = SaleWorkload(self.wallets, self._promoters[1], self._random)
         self._payout_count = 0
         self._range_count = 0
         self._holdings: deque[tuple[mojave.Signer, mojave.TicketId]] = deque(maxlen=HINT_COUNT)
@@ -76,6 +78,7 @@ class Workload:
         return [self.sign_request(signer, self._create_rotation(signer, True)) for signer in self.recovery_signers]
 
     def observe_settlement(self, body: mojave.Request, seats: list[int]) -> None:
+        self._sales.observe_settlement(body, seats)
         match body.operation:
             case mojave.Purchase(event=event):
                 self._holdings.extend((self._signers[body.sender], mojave.TicketId(event, seat)) for seat in seats)
@@ -179,6 +182,9 @@ class Workload:
         )
 
     def _create_operation(self, wallet: mojave.Signer) -> tuple[mojave.Signer, mojave.Operation]:
+        # Payouts start once protocol 5 is active.
+        if self.is_payout_enabled and self._random.random() < 0.15:
+            return self._sales.create_operation()
         draw = self._random.random()
         if draw < 0.03:
             is_overlap = self._random.random() < 0.1
