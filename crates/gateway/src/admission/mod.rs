@@ -5,6 +5,7 @@
 //! here, where callers are known, and not in the clients that all callers share (`journal/gateway-fairness.md`).
 
 mod connection_shares;
+mod granted_holds;
 mod route_progress;
 mod route_slots;
 mod slot_queue;
@@ -20,6 +21,7 @@ use mojave_types::{AccountId, Micros, Operation, SenderRank, SenderRanks, ShardI
 use tokio::time::Instant;
 
 use self::connection_shares::{CALL_WEIGHT, ConnectionShares};
+use self::granted_holds::{GrantedHolds, HoldKey, find_hold_key};
 pub use self::route_progress::ProgressKey;
 use self::route_progress::RouteProgress;
 pub use self::route_slots::RouteSlot;
@@ -59,6 +61,7 @@ struct State {
     ranks: SenderRanks,
     connection_shares: ConnectionShares,
     sold_out_events: SoldOutEvents,
+    granted_holds: GrantedHolds,
     windows: HashMap<WindowId, Window>,
 }
 
@@ -103,6 +106,7 @@ pub struct Permit {
     rank: SenderRank,
     route: Route,
     order: Option<PrimaryOrder>,
+    hold: Option<HoldKey>,
     /// Its part of the connection of its call, unless it is light.
     weight: usize,
     /// Set if it needs no window. Whoever sends the request holds it until the request leaves the client.
@@ -132,6 +136,7 @@ impl Admission {
             ranks: SenderRanks::new(RandomState::new().hash_one(())),
             connection_shares: ConnectionShares::new(max_connections),
             sold_out_events: SoldOutEvents::default(),
+            granted_holds: GrantedHolds::default(),
             windows: HashMap::new(),
         };
         Self {
@@ -164,7 +169,7 @@ impl Admission {
     ) -> Result<(), ApiError> {
         let state = self.lock_state();
         let rank = state.ranks.get_rank(state.ranks.find_sender_key(caller, caller, signed));
-        if rank.is_light() {
+        if rank.is_light() || state.granted_holds.is_confirmation(&signed.request) {
             return Ok(());
         }
         if !state.connection_shares.has_capacity((rank, caller, route)) {
@@ -188,14 +193,16 @@ impl Admission {
         let (state, operation) = (&mut *self.lock_state(), &signed.request.operation);
         let (rank, order) =
             (state.ranks.record_request(caller, caller, signed), PrimaryOrder::from_operation(operation));
-        let weight = if rank.is_light() { 0 } else { CALL_WEIGHT.div_ceil(batch_size) };
+        let is_confirmation = state.granted_holds.take_hold(&signed.request);
+        let weight = if rank.is_light() || is_confirmation { 0 } else { CALL_WEIGHT.div_ceil(batch_size) };
         if weight > 0 && !state.connection_shares.try_add((rank, caller, route), weight) {
             return Err(create_connection_share_error());
         }
         let (kind, parties) = (state.classify_operation(operation), get_parties(caller, signed));
-        let route_slot = rank
-            .is_light()
-            .then(|| self.route_slots.try_acquire_slot(route, operation.get_counterparty()))
+        // The orders for its seller may have all slots of that counterparty.
+        let counterparty = operation.get_counterparty().filter(|_| !is_confirmation);
+        let route_slot = (rank.is_light() || is_confirmation)
+            .then(|| self.route_slots.try_acquire_slot(route, counterparty))
             .flatten();
         let (window, sent_at) = (route_slot.is_none().then_some((route, kind)), self.read_clock());
         let (slot, target_latency) = window.map_or((Slot::None, 0), |id| {
@@ -216,6 +223,7 @@ impl Admission {
             rank,
             route,
             order,
+            hold: find_hold_key(&signed.request),
             weight,
             route_slot,
             window,
@@ -268,6 +276,9 @@ impl Drop for Permit {
         }
         if let (Some(order), Some(Effect::Executed(status))) = (self.order, self.effect) {
             state.sold_out_events.record_status(order, status);
+        }
+        if let (Some(hold), Some(Effect::Executed(Status::Settled))) = (self.hold, self.effect) {
+            state.granted_holds.insert_hold(hold);
         }
         if let Some(window) = self.window.and_then(|id| state.windows.get_mut(&id)) {
             let (slot, now) = (std::mem::take(&mut self.slot), self.admission.read_clock());

@@ -301,3 +301,22 @@ fn orders_for_many_sellers_get_only_the_window_and_its_reserve() {
     drop(permits);
     assert!(admission.lock_state().windows.values().all(Window::is_empty));
 }
+
+#[test]
+fn each_granted_hold_lets_one_confirmation_pass_a_full_window() {
+    let (admission, event) = (create_admission(), EventId { issuer: SELLER, number: 1 });
+    let _orders: Vec<_> = (0..2000).map(|_| request_permit(&admission, 0, 0, build_order(1))).collect();
+    let finish_hold = |status| {
+        let hold = Operation::HoldSeats { event, seats: SeatChoice::Any(1), max_total: 1 };
+        request_permit(&admission, 0, 0, hold).effect = Some(Effect::Executed(status));
+    };
+    let is_confirmation_queued = || {
+        let seats = SeatChoice::Held(vec![1]);
+        request_permit(&admission, 0, 0, Operation::Purchase { seller: SELLER, event, seats, max_total: 1 })
+            .is_queued()
+    };
+    finish_hold(Status::Rejected(RejectCode::Oversubscribed));
+    assert!(is_confirmation_queued());
+    finish_hold(Status::Settled);
+    assert_eq!([is_confirmation_queued(), is_confirmation_queued()], [false, true]);
+}
