@@ -63,6 +63,15 @@ fn check_sale(shell: &Shell, later_ms: u128) {
     assert_eq!((&counts["held"], &counts["sold"]), (&json!(1), &json!(3)));
     shell.expect_error("ticket release promoter/1 --from alice --seats 7,7", "distinct");
     shell.run("ticket release promoter/1 --from alice --seats 7");
+    run_as_promoter("set-limits --orders-per-s 2000 --max-holds-per-account 1");
+    let limits = shell.run("ticket show-limits promoter/1");
+    assert_eq!(limits, json!({ "orders_per_s": 2000, "max_holds_per_account": 1 }));
+    shell.run("ticket hold promoter/1 --from alice --seats 7 --max-total 100");
+    shell.run("ticket release promoter/1 --from alice --seats 7");
+    shell.expect_error(
+        "ticket hold promoter/1 --from alice --seats 7 --max-total 100",
+        "max_holds_per_account",
+    );
 }
 
 fn check_gate(shell: &Shell) {
