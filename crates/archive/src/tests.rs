@@ -2,6 +2,7 @@
 
 mod blocks;
 mod header_trees;
+mod inputs;
 mod scrubbing;
 mod store;
 mod uncertified_blocks;

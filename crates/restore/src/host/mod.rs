@@ -138,7 +138,11 @@ pub fn restore_host(
             |(server, endpoint)| scope.spawn(move || Server::serve_requests(server, host, endpoint));
         let threads: Vec<_> = servers.iter().zip(endpoints).map(start_thread).collect();
         let wait_for_plan = || {
-            progress.set_stage("Waiting for `mojave restore plan`")?;
+            // The archive may not be readable yet.
+            progress.set_stage(match crate::has_checkpoints(location, &host.network) {
+                Ok(false) => "Waiting for `mojave restore plan`. The archive has no checkpoints; before protocol 5, pass --nonces instead",
+                Ok(true) | Err(_) => "Waiting for `mojave restore plan`",
+            })?;
             loop {
                 if let Some(plan) = host.plan.get() {
                     return install_plan(

@@ -6,13 +6,16 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail, ensure};
+use mojave_archive::Archive;
 use mojave_crypto::Digest;
 use mojave_network::{CallClient, Endpoint, EndpointConfig, Identity, Limits};
-use mojave_recovery::InputSource;
+use mojave_recovery::{Generations, InputSource};
 use mojave_types::archive::ArchiveError;
 use mojave_types::checkpoint::{CertifiedCheckpoint, ManifestPage};
 use mojave_types::volume::{ProvenPages, VolumeKey};
 use mojave_types::{Certificate, ClientCredential, Height, Network, ValidatorId};
+use rand::SeedableRng;
+use rand_chacha::ChaCha20Rng;
 
 use crate::progress::RestoreProgress;
 use crate::protocol::{
@@ -183,6 +186,26 @@ pub struct Survivor<'a> {
 }
 
 impl Survivor<'_> {
+    /// Returns whether it has a certified block that contradicts `archive`, as after a start of all hosts from old disks.
+    pub fn has_fork(&self, generations: &Generations, archive: &Archive) -> Result<bool> {
+        let Some(last) = &self.summary.certificate else { return Ok(false) };
+        let height = archive.find_last_height(self.id.shard)?.min(last.header.height);
+        let archived =
+            crate::entry_replay::blocks::read_blocks(archive, self.id.shard, height.max(Height(1)))?;
+        let Some(archived) = archived.first().map(|block| block.certificate.header.compute_id()) else {
+            return Ok(false);
+        };
+        let is_contradiction = |certificate: &Certificate| {
+            let header = &certificate.header;
+            let hash = if header.height == archived.height { header.compute_hash() } else { header.parent };
+            header.shard == archived.shard
+                && (archived.height..=archived.height + 1).contains(&header.height)
+                && hash != archived.header_hash
+                && generations.verify_certificate(certificate, &mut ChaCha20Rng::from_seed(rand::random()))
+        };
+        Ok(self.read_certificates(archived.height)?.first().is_some_and(is_contradiction))
+    }
+
     fn read_records(&self, request: &HostRequest) -> Result<Vec<Vec<u8>>, ArchiveError> {
         let HostReply::Records(records) = self.hosts.call_one(self.id, request)? else {
             return Ok(Vec::new());

@@ -257,16 +257,25 @@ pub fn restore_network(
     archive.probe_reading()?;
     let hosts = Hosts::connect(&own, credential, options.max_missing_validator_count, progress)?;
     let mut survivors: Vec<_> = lost.shards().map(|_| Vec::new()).collect();
+    let mut forked_validators = Vec::new();
     if new_genesis.is_none() {
         require_known_generations(&hosts, &generations)?;
         archive.prepare_writing()?;
-        hosts.list_survivors().for_each(|survivor| survivors[survivor.id.shard.index()].push(survivor));
+        for survivor in hosts.list_survivors() {
+            match survivor.has_fork(&generations, &archive)? {
+                true => forked_validators.push(survivor.id),
+                false => survivors[survivor.id.shard.index()].push(survivor),
+            }
+        }
     }
     let recording = if new_genesis.is_some() { Recording::Copy } else { Recording::Missing };
     let (plan, mut report) = run_in_workspace(&options.directory.0, |workspace| {
         let PlannedCut { cuts, recorder, mut report } =
             find_cut(&generations, (&archive, &survivors), recording, workspace, progress)?;
         report.generation = find_unused_generation(&archive, &lost)?;
+        report.discarded_block_count =
+            report.discarded_block_count.saturating_add((!forked_validators.is_empty()).into());
+        report.forked_validators = forked_validators;
         if recording == Recording::Missing {
             report.list_discarded_requests(&options.directory.0, &archive, &cuts)?;
         }

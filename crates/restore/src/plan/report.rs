@@ -47,6 +47,8 @@ pub struct PlanReport {
     pub generation_id: Option<String>,
     pub shards: Vec<PlannedShard>,
     pub discarded_block_count: u64,
+    /// Those with certified blocks that contradict the archive. Their disks are not used, and count as one discarded block.
+    pub forked_validators: Vec<ValidatorId>,
     /// Those in the discarded blocks that the archive can return.
     pub discarded_request_count: u64,
     /// The later hops of requests in those blocks. Their first hops may be recovered.

@@ -35,6 +35,9 @@ fn describe_shard(report: &PlannedShard) -> Vec<String> {
 
 pub fn describe_plan(report: &PlanReport) -> String {
     let mut lines: Vec<_> = report.shards.iter().flat_map(describe_shard).collect();
+    lines.extend(report.forked_validators.iter().map(|id| {
+        format!("Validator {id} has certified blocks that contradict the archive. The restore keeps the archive's, and discards those.")
+    }));
     if let Some(path) = &report.discarded_requests_path {
         lines.push(format!(
             "{} lists {} discarded requests, and {} discarded later hops of requests.",

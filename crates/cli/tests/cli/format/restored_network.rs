@@ -14,7 +14,9 @@ fn restored_network_opens_and_is_restored_again_before_and_after_an_activation()
     let shell = Shell(directory.path());
     run_tar(shell.0, &get_fixture_path(4, "restored-network.tar.xz"), &["--no-same-owner", "-x"]);
     for generation in 1..=3 {
-        if generation > 1 {
+        if generation == 3 {
+            assert_eq!(shell.run("restore --directory mojave-network")["generation"], generation);
+        } else if generation == 2 {
             let mut draw = create_command(shell.0, &["restore-nonces", "--directory", "mojave-network"]);
             std::fs::write(shell.0.join("nonces.txt"), draw.output().unwrap().stdout).unwrap();
             assert_eq!(

@@ -283,3 +283,34 @@ fn network_of_protocol_4_is_restored_by_entries_and_after_the_activation_by_exec
     fixture.resend_requests();
     fixture.assert_each_request_is_paid_once();
 }
+
+#[test]
+fn chain_of_hosts_that_ran_from_old_disks_is_discarded_only_with_consent() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_for_execution(FREQUENT_SNAPSHOTS);
+    let run_script = |fixture: &Fixture, script: &str| {
+        assert!(fixture.start_script("copy", script).child.wait().unwrap().success())
+    };
+    fixture.settle_transfer(0, 1);
+    fixture.wait_until_archived();
+    fixture.stop_network();
+    run_script(&fixture, "for host in h1 h2 h3 h4; do cp -a $host/validators $host/old; done");
+    fixture.start_restored_network();
+    (0..4).for_each(|index| fixture.settle_transfer(index, index + 1));
+    fixture.stop_archived_network();
+    run_script(
+        &fixture,
+        "for host in h1 h2 h3 h4; do rm -r $host/validators && mv $host/old $host/validators; done",
+    );
+    fixture.restart_hosts(true);
+    // This chain is the longer one, and has the newer checkpoints.
+    (0..100).for_each(|index| fixture.settle_transfer(index, index + 3));
+    fixture.requests.truncate(5);
+    fixture.stop_network();
+
+    fixture.assert_plan_fails("", "contradict the archive");
+    fixture.restore_network(&[1, 2, 3, 4], "--max-discarded-blocks 1000");
+    fixture.start_restored_network();
+    fixture.assert_each_request_is_paid_once();
+    fixture.deployment.run_command(&format!("archive verify --network h1 {ARCHIVE_OPTION}"));
+}

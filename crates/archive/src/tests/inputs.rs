@@ -1,0 +1,112 @@
+//! Commits and rows in the archive, and their deletion.
+
+use mojave_consensus::Commit;
+use mojave_crypto::{Digest, hash_bulk};
+use mojave_recovery::{ArchivedCommit, InputSource, download_rows};
+use mojave_types::archive::ArchiveError;
+use mojave_types::checkpoint::{CertifiedCheckpoint, ChunkInfo, Manifest, ManifestPage};
+use mojave_types::storage::LogPosition;
+
+use super::*;
+use crate::ArchivedInputs;
+
+/// Rows of one chunk with this byte.
+struct TestRows(u8);
+
+impl TestRows {
+    fn build_manifest(&self) -> Manifest {
+        Manifest::new(vec![ChunkInfo { end_key: None, size_bytes: 1, digest: hash_bulk(&[self.0]) }])
+    }
+}
+
+impl InputSource for TestRows {
+    fn list_checkpoints(&self) -> Result<Vec<CertifiedCheckpoint>, ArchiveError> {
+        Ok(Vec::new())
+    }
+
+    fn read_manifest_page(&self, _: Digest, index: usize) -> Result<Option<ManifestPage>, ArchiveError> {
+        Ok(self.build_manifest().get_page(index))
+    }
+
+    fn read_chunk(&self, _: Digest, _: usize) -> Result<Option<Vec<u8>>, ArchiveError> {
+        Ok(Some(vec![self.0]))
+    }
+}
+
+/// Returns commits of one block each, which need the bucket `TestRows(1)` up to block 7.
+fn build_commits(network: &Network, heights: Range<u64>) -> Vec<ArchivedCommit> {
+    let build_commit = |height| ArchivedCommit {
+        previous_height: Height(height - 1),
+        commit: Commit {
+            round: Round(height),
+            timestamp_ms: 0,
+            eligible: ValidatorSet::default(),
+            batches: Vec::new(),
+            position: Vec::new(),
+            durable_after: LogPosition(0),
+            replay_from: LogPosition(0),
+        },
+        bucket_roots: Vec::from_iter((height <= 7).then(|| TestRows(1).build_manifest().get_root())),
+        certificate: certify_header(
+            network,
+            BlockHeader { height: Height(height), ..BlockHeader::default() },
+        ),
+    };
+    heights.map(build_commit).collect()
+}
+
+fn count_commits(archive: &Archive, height: u64) -> usize {
+    ArchivedInputs::new(archive, SHARD).read_commits(0, Height(height)).unwrap().iter().map(Vec::len).sum()
+}
+
+#[test]
+fn commits_are_found_from_any_height_also_across_directories() {
+    let Fixture { archive, network, directory: _directory } = Fixture::new();
+    archive.prepare_writing().unwrap();
+    let inputs = ArchivedInputs::new(&archive, SHARD);
+    assert_eq!(inputs.find_last_height().unwrap(), None);
+    inputs.store_commits(&build_commits(&network, 16_380..16_390)).unwrap();
+    assert_eq!(
+        [16_378, 16_379, 16_384, 16_388, 16_389].map(|height| count_commits(&archive, height)),
+        [0, 10, 5, 1, 0]
+    );
+    let mut unsigned = build_commits(&network, 20_000..20_001);
+    unsigned[0].certificate.signatures.clear();
+    inputs.store_commits(&unsigned).unwrap();
+    assert_eq!(inputs.find_last_height().unwrap(), Some(Height(16_389)));
+}
+
+#[test]
+fn deletion_keeps_exactly_what_a_replay_from_the_checkpoint_needs() {
+    let Fixture { archive, network, directory: _directory } = Fixture::new();
+    archive.prepare_writing().unwrap();
+    let inputs = ArchivedInputs::new(&archive, SHARD);
+    [1..4, 4..9, 9..12]
+        .into_iter()
+        .for_each(|heights| inputs.store_commits(&build_commits(&network, heights)).unwrap());
+    // The rows 3 are used before the checkpoint and after it.
+    for (height, byte) in [(2, 0), (2, 1), (5, 2), (3, 3), (10, 3)] {
+        let rows = TestRows(byte);
+        assert_eq!(
+            inputs.store_rows((0, Height(height)), rows.build_manifest().get_root(), &[&rows]).unwrap(),
+            Some(1)
+        );
+    }
+    let list_kept_rows = || {
+        let has_rows = |byte: &u8| {
+            download_rows::<ArchiveError>(&[&inputs], TestRows(*byte).build_manifest().get_root(), |_| Ok(()))
+                .unwrap()
+        };
+        (0..4).filter(has_rows).collect::<Vec<_>>()
+    };
+    inputs.delete_inputs_before(Height(5)).unwrap();
+    assert_eq!(
+        ([0, 5, 8].map(|height| count_commits(&archive, height)), list_kept_rows()),
+        ([0, 3, 3], vec![1, 2, 3])
+    );
+    inputs.delete_inputs_before(Height(8)).unwrap();
+    assert_eq!(
+        ([0, 5, 8].map(|height| count_commits(&archive, height)), list_kept_rows()),
+        ([0, 0, 3], vec![3])
+    );
+}
