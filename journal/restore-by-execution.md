@@ -55,10 +55,19 @@ None of the alternatives was built or timed.
 - **A dry run on a running network reported a loss.** The last archived commit of one shard names a block of another that is certified but not archived yet. A dry run now counts only
   the blocks that were archived at its start.
 - **A thread per shard and step deadlocked the simulator.** Its workers waited for threads that needed the same pool to verify signatures. The replay now has a pool of its own.
+- **A survivor of a fork would have won.** After a start of all hosts from old disks, its checkpoint is the newest, and the heights show no loss. The plan now compares each survivor's
+  certificate with the archive's block at one height, and needs consent to go on without it.
+
+## Measurements
+
+[docs/restore.md](../docs/restore.md#time-and-space) has the figures. The restore took 38 s at an age of 2 minutes and 90 s at 10, so **these two runs do not show a constant time**. The second
+lost its disks 3 minutes after shard 1's last stored checkpoint, and the first after about one. The state was still growing too, from 40 to 80 MB per checkpoint. The interval between stored checkpoints bounds
+the replay, and the 10-minute archive had deleted its first checkpoint, but no run at 30 minutes or with committees of 10 was made.
 
 ## Open
 
 - A drill that keeps production's keys and writes to its archive still makes the direct reads of `indexer --archive` fail. Ignoring that restore would let an indexer with an
   outdated genesis read discarded blocks.
 - Between the activation of protocol 5 and the first archived checkpoints, a loss of every disk leaves only the replay of entries, which knows no operation of protocol 5.
+- Plan and hosts each verify every signature of the replayed commits, although an archived commit has a certificate.
 - The simulator has no archiver, and no restore that loses blocks.

@@ -6,8 +6,8 @@ import signal
 from deployment import HOSTS, Deployment, wait_until
 
 
-def start_archived_network(deployment: Deployment, options: str = "") -> None:
-    deployment.create_network()
+def start_archived_network(deployment: Deployment, options: str = "", settings: str = "") -> None:
+    deployment.create_network(settings=settings)
     deployment.start_network(options)
     deployment.start_prometheus()
     deployment.send_transfer()
@@ -49,6 +49,12 @@ def test_segment_that_is_lost_before_its_second_read(deployment: Deployment) -> 
 
 def test_segment_that_is_lost_after_its_second_read(deployment: Deployment) -> None:
     start_archived_network(deployment, "--deletion-delay-s 0")
+    delete_segments(deployment)
+    deployment.expect_alerts("ArchiveDamaged")
+
+
+def test_lost_segment_that_a_restore_before_protocol_5_needs(deployment: Deployment) -> None:
+    start_archived_network(deployment, "--deletion-delay-s 0", "protocol_version = 4")
     delete_segments(deployment)
     deployment.expect_alerts("ArchiveDamaged", "RestoreIncomplete")
 
