@@ -26,7 +26,7 @@ pub use self::route_progress::ProgressKey;
 use self::route_progress::RouteProgress;
 pub use self::route_slots::RouteSlot;
 use self::route_slots::RouteSlots;
-use self::slot_queue::{MAX_QUEUED_COUNT, Parties};
+use self::slot_queue::Parties;
 use self::sold_out::{PrimaryOrder, SoldOutEvents};
 pub use self::window::Completion;
 use self::window::{RequestKind, Slot, Window};
@@ -87,7 +87,7 @@ fn create_connection_share_error() -> ApiError {
 }
 
 fn create_full_queue_error() -> ApiError {
-    let message = format!("{MAX_QUEUED_COUNT} requests wait for these shards, and this account has the most");
+    let message = "the queue for these shards is full, and this account has the most requests in it";
     ApiError::new(Code::Overloaded, message).with_cause("full_queue")
 }
 

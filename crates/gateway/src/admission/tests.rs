@@ -5,6 +5,7 @@ use futures_util::FutureExt;
 use mojave_crypto::{PublicKey, Signature};
 use mojave_types::{AccountId, EventId, Operation, RejectCode, Request, RequestId, RequestKey, SeatChoice};
 
+use super::slot_queue::MAX_QUEUED_COUNT;
 use super::window::{INITIAL_ORDER_SIZE, INITIAL_SIZE, MIN_SIZE};
 use super::*;
 
@@ -186,6 +187,34 @@ async fn window_fills_the_ledger_without_a_long_queue_as_its_delay_changes() {
         let max_latency = delay * 3 / 2 + Duration::from_millis(250);
         assert!(rate >= 8500 && latency <= max_latency, "{delay:?}: {rate}/s in {latency:?}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn sustained_overload_is_refused_instead_of_queued_until_the_timeout() {
+    let (admission, mut max_wait) = (create_admission(), Duration::ZERO);
+    let (mut queued, mut sent, mut completed_count) = (Vec::new(), VecDeque::new(), 0);
+    // 5,000 requests/s arrive for 40 s, and the ledger serves 1,000.
+    for tick in 0..400 {
+        let permits = (0..500).filter_map(|_| {
+            admission.request_permit(build_caller(0), &build_request(0, TRANSFER), ROUTE, 1000).ok()
+        });
+        queued.extend(permits.map(|permit| (Instant::now(), permit)));
+        for (queued_at, mut permit) in std::mem::take(&mut queued) {
+            match tokio::task::unconstrained(permit.wait_for_turn()).now_or_never() {
+                Some(Ok(())) => sent.push_back((queued_at, permit)),
+                Some(Err(_)) => {}
+                None => queued.push((queued_at, permit)),
+            }
+        }
+        tokio::time::advance(Duration::from_millis(100)).await;
+        for (queued_at, mut permit) in sent.drain(..sent.len().min(100)) {
+            permit.completion = Completion::Timely;
+            if tick >= 200 {
+                (completed_count, max_wait) = (completed_count + 1, max_wait.max(queued_at.elapsed()));
+            }
+        }
+    }
+    assert!(completed_count > 18_000 && max_wait < Duration::from_secs(5), "{completed_count}, {max_wait:?}");
 }
 
 #[test]

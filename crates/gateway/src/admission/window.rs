@@ -95,6 +95,7 @@ impl Window {
             self.used_reserve_count += 1;
             Slot::Reserve
         } else {
+            self.queue.update_limit(self.slots.get_target_latency(), now);
             Slot::Queued(self.queue.push_request(rank, parties, sender_key))
         };
         *self.request_counts.entry(parties.counterparty).or_default() += 1;
@@ -139,6 +140,7 @@ impl Window {
         {
             if grant.send(self.get_target_latency()).is_ok() {
                 self.slots.occupy_slot(now);
+                self.queue.record_grant();
             }
         }
     }

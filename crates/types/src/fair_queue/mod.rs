@@ -78,6 +78,11 @@ impl<C: FairClass, J> FairQueue<C, J> {
         }
     }
 
+    /// It drops no job before the next [`Self::push`].
+    pub fn set_max_bytes(&mut self, max_bytes: usize) {
+        self.max_bytes = max_bytes;
+    }
+
     pub fn len(&self) -> usize {
         self.job_count
     }
