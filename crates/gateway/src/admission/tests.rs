@@ -161,7 +161,8 @@ async fn flood_ledger(admission: &Arc<Admission>, delay: Duration) -> (u32, Dura
         queued.extend(request_permits(admission, 0, 0, 8000 - queued.len()));
         for mut permit in std::mem::take(&mut queued) {
             match tokio::task::unconstrained(permit.wait_for_turn()).now_or_never() {
-                Some(_) => sent.push_back((Instant::now(), permit)),
+                Some(Ok(())) => sent.push_back((Instant::now(), permit)),
+                Some(Err(_)) => drop(permit),
                 None => queued.push_back(permit),
             }
         }
@@ -181,11 +182,18 @@ async fn flood_ledger(admission: &Arc<Admission>, delay: Duration) -> (u32, Dura
 
 #[tokio::test(start_paused = true)]
 async fn window_fills_the_ledger_without_a_long_queue_as_its_delay_changes() {
-    let admission = create_admission();
-    for delay in [100, 1000, 100].map(Duration::from_millis) {
-        let (rate, latency) = flood_ledger(&admission, delay).await;
-        let max_latency = delay * 3 / 2 + Duration::from_millis(250);
-        assert!(rate >= 8500 && latency <= max_latency, "{delay:?}: {rate}/s in {latency:?}");
+    // Probes start at multiples of an interval of the wall clock.
+    for wall_time in (0..6).map(Duration::from_secs) {
+        let admission =
+            Arc::new(Admission { clock_origin: (Instant::now(), wall_time), ..Admission::new(8192) });
+        for delay in [100, 1000, 100].map(Duration::from_millis) {
+            let (rate, latency) = flood_ledger(&admission, delay).await;
+            let max_latency = delay * 3 / 2 + Duration::from_millis(250);
+            assert!(
+                rate >= 8500 && latency <= max_latency,
+                "{wall_time:?}, {delay:?}: {rate}/s in {latency:?}"
+            );
+        }
     }
 }
 
