@@ -93,3 +93,8 @@ nothing late. It was late only when other processes saturated the machine, which
 - The first test of all fault kinds wiped a disk on the `hot` shard while restoring an old one on the `control` shard, and
   stalled in 4 runs of 4. After a move both were shard 0, so 2 of 4 validators had forgotten their votes. That exceeds
   f, and the committee was right to stop. The test now names two different shards.
+
+## Watches for `latency_ms.decided`
+
+The generator sent two watches to the seller's shard for each purchase from another shard. Earlier releases and gateways send none, so validators did work that a comparison charged to the new release.
+A thread now watches at most 250 purchases per second. Each stands for those skipped before it, chosen when it is sent, so the sample does not depend on the outcome.
