@@ -51,3 +51,28 @@ The backlog ends about 4 s later than before, probably since the gateway must no
 The generator's one thread also sends every resend, and sent 13% of the requests late, against 41% before.
 
 At a load average of 400, with commits of several seconds, the first workload left over 200 requests unresolved. The old version was not run beside it.
+
+## Sustained overload, and a rise in latency
+
+`measure_overload` offers batches from 1,024 busy accounts without resends, with the default timeout of 10 s. Both gateways used the same ledger, protocol 4's release with 2 shards of 4 at a 50 ms round trip.
+A cap of 20 Mbit/s per validator limited it to about 6,000 transfers/s.
+
+At 15,000/s on a busy machine, both gateways fell from that to about 1,000/s within 15 s. A queue of 16,384 took as long as the timeout to drain, so requests were sent just before their callers left.
+A standing queue now takes only what it drains in 2 s. A lower limit evicts nothing by itself, so a bulk sender's burst still completes.
+
+A model of the window also showed that a full window with a raised base latency of 1 s spent 3 s of every 16 in its probe. Its test passed for only 5 of 16 phases of the wall clock.
+A probe at three quarters of the window every 6 s, and a whole one only if the latency then falls, gave 88 to 95% of the capacity in all of 120 phases.
+
+These are the ranges of three alternating runs on 32 cores, with both changes, over seconds 15 to 30. The scenarios ran at the same time, five beside the old gateway and ten beside the new one, which may lower the new rates.
+
+| Offered | Settled/s, old | New | Median wait of a 5 s window, old | New | Other users' worst p99, old | New |
+|---|---|---|---|---|---|---|
+| 12,000/s, 2x | 5,000 to 5,500 | 4,900 to 5,400 | 1.1 to 6.1 s | 1.8 to 2.8 s | 0.7 to 0.8 s | 0.8 to 1.1 s |
+| 30,000/s, 5x | 5,400 to 6,200 | 4,500 to 5,100 | 3.4 to 4.4 s | 1.6 to 2.3 s | 0.7 to 0.8 s | 0.9 s |
+| 6,000/s to one account | 4,800 to 5,600 | 4,000 to 4,400 | 0.4 to 0.6 s | 0.5 to 2.1 s | 0.7 to 1.1 s | 0.6 to 0.8 s |
+| 15,000/s to one account | 4,500 to 4,900 | 4,200 to 4,600 | 3.3 to 4.4 s | 2.1 to 2.9 s | 0.7 to 0.9 s | 0.7 to 0.8 s |
+
+So the new gateway halves the wait at 5x, and settles up to 20% less. It is worst near capacity on one account. That cause is not found.
+
+With a sync time of 200 ms for 20 s, at 6,000/s without a tight cap, both gateways settled only 170 to 940/s, and recovered within 10 s. A direct client's p99 was 4 to 6 s then.
+On a busy machine, the new gateway without any window did no better against new validators, so the limit is probably in the client or the ledger.
