@@ -72,7 +72,7 @@ These are the ranges of three alternating runs on 32 cores, with both changes, o
 | 6,000/s to one account | 4,800 to 5,600 | 4,000 to 4,400 | 0.4 to 0.6 s | 0.5 to 2.1 s | 0.7 to 1.1 s | 0.6 to 0.8 s |
 | 15,000/s to one account | 4,500 to 4,900 | 4,200 to 4,600 | 3.3 to 4.4 s | 2.1 to 2.9 s | 0.7 to 0.9 s | 0.7 to 0.8 s |
 
-So the new gateway halves the wait at 5x, and settles up to 20% less. It is worst near capacity on one account. That cause is not found.
+So the new gateway halves the wait at 5x, and settles up to a quarter less. It is worst near capacity on one account. That cause is not found.
 
 With a sync time of 200 ms for 20 s, at 6,000/s without a tight cap, both gateways settled only 170 to 940/s, and recovered within 10 s. A direct client's p99 was 4 to 6 s then.
 On a busy machine, the new gateway without any window did no better against new validators, so the limit is probably in the client or the ledger.

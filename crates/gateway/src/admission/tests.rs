@@ -217,6 +217,7 @@ async fn sustained_overload_is_refused_instead_of_queued_until_the_timeout() {
         tokio::time::advance(Duration::from_millis(100)).await;
         for (queued_at, mut permit) in sent.drain(..sent.len().min(100)) {
             permit.completion = Completion::Timely;
+            drop(permit);
             if tick >= 200 {
                 (completed_count, max_wait) = (completed_count + 1, max_wait.max(queued_at.elapsed()));
             }
