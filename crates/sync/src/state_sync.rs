@@ -151,11 +151,15 @@ impl StateSync {
             && let Some(stalled_at) = downloader.get_stall_start()
         {
             let start = stalled_at.max(self.searched_at);
-
+            // The doubling lets a slow holder finish. It gains nothing once the holders have deleted the bucket.
+            let is_deleted = downloader.lacks_deleted_bucket();
+            let doubling_count = if is_deleted { 0 } else { self.stall_count };
             if outbox
-                .poll_timer(compute_deadline(start, self.config.tuning.stall_timeout, self.stall_count), now)
+                .poll_timer(compute_deadline(start, self.config.tuning.stall_timeout, doubling_count), now)
             {
-                self.count_stall();
+                if !is_deleted {
+                    self.count_stall();
+                }
                 self.start_search(catalog, now);
                 self.poll_discovery(downloader, now, outbox);
                 if self.target.is_some() && !self.is_installing() {

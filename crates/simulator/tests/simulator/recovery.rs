@@ -173,6 +173,31 @@ fn validator_that_never_gets_one_batch_has_its_peers_take_a_checkpoint() -> Test
     script.finish()
 }
 
+/// Only the commit with the attestations of the checkpoint is left to replay, once a batch arrives.
+#[test]
+fn validator_that_gets_no_batch_installs_a_checkpoint_and_keeps_no_shard_busy() -> TestResult {
+    let mut scenario = Scenario::create_quiet(1, 4);
+    scenario.parameters.snapshot_interval_entries = 1;
+    let mut script = Script::start(scenario)?;
+    let laggard = get_validator_id(0, 3);
+    script.set_filter(move |_, to, message| {
+        to != laggard || !matches!(message, PeerMessage::Consensus(message) if has_batch(message))
+    });
+    let request = script.sign_transfer(0, 1, 1);
+    script.send_raw(0, get_validator_id(0, 0), &ClientMessage::Submit(request));
+    script.run_for(SECOND)?;
+    let transfer_height = script.get_height(ShardId(0));
+    script.run_until("a state sync", |world| world.get_count(Counter::StateSyncs) > 0)?;
+    script.run_for(120 * SECOND)?;
+    let height = script.get_height(ShardId(0));
+    assert!(script.get_status(3).is_some_and(|status| status.certified_height >= transfer_height));
+    script.run_for(600 * SECOND)?;
+    assert_eq!(script.get_height(ShardId(0)), height);
+    script.set_filter(|_, _, _| true);
+    script.wait_until_caught_up(3, 0)?;
+    script.finish()
+}
+
 /// The network stays at protocol 1, whose snapshots need no later batch.
 #[test]
 fn validator_that_gets_no_batch_and_no_report_of_its_deletion_syncs_its_state() -> TestResult {

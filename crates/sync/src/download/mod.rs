@@ -165,6 +165,16 @@ impl Downloader {
             .any(|transfer| transfer.is_urgent && transfer.refused_at >= transfer.progressed_at)
     }
 
+    /// Returns whether 2f peers refuse a required bucket. 2f+1 members have attested to it, so one of those has deleted it.
+    pub fn lacks_deleted_bucket(&self) -> bool {
+        let min_refusal_count = 2 * self.config.network.committee_size.max_faulty();
+        self.transfers.iter().any(|(subject, transfer)| {
+            subject.get_move_id().is_some()
+                && transfer.is_urgent
+                && transfer.count_refusing_sources(self.config.id.shard) >= min_refusal_count
+        })
+    }
+
     pub fn is_ingesting(&self) -> bool {
         self.ingesting_bytes.is_some()
     }

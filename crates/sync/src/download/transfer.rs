@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use mojave_types::checkpoint::ManifestPage;
-use mojave_types::{Micros, ValidatorId};
+use mojave_types::{Micros, ShardId, ValidatorId};
 
 use super::chunks::ChunkTable;
 use super::manifest::ManifestAssembler;
@@ -187,6 +187,10 @@ impl Transfer {
 
     pub fn set_refusing(&mut self, id: ValidatorId, is_refusing: bool) {
         self.sources.entry(id).and_modify(|source| source.is_refusing = is_refusing);
+    }
+
+    pub fn count_refusing_sources(&self, shard: ShardId) -> usize {
+        self.sources.iter().filter(|(id, source)| id.shard == shard && source.is_refusing).count()
     }
 
     /// Returns the sources that are expected to send a chunk or the next entry of the manifest.

@@ -1,6 +1,6 @@
 //! Hashing, keeping, serving and downloading certified checkpoints.
 
-use mojave_sync::StoredInputs;
+use mojave_sync::{StoredInputs, Tuning};
 use mojave_types::checkpoint::{CheckpointRoot, CheckpointStatus, ManifestVerifier};
 use mojave_types::storage::Partition;
 use mojave_types::testing::certify_header;
@@ -182,4 +182,31 @@ fn one_member_serves_a_staged_bucket_until_a_later_checkpoint_is_durable() {
     certify_checkpoint(&mut cluster, &[member], &Flush::new(Height(12), &PARTITIONS, 5));
     flush_snapshots(&mut cluster, &[member], 13..15);
     assert!(StoredInputs::open(&cluster.get_node(member).store).find_bucket(id).is_none());
+}
+
+/// Returns the chunk bytes that are sent to a wiped validator for a checkpoint of about 480 chunks.
+fn count_downloaded_bytes(uplink_bytes_per_s: u64, downlink_bytes_per_s: u64) -> usize {
+    let mut cluster = Cluster::new(10, Tuning { max_buffered_bytes: 384_000, ..create_tuning() }, 1);
+    let members = cluster.list_members(SOURCE);
+    let (laggard, others) = members.split_first().unwrap();
+    certify_checkpoint(&mut cluster, others, &Flush::new(Height(5), &PARTITIONS, 1000));
+    (cluster.uplink_bytes_per_s, cluster.downlink_bytes_per_s) = (uplink_bytes_per_s, downlink_bytes_per_s);
+    cluster.call(*laggard, |service, now| service.start_state_sync(Height(0), now));
+    cluster.run_until(|cluster| cluster.get_node(*laggard).replacement_count == 1);
+    cluster.sent_chunks.iter().map(|(.., size_bytes)| size_bytes).sum()
+}
+
+#[test]
+fn download_ends_with_few_duplicates_although_a_chunk_takes_many_timeouts() {
+    let size_bytes = count_downloaded_bytes(u64::MAX, u64::MAX);
+    for bytes_per_s in [2000, 500, 100] {
+        // The link carries one source's chunk at a time, or all nine sources share it.
+        for (uplink, downlink) in [(u64::MAX, bytes_per_s), (bytes_per_s / 9, u64::MAX)] {
+            let sent_bytes = count_downloaded_bytes(uplink, downlink);
+            assert!(
+                sent_bytes < size_bytes * 3 / 2,
+                "{sent_bytes} bytes for {size_bytes} at {bytes_per_s} B/s"
+            );
+        }
+    }
 }

@@ -374,9 +374,7 @@ fn a_laggard_syncs_past_a_bucket_that_nobody_serves() {
     assert_eq!(read_bucket(*laggard), read_bucket(others[0]));
 }
 
-/// The bug is open: `journal/repeated-syncs-doubled-stall-timeout.md`.
 #[test]
-#[should_panic(expected = "the stall timeout grows with each sync")]
 fn a_laggard_syncs_past_each_refused_bucket_after_the_same_timeout() {
     let mut cluster = Cluster::new(4, Tuning { stall_timeout: 5 * SECOND, ..create_tuning() }, 1);
     cluster.has_commit_backlog = true;
