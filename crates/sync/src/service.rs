@@ -160,6 +160,11 @@ impl SyncService {
         self.catalog.describe_checkpoint(self.catalog.find_checkpoint_height()?)
     }
 
+    /// Returns whether this disk has a certified checkpoint or such a genesis, and so reproduces every block signed from now on.
+    pub fn has_durable_checkpoint(&self) -> bool {
+        self.config.network.is_genesis_checkpoint() || self.catalog.find_durable_checkpoint_height().is_some()
+    }
+
     /// Returns the ledger time of the checkpoint from which the log is kept, or `None` before the shard's first one.
     pub fn find_replay_time_ms(&self) -> Option<u64> {
         let snapshot = self.catalog.snapshots.get(&self.catalog.find_replay_height()?);

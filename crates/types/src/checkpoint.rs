@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::storage::{Partition, Watermarks};
 use crate::{
-    BlockHeader, Certificate, Height, MoveId, Network, ProofError, Round, ShardEvent, ShardId, hash_events,
-    hash_value,
+    BlockHeader, Certificate, Epoch, Height, MoveId, Network, ProofError, Round, ShardEvent, ShardId,
+    hash_events, hash_value,
 };
 
 /// The most chunks in one page of a manifest.
@@ -223,6 +223,14 @@ impl CertifiedCheckpoint {
         self.proof.certificate.verify(network, rng)?;
         self.certificate.verify(network, rng)?;
         Ok(root)
+    }
+}
+
+impl Network {
+    /// Returns whether the genesis state counts as each shard's first certified checkpoint.
+    pub fn is_genesis_checkpoint(&self) -> bool {
+        self.genesis.protocol_version.get_config().has_checkpoints
+            && self.get_first_epoch() == Epoch::default()
     }
 }
 

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::Digest;
 use mojave_types::checkpoint::{CheckpointRoot, CheckpointStatus, CommitSummary};
 use mojave_types::{
-    CommitteeSize, Epoch, Height, MoveId, MoveTask, Round, ShardEvent, ValidatorIndex, ValidatorSet,
+    CommitteeSize, Height, MoveId, MoveTask, Round, ShardEvent, ValidatorIndex, ValidatorSet,
 };
 
 use super::Executor;
@@ -132,9 +132,7 @@ impl Executor {
     }
 
     fn find_certified_height(&self) -> Option<Height> {
-        let is_genesis_checkpoint = self.network.genesis.protocol_version.get_config().has_checkpoints
-            && self.network.get_first_epoch() == Epoch::default();
-        self.checkpoints.certified_height.or(is_genesis_checkpoint.then_some(Height(0)))
+        self.checkpoints.certified_height.or(self.network.is_genesis_checkpoint().then_some(Height(0)))
     }
 
     /// Runs at the end of each commit, before its last block is closed.

@@ -164,7 +164,9 @@ impl Certification {
         if self.admit_signature(from, signature.height) {
             self.has_changed |=
                 self.signatures.entry(signature.height).or_default().insert(from, signature, is_tentative);
-            self.prepare_phase.get_signatures_mut(signature.height).insert(from, signature, is_tentative);
+            if !self.prepare_phase.is_obsolete {
+                self.prepare_phase.get_signatures_mut(signature.height).insert(from, signature, is_tentative);
+            }
         }
     }
 
@@ -174,7 +176,7 @@ impl Certification {
         signature: BlockSignature,
         is_tentative: bool,
     ) {
-        if self.admit_signature(from, signature.height) {
+        if !self.prepare_phase.is_obsolete && self.admit_signature(from, signature.height) {
             let signatures = self.prepare_phase.get_signatures_mut(signature.height);
             signatures.insert_prepare_signature(from, signature, is_tentative);
         }
@@ -269,7 +271,10 @@ impl Certification {
         for block in blocks {
             let header = block.block.header.clone();
             // Peers would otherwise take a validator for lagging if it always has the certificate before it can sign.
-            if block.snapshot.is_some() && header.height > self.signed_height {
+            if block.snapshot.is_some()
+                && header.height > self.signed_height
+                && !self.prepare_phase.is_obsolete
+            {
                 let signature = BlockSignature::new(&self.config, header.height, header.compute_hash());
                 outbox.broadcast(PeerMessage::BlockSignature(signature));
             }

@@ -1,4 +1,5 @@
-//! The exchange of prepare signatures, which precedes the signing of a block while a peer lags.
+//! The exchange of prepare signatures, which precedes the signing of a block while a peer lags. It ends for good once this disk
+//! has a certified checkpoint, from which a restore recomputes every block that this validator has signed.
 //!
 //! If more than f disks are lost, a restore keeps an uncertified block that f+1 survivors have executed. A peer that cannot catch
 //! up from this validator's log is no such survivor. While there is one, this validator signs a block only after it has logged
@@ -22,6 +23,8 @@ use crate::outbox::Outbox;
 
 pub(crate) struct PreparePhase {
     config: Arc<Config>,
+    /// Whether this disk has a certified checkpoint.
+    pub is_obsolete: bool,
     /// The highest block that each peer has signed since the start, in either domain.
     peer_heights: BTreeMap<ValidatorIndex, Height>,
     /// A peer below this height needs a snapshot or a bucket, which it accepts only from f+1 validators.
@@ -48,6 +51,7 @@ impl PreparePhase {
         peers.remove(config.id.index);
         Self {
             config,
+            is_obsolete: false,
             peer_heights: peers.iter().map(|peer| (peer, Height(0))).collect(),
             min_peer_height: snapshot_height,
             snapshot_height,
@@ -67,7 +71,7 @@ impl PreparePhase {
 
     /// Returns whether a block needs a durable `PreparedCertificate` before this validator signs it.
     pub fn is_required(&self) -> bool {
-        self.peer_heights.values().any(|height| *height < self.min_peer_height)
+        !self.is_obsolete && self.peer_heights.values().any(|height| *height < self.min_peer_height)
     }
 
     /// Must be called after each decided commit, before a later one is executed.

@@ -152,7 +152,9 @@ impl Validator {
         self.sealed.volumes.is_seal_urgent = sealed.has_unsealed_residue();
         self.consensus.set_protocol_version(executor.get_system_config().protocol_version);
         let tasks = executor.list_move_tasks(self.config.id.index);
-        self.pipeline.certification.prepare_phase.follow_execution(executor, &tasks);
+        let prepare_phase = &mut self.pipeline.certification.prepare_phase;
+        prepare_phase.is_obsolete = self.sync.has_durable_checkpoint();
+        prepare_phase.follow_execution(executor, &tasks);
         self.sync.set_checkpoint_status(executor.get_checkpoint_status(self.config.id.index), now);
         self.sync.set_move_tasks(executor.get_height(), tasks, now);
     }

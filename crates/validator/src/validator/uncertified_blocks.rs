@@ -3,6 +3,8 @@
 //! The lost validators may have certified them, and told clients. Any f+1 correct survivors include a signer of each
 //! certificate, from which the others fetch what the block rests on. So all of them can execute it, and a restore keeps
 //! it on their f+1 signatures. If one of them lags too far for that, the signer has a `PreparedCertificate`.
+//!
+//! A validator with a certified checkpoint reports nothing, since a restore recomputes those blocks from its disk.
 
 use mojave_types::archive::{ArchiveReply, UncertifiedSignature};
 use mojave_types::storage::allow_blocking_reads;
@@ -69,6 +71,9 @@ impl Validator {
 
     /// Handles an `ArchiveRequest::GetBacklog` of `client`. The caller must have checked that it is an archiver.
     pub fn report_uncertified_blocks(&mut self, client: ClientId, now: Micros) {
+        if self.sync.has_durable_checkpoint() {
+            return self.certification_stall = CertificationStall::default();
+        }
         self.abandon_stalled_sync(now);
         let is_waiting = self.pipeline.iter_uncertified_blocks().next().is_some()
             || allow_blocking_reads(|| self.consensus.peek_undecided_commit(&mut *self.log)).is_some();

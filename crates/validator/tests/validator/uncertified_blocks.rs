@@ -12,6 +12,9 @@ use rand_chacha::ChaCha20Rng;
 
 use crate::committee::Committee;
 
+/// The last protocol without certified checkpoints, which replace what this file tests.
+const LAST_VERSION: ProtocolVersion = ProtocolVersion::V4;
+
 /// Returns the replies of member `index` to a poll of the archiver.
 fn poll_replies(committee: &mut Committee, index: usize) -> Vec<ArchiveReply> {
     committee.replies.clear();
@@ -40,7 +43,7 @@ fn poll_signed_hashes(committee: &mut Committee, index: usize) -> Vec<Digest> {
 /// Lets members 2 and 3 certify a block that only member 0 of the others has signed, and stops them. Member 1 receives
 /// nothing from `isolation_ms` after the submission on. Returns `None` if that leaves no such block.
 fn lose_certificate(isolation_ms: u64) -> Option<(Committee, Digest)> {
-    let mut committee = Committee::start(ProtocolVersion::LATEST, [ProtocolVersion::LATEST; 4]);
+    let mut committee = Committee::start(LAST_VERSION, [LAST_VERSION; 4]);
     committee.submit_operation(Operation::Transfer { to: AccountId([2; 16]), amount: 1 });
     let mut signed_hash = None;
     for elapsed_ms in 0..500 {
@@ -72,9 +75,7 @@ fn both_survivors_report_a_certified_block_that_one_has_signed_tentatively() {
     {
         let Some((mut committee, expected)) = lose_certificate(isolation_ms) else { continue };
         case_count += 1;
-        (0..2)
-            .filter(|_| restarts)
-            .for_each(|index| committee.restart_member(index, ProtocolVersion::LATEST));
+        (0..2).filter(|_| restarts).for_each(|index| committee.restart_member(index, LAST_VERSION));
         let polls =
             Vec::from_iter((0..8).map(|_| [0, 1].map(|index| poll_signed_hashes(&mut committee, index))));
         assert!(polls[0].iter().all(Vec::is_empty), "a short wait is reported");
@@ -86,7 +87,7 @@ fn both_survivors_report_a_certified_block_that_one_has_signed_tentatively() {
 #[test]
 fn block_that_is_executed_for_the_archiver_is_not_signed_before_its_decision() {
     let (mut committee, expected) = lose_certificate(0).unwrap();
-    (0..2).for_each(|index| committee.restart_member(index, ProtocolVersion::LATEST));
+    (0..2).for_each(|index| committee.restart_member(index, LAST_VERSION));
     for elapsed_ms in 0..15_000 {
         committee.members[1]
             .validator
@@ -104,7 +105,7 @@ fn block_that_is_executed_for_the_archiver_is_not_signed_before_its_decision() {
     }
     assert_eq!(poll_signed_hashes(&mut committee, 1), [expected]);
 
-    (2..4).for_each(|index| committee.restart_member(index, ProtocolVersion::LATEST));
+    (2..4).for_each(|index| committee.restart_member(index, LAST_VERSION));
     committee.run_for_ms(5000);
     committee.members[3].validator = None;
     committee.open_accounts(0..1);
@@ -117,7 +118,7 @@ fn start_with_absent_member(absence_ms: u64) -> Committee {
 }
 
 fn start_with_snapshot_interval(snapshot_interval_ms: u64, absence_ms: u64) -> Committee {
-    start_with_protocol(ProtocolVersion::LATEST, snapshot_interval_ms, absence_ms)
+    start_with_protocol(LAST_VERSION, snapshot_interval_ms, absence_ms)
 }
 
 fn start_with_protocol(
@@ -129,7 +130,8 @@ fn start_with_protocol(
     genesis.parameters.snapshot_interval_ms = snapshot_interval_ms;
     let mut tuning = Tuning::default();
     tuning.sync.min_retention = 0;
-    let mut committee = Committee::start_with_genesis(genesis, [ProtocolVersion::LATEST; 4], tuning);
+    let mut committee =
+        Committee::start_with_genesis(genesis, [protocol_version.max(LAST_VERSION); 4], tuning);
     committee.open_accounts(0..1);
     committee.members[1].validator = None;
     for _ in 0..absence_ms / 100 {
@@ -183,8 +185,7 @@ fn certified_block_is_stored_although_one_of_two_survivors_is_behind_the_log() {
             let mut committee = start_with_absent_member(absence_ms);
             let Some(expected) = lose_quorum(&mut committee, isolation_ms) else { continue };
             case_count += 1;
-            (usize::from(!restarts)..2)
-                .for_each(|index| committee.restart_member(index, ProtocolVersion::LATEST));
+            (usize::from(!restarts)..2).for_each(|index| committee.restart_member(index, LAST_VERSION));
             assert!(
                 poll_stored_hashes(&mut committee).contains(&expected),
                 "a certified block is lost after an absence of {absence_ms} ms and isolation at {isolation_ms} ms"
@@ -203,7 +204,7 @@ fn certified_block_of_a_released_protocol_is_stored_although_one_of_two_survivor
         };
         let (mut committee, expected) =
             (0..200).find_map(lose_block).expect("no case has lost a certificate");
-        (0..2).for_each(|index| committee.restart_member(index, ProtocolVersion::LATEST));
+        (0..2).for_each(|index| committee.restart_member(index, LAST_VERSION));
         assert!(
             poll_stored_hashes(&mut committee).contains(&expected),
             "a block of protocol {version} is lost"
@@ -239,7 +240,7 @@ fn certified_block_is_stored_although_its_signer_has_lost_many_certificates_in_a
         };
         let (mut committee, expected) = (0..30).find_map(lose_block).expect("no case has lost a certificate");
         let height = committee.get_status(0).certified_height;
-        (0..2).for_each(|index| committee.restart_member(index, ProtocolVersion::LATEST));
+        (0..2).for_each(|index| committee.restart_member(index, LAST_VERSION));
         committee.run_for_ms(1000);
         assert!(committee.get_status(0).executed_height < height, "the replay has not paused");
         assert!(
@@ -305,7 +306,7 @@ fn prepared_certificate_of_the_newest_block_proves_the_earlier_ones() {
     let [own_height, lost_height] = [0, 2].map(|index| committee.get_status(index).certified_height);
     assert!(lost_height >= own_height + 3);
     (2..4).for_each(|index| committee.members[index].validator = None);
-    committee.restart_member(1, ProtocolVersion::LATEST);
+    committee.restart_member(1, LAST_VERSION);
     assert_eq!(poll_stored_hashes(&mut committee).len() as u64, lost_height - own_height);
 }
 
@@ -319,16 +320,30 @@ fn prepare_phase_ends_once_the_absent_member_has_caught_up() {
         messages.iter().any(|(_, message)| is_prepare_signature(message))
     };
     assert!(has_prepare_signatures(&mut committee));
-    committee.restart_member(1, ProtocolVersion::LATEST);
+    committee.restart_member(1, LAST_VERSION);
     committee.run_for_ms(3000);
     has_prepare_signatures(&mut committee);
     assert!(!(0..8).any(|_| has_prepare_signatures(&mut committee)));
 }
 
+#[test]
+fn validator_with_a_checkpoint_has_no_prepare_phase_and_reports_no_uncertified_block() {
+    let mut committee = start_with_protocol(ProtocolVersion::V5, 1000, 5000);
+    committee.submit_operation(Operation::Transfer { to: AccountId([2; 16]), amount: 1 });
+    let messages = collect_messages(&mut committee, 500, |_, message| {
+        is_block_signature(message) || matches!(message, PeerMessage::Certificate(_))
+    });
+    assert!(!messages.iter().any(|(_, message)| is_prepare_signature(message)));
+    (2..4).for_each(|index| committee.members[index].validator = None);
+    let status = committee.get_status(0);
+    assert!(status.executed_height > status.certified_height);
+    (0..10).for_each(|_| assert_eq!(poll_signed_hashes(&mut committee, 0), []));
+}
+
 /// Settles transfers over links that stall at random, while members 0 and 1 receive no signature or certificate. Returns `None`
 /// unless member 1 has then executed a tentative block that was not decided, after a decided one.
 fn refute_tentative_block(seed: u64) -> Option<Committee> {
-    let mut committee = Committee::start(ProtocolVersion::LATEST, [ProtocolVersion::LATEST; 4]);
+    let mut committee = Committee::start(LAST_VERSION, [LAST_VERSION; 4]);
     let (mut rng, mut stalled_until_ms, mut delayed) =
         (ChaCha20Rng::seed_from_u64(seed), [[0; 4]; 4], Vec::new());
     let is_dropped = |to, message: &PeerMessage| {
@@ -365,7 +380,7 @@ fn survivor_whose_tentative_block_was_refuted_executes_the_later_blocks_without_
     committee.in_flight.clear();
     assert!(poll_stored_hashes(&mut committee).len() as u64 >= lost_height.0, "a certified block is lost");
 
-    (2..4).for_each(|index| committee.restart_member(index, ProtocolVersion::LATEST));
+    (2..4).for_each(|index| committee.restart_member(index, LAST_VERSION));
     committee.run_for_ms(5000);
     committee.members[3].validator = None;
     committee.open_accounts(0..1);
@@ -375,28 +390,21 @@ fn survivor_whose_tentative_block_was_refuted_executes_the_later_blocks_without_
 fn both_survivors_report_a_certified_block_without_tentative_signatures() {
     let mut case_count = 0;
     for isolation_ms in 0..200 {
-        let mut committee = Committee::start(ProtocolVersion::V2, [ProtocolVersion::LATEST; 4]);
+        let mut committee = Committee::start(ProtocolVersion::V2, [LAST_VERSION; 4]);
         committee.members[1].validator = None;
         let Some(expected) = lose_quorum(&mut committee, isolation_ms) else { continue };
         case_count += 1;
-        committee.restart_member(1, ProtocolVersion::LATEST);
+        committee.restart_member(1, LAST_VERSION);
         assert!(poll_stored_hashes(&mut committee).contains(&expected), "isolation at {isolation_ms} ms");
     }
     assert!(case_count > 0, "no case has lost a certificate");
 }
 
-/// A state sync takes a snapshot from f+1 peers under the first, and a certified checkpoint under the second.
-const SYNC_VERSIONS: [ProtocolVersion; 2] = [ProtocolVersion::V4, ProtocolVersion::LATEST];
-
 /// Returns a committee whose member 1 has chosen a snapshot, and has received none of it. It has missed one snapshot, so no block
 /// needs a prepared certificate. With `has_decisions` it has lacked only batches, and otherwise the rounds too.
-fn start_with_syncing_member(
-    version: ProtocolVersion,
-    has_decisions: bool,
-    has_own_snapshot: bool,
-) -> Committee {
+fn start_with_syncing_member(has_decisions: bool, has_own_snapshot: bool) -> Committee {
     use mojave_consensus::Message;
-    let mut committee = start_with_protocol(version, 10_000, 0);
+    let mut committee = start_with_protocol(LAST_VERSION, 10_000, 0);
     committee.tuning.stall_timeout = 1_000_000;
     let settle_transfers = |committee: &mut Committee| {
         for _ in 0..60 {
@@ -404,14 +412,14 @@ fn start_with_syncing_member(
             committee.run_for_ms(20);
         }
     };
-    committee.restart_member(1, ProtocolVersion::LATEST);
+    committee.restart_member(1, LAST_VERSION);
     committee.run_for_ms(if has_own_snapshot { 10_000 } else { 1000 });
     settle_transfers(&mut committee);
     committee.members[1].validator = None;
     settle_transfers(&mut committee);
     committee.run_for_ms(8000);
     settle_transfers(&mut committee);
-    committee.restart_member(1, ProtocolVersion::LATEST);
+    committee.restart_member(1, LAST_VERSION);
     let is_download = |message: &PeerMessage| {
         matches!(
             message,
@@ -441,31 +449,28 @@ fn start_with_syncing_member(
 
 #[test]
 fn certified_block_is_stored_although_one_of_two_survivors_has_started_a_state_sync() {
-    for version in SYNC_VERSIONS {
-        for case @ (has_decisions, has_own_snapshot) in [(true, true), (false, true), (false, false)] {
-            let lose_block = |isolation_ms| {
-                let mut committee = start_with_syncing_member(version, has_decisions, has_own_snapshot);
-                let paused = committee.members[1].validator.take();
-                let expected = lose_quorum(&mut committee, isolation_ms)?;
-                committee.members[1].validator = paused;
-                Some((committee, expected))
-            };
-            let (mut committee, expected) =
-                (0..30).find_map(lose_block).expect("no case has lost a certificate");
-            for _ in 0..8 {
-                poll_replies(&mut committee, 1);
-            }
-            assert!(
-                poll_stored_hashes(&mut committee).contains(&expected),
-                "a certified block is lost in case {case:?}"
-            );
-
-            (2..4).for_each(|index| committee.restart_member(index, ProtocolVersion::LATEST));
-            committee.run_for_ms(5000);
-            assert!((0..4).all(|index| committee.get_status(index).misbehaving.is_empty()));
-            committee.members[3].validator = None;
-            committee.open_accounts(1..2);
+    for case @ (has_decisions, has_own_snapshot) in [(true, true), (false, true), (false, false)] {
+        let lose_block = |isolation_ms| {
+            let mut committee = start_with_syncing_member(has_decisions, has_own_snapshot);
+            let paused = committee.members[1].validator.take();
+            let expected = lose_quorum(&mut committee, isolation_ms)?;
+            committee.members[1].validator = paused;
+            Some((committee, expected))
+        };
+        let (mut committee, expected) = (0..30).find_map(lose_block).expect("no case has lost a certificate");
+        for _ in 0..8 {
+            poll_replies(&mut committee, 1);
         }
+        assert!(
+            poll_stored_hashes(&mut committee).contains(&expected),
+            "a certified block is lost in case {case:?}"
+        );
+
+        (2..4).for_each(|index| committee.restart_member(index, LAST_VERSION));
+        committee.run_for_ms(5000);
+        assert!((0..4).all(|index| committee.get_status(index).misbehaving.is_empty()));
+        committee.members[3].validator = None;
+        committee.open_accounts(1..2);
     }
 }
 
@@ -502,33 +507,31 @@ fn stall_download(committee: &mut Committee) {
 
 #[test]
 fn certified_block_is_stored_although_the_download_of_a_survivor_has_stalled_many_times() {
-    for version in SYNC_VERSIONS {
-        let lose_block = |isolation_ms, stall_count| {
-            let mut committee = start_with_syncing_member(version, true, true);
-            (0..stall_count).for_each(|_| stall_download(&mut committee));
-            let paused = committee.members[1].validator.take();
-            let expected = lose_quorum(&mut committee, isolation_ms)?;
-            committee.members[1].validator = paused;
-            Some((committee, expected))
-        };
-        let (mut committee, expected) = (0..30)
-            .filter(|isolation_ms| lose_block(*isolation_ms, 0).is_some())
-            .find_map(|isolation_ms| lose_block(isolation_ms, 3))
-            .expect("no case has lost a certificate");
-        let height = committee.get_status(1).executed_height;
-        // Step 1 of `docs/restore.md` ends after 30 s without a change of height.
-        for _ in 0..25 {
-            poll_replies(&mut committee, 1);
-        }
-        assert!(committee.get_status(1).executed_height > height, "the download still blocks execution");
-        assert!(poll_stored_hashes(&mut committee).contains(&expected), "a certified block is lost");
+    let lose_block = |isolation_ms, stall_count| {
+        let mut committee = start_with_syncing_member(true, true);
+        (0..stall_count).for_each(|_| stall_download(&mut committee));
+        let paused = committee.members[1].validator.take();
+        let expected = lose_quorum(&mut committee, isolation_ms)?;
+        committee.members[1].validator = paused;
+        Some((committee, expected))
+    };
+    let (mut committee, expected) = (0..30)
+        .filter(|isolation_ms| lose_block(*isolation_ms, 0).is_some())
+        .find_map(|isolation_ms| lose_block(isolation_ms, 3))
+        .expect("no case has lost a certificate");
+    let height = committee.get_status(1).executed_height;
+    // Step 1 of `docs/restore.md` ends after 30 s without a change of height.
+    for _ in 0..25 {
+        poll_replies(&mut committee, 1);
     }
+    assert!(committee.get_status(1).executed_height > height, "the download still blocks execution");
+    assert!(poll_stored_hashes(&mut committee).contains(&expected), "a certified block is lost");
 }
 
 #[test]
 fn blocks_that_a_chosen_snapshot_replaces_await_no_certificate() {
     let mut committee = start_with_absent_member(8000);
-    committee.restart_member(1, ProtocolVersion::LATEST);
+    committee.restart_member(1, LAST_VERSION);
     // The peers have deleted the certificates of the blocks that member 1 replays.
     collect_messages(&mut committee, 2000, |to, message| match message {
         PeerMessage::Certificate(_) => to == 1,
@@ -569,28 +572,26 @@ fn poll_with_partial_frame(
 
 #[test]
 fn download_is_not_abandoned_while_a_reply_arrives_slowly() {
-    for version in SYNC_VERSIONS {
-        use mojave_sync::Message::{Chunk, Manifest, Page};
-        for delays_manifest in [false, true] {
-            let mut committee = start_with_syncing_member(version, true, true);
-            let height = committee.get_status(1).executed_height;
-            let is_abandoned = poll_with_partial_frame(&mut committee, 25, |reply| match reply {
-                Chunk { .. } => None,
-                Manifest { .. } | Page { .. } if delays_manifest => None,
-                _ => Some(reply.clone()),
-            });
-            assert!(!is_abandoned, "delays_manifest = {delays_manifest}");
+    use mojave_sync::Message::{Chunk, Manifest, Page};
+    for delays_manifest in [false, true] {
+        let mut committee = start_with_syncing_member(true, true);
+        let height = committee.get_status(1).executed_height;
+        let is_abandoned = poll_with_partial_frame(&mut committee, 25, |reply| match reply {
+            Chunk { .. } => None,
+            Manifest { .. } | Page { .. } if delays_manifest => None,
+            _ => Some(reply.clone()),
+        });
+        assert!(!is_abandoned, "delays_manifest = {delays_manifest}");
 
-            // The timeout starts with the last bytes.
-            for _ in 0..15 {
-                let validator = committee.members[1].validator.as_mut().unwrap();
-                validator.report_uncertified_blocks(ClientId(9), committee.now);
-                collect_messages(&mut committee, 1000, |to, message| {
-                    to == 1 && matches!(message, PeerMessage::Sync(_))
-                });
-            }
-            assert!(committee.get_status(1).executed_height > height, "delays_manifest = {delays_manifest}");
+        // The timeout starts with the last bytes.
+        for _ in 0..15 {
+            let validator = committee.members[1].validator.as_mut().unwrap();
+            validator.report_uncertified_blocks(ClientId(9), committee.now);
+            collect_messages(&mut committee, 1000, |to, message| {
+                to == 1 && matches!(message, PeerMessage::Sync(_))
+            });
         }
+        assert!(committee.get_status(1).executed_height > height, "delays_manifest = {delays_manifest}");
     }
 }
 
@@ -598,16 +599,14 @@ fn download_is_not_abandoned_while_a_reply_arrives_slowly() {
 fn other_traffic_of_a_survivor_does_not_prolong_a_stalled_download() {
     use mojave_sync::Message::{Chunk, Unavailable};
     // The only survivor sends a manifest that no second source confirms.
-    let mut committee = start_with_syncing_member(ProtocolVersion::V4, true, true);
+    let mut committee = start_with_syncing_member(true, true);
     (2..4).for_each(|index| committee.members[index].validator = None);
     assert!(poll_with_partial_frame(&mut committee, 25, |reply| Some(reply.clone())));
 
     // The manifest is confirmed, but its chunks are refused.
-    for version in SYNC_VERSIONS {
-        let mut committee = start_with_syncing_member(version, false, true);
-        assert!(poll_with_partial_frame(&mut committee, 25, |reply| match *reply {
-            Chunk { subject, index, .. } => Some(Unavailable { subject, index: Some(index) }),
-            _ => Some(reply.clone()),
-        }));
-    }
+    let mut committee = start_with_syncing_member(false, true);
+    assert!(poll_with_partial_frame(&mut committee, 25, |reply| match *reply {
+        Chunk { subject, index, .. } => Some(Unavailable { subject, index: Some(index) }),
+        _ => Some(reply.clone()),
+    }));
 }
