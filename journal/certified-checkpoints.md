@@ -28,13 +28,41 @@ A bucket that is being staged at the activation has no root. The first checkpoin
   but one of its batches could be fetched later. It now also waits for its batches.
 - **A validator that could not get one batch never synced**, since its peers had a later snapshot but no later checkpoint. A peer that is asked for an offer now orders `CheckpointNeeded`.
   A faulty validator can thus cause one checkpoint per snapshot. It could already have each snapshot scanned.
-- **A validator that gets no batch at all no longer catches up.** The attestations follow the checkpoint, so there is always a commit to replay.
+- **A validator that gets no batch at all stays behind by the commit with the attestations,** which follow the checkpoint. Its requests made an idle shard order 10 blocks in 10 minutes. It catches up with its first batches.
 - **A minimum of 16 rounds** made an almost idle shard order 24 blocks in a minute, where a test allows 20. It is now 48, which consensus keeps in any case.
+
+- **A block waited only for the batches of its own commit.** On seed 354, a validator signed block 19 while its durable log led to block 15. A batch can be fetched after a later commit is predicted or decided,
+  and that commit's position then precedes it. Requesting a sync hid the failure. We suspected proposals whose links count although they are not logged, and a signature that follows a certificate; a trace excluded the latter.
+  Without that sync request the seed fails, and it passes once each commit's position is at least that of the previous one. That also shifts its timing, so the seed alone is no proof.
+
+## The prepare phase
+
+A validator whose disk has a checkpoint needs neither the [prepare phase](../docs/validator.md#while-a-peer-lags) nor reports of uncertified blocks. Each validator decides that alone, since a block signature counts as a prepare signature.
+The protocol version would be the wrong condition: no disk has a checkpoint just after an activation or a restore.
+
+In the simulator, with 2 shards of 10, 2 of each stopped and a base delay of 20 ms, 200 sequential transfers between the shards took:
+
+| Prepare phase | Median | p99 |
+|---|---|---|
+| On | 504 ms | 822 ms |
+| **Off** | 418 ms | 708 ms |
+
+## Slow links
+
+A download of 480 chunks from nine sources ended at every rate that we tried. The table has its duplicates.
+
+| Time per chunk | One queue | Nine equal shares |
+|---|---|---|
+| 0.1 s | 0% | 8% |
+| 0.5 s | 12% | 12% |
+| 2 s | 18% | 16% |
+| 10 s | 27% | 23% |
+
+Timing a request from its source's last reply was rejected on paper: a faulty source could then hold 32 chunks for 32 timeouts.
 
 ## Open
 
 The cost of hashing, the longer log and the time of a sync with a large state were not measured. A sync now hashes all of its own rows, where it skipped unchanged tables, and replays
 up to 512 MiB of log. It cannot read the archive, so one that outlasts its peers' leases is still repeated.
 
-The invariant failed once more, on seed 354: the log led to block 15, and the validator had signed block 19. A change of timing hid it, and the cause was not found. One candidate is that
-a fetched reply proves a vertex by the links of proposals that are then not logged. The prepare phase must stay until this is explained.
+A fetched reply can prove a vertex by the link of an equivocating author's second proposal, which is not logged. No seed has shown a log that is incomplete because of that.

@@ -8,6 +8,7 @@
 
 **Partial fix.** The [repetition](state-sync-repeated-during-moves.md) that led to it now needs syncs that each miss more than a lease keeps.
 
-**Open.** The timers still double. That lets a slow copy or replay finish before the next snapshot replaces it, so a reset at each installation could prevent a catch-up under a long delay. No such reset was tested under one.
+**Fix.** The doubling lets a slow copy finish before the next snapshot replaces it, so a reset at each installation could prevent a catch-up under a long delay. But 2f+1 members have attested to a required bucket.
+Once 2f peers refuse it, one of those has deleted it, and a longer wait protects nothing. Such a stall now waits the base timeout, and doubles no later one.
 
-**Test.** `a_laggard_syncs_past_each_refused_bucket_after_the_same_timeout` is expected to fail.
+**Test.** `a_laggard_syncs_past_each_refused_bucket_after_the_same_timeout`.
