@@ -59,6 +59,8 @@ fn assert_items_take_no_long_turn(
     let request = script.sign_transfer(0, 5, 1);
     script.settle(&request)?;
     script.advance_rounds(Round(150))?;
+    // The author's vertex links the whole newest round, which must have ended.
+    script.run_for(SECOND)?;
 
     let (marker, height) = (script.sign_transfer(0, 5, 1), script.get_height(ShardId(0)));
     let key = marker.request.key;
