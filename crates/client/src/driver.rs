@@ -159,7 +159,12 @@ impl Driver {
             }
         })?;
         connected_peers.into_iter().for_each(|peer| report_clock(endpoint, peer));
-        core.poll(clock.now());
+        let now = clock.now();
+        core.observe_partial_frames(|validator| {
+            let age = endpoint.get_partial_frame_time(validator, Lane::Data)?.elapsed();
+            Some(now.saturating_sub(age.as_micros() as Micros))
+        });
+        core.poll(now);
         self.send_frames();
         Ok(())
     }

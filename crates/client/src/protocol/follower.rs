@@ -13,9 +13,12 @@ use crate::{CallId, ClientError};
 
 /// The pause before the next validator is asked, once all have been asked for one height.
 const CYCLE_DELAY: Micros = 250_000;
-/// A validator that has not replied gets no further request for this long, since its page may still be arriving.
+/// A validator that has not replied gets no further request until it has sent no byte for this long.
 /// It keeps a request for a future block while the shard is idle.
 const REPLY_TIMEOUT: Micros = 30_000_000;
+
+/// A page that has had no byte for this long does not keep the next validator from being asked.
+const MAX_READ_PAUSE: Micros = 2_000_000;
 
 pub struct Follower {
     call: CallId,
@@ -26,6 +29,10 @@ pub struct Follower {
     is_resumed: bool,
     /// When each validator's unanswered request counts as lost, and its `first_height`.
     reply_deadlines: BTreeMap<ValidatorId, (Micros, Height)>,
+    /// When the first and the newest bytes of each validator's incomplete reply arrived.
+    read_times: BTreeMap<ValidatorId, (Micros, Micros)>,
+    /// How long each validator's last page took from its first byte.
+    page_durations: BTreeMap<ValidatorId, Micros>,
     /// The last height for which each validator has answered `BlocksUnavailable`.
     pub unavailable_heights: BTreeMap<ValidatorId, Height>,
     /// The validator of `request`, if its message waits for the reply to an earlier one.
@@ -46,6 +53,8 @@ impl Follower {
             request: None,
             is_resumed: false,
             reply_deadlines: BTreeMap::new(),
+            read_times: BTreeMap::new(),
+            page_durations: BTreeMap::new(),
             unavailable_heights: BTreeMap::new(),
             deferred_validator: None,
             tried: ValidatorSet::default(),
@@ -73,6 +82,24 @@ impl Follower {
         }
     }
 
+    /// `get_read_time` returns when bytes of a validator's incomplete frame last arrived.
+    pub fn observe_partial_frames(&mut self, get_read_time: impl Fn(ValidatorId) -> Option<Micros>) {
+        for (validator, (deadline, _)) in &mut self.reply_deadlines {
+            if let Some(time) = get_read_time(*validator) {
+                *deadline = time.saturating_add(REPLY_TIMEOUT).max(*deadline);
+                self.read_times.entry(*validator).or_insert((time, time)).1 = time;
+            }
+        }
+    }
+
+    /// Returns until when the arriving page of `validator` is awaited. It may take twice as long as the last one of the
+    /// fastest validator, so a faulty one gains little by sending slowly.
+    fn find_page_deadline(&self, validator: ValidatorId) -> Option<Micros> {
+        let (first_time, newest_time) = self.read_times.get(&validator)?;
+        let max_duration = self.page_durations.values().min()?.saturating_mul(2);
+        Some(first_time.saturating_add(max_duration).min(newest_time.saturating_add(MAX_READ_PAUSE)))
+    }
+
     /// Requests the next page at the next timer tick.
     pub fn resume(&mut self, context: &mut Context) {
         context.timers.schedule(context.now, Timer::Follower(self.call));
@@ -92,6 +119,11 @@ impl Follower {
         let Some((validator, _)) = self.request.filter(|(_, due_at)| *due_at <= context.now) else {
             return Ok(());
         };
+        let deadline = self.find_page_deadline(ValidatorId { shard: self.shard, index: validator });
+        if let Some(deadline) = deadline.filter(|deadline| context.now < *deadline) {
+            self.wait_until(validator, deadline, context);
+            return Ok(());
+        }
         let size = context.network.committee_size;
         let avoided = &mut context.shards[self.shard.index()].avoided_block_sources;
         if avoided.len() >= size.max_faulty() && !avoided.contains(validator) {
@@ -122,6 +154,7 @@ impl Follower {
     /// Moves on without waiting for the timeout, if `validator` is the one asked last.
     pub fn handle_failure(&mut self, validator: ValidatorId, context: &mut Context) {
         self.reply_deadlines.remove(&validator);
+        self.read_times.remove(&validator);
         if validator.shard == self.shard && self.request.is_some_and(|(index, _)| index == validator.index) {
             let is_cycle_complete = self.tried == context.network.committee_size.members();
             let delay = if is_cycle_complete { CYCLE_DELAY } else { 0 };
@@ -135,6 +168,7 @@ impl Follower {
         next_height: Option<Height>,
         context: &mut Context,
     ) {
+        self.read_times.remove(&from);
         if let Some((_, requested_height)) = self.reply_deadlines.remove(&from) {
             self.unavailable_heights.insert(from, requested_height);
         }
@@ -153,7 +187,10 @@ impl Follower {
         encoded_blocks: Vec<Vec<u8>>,
         context: &mut Context,
     ) -> Option<Vec<CertifiedBlock>> {
-        self.reply_deadlines.remove(&from);
+        if self.reply_deadlines.remove(&from).is_some() {
+            let first_time = self.read_times.remove(&from).map_or(context.now, |(first_time, _)| first_time);
+            self.page_durations.insert(from, context.now.saturating_sub(first_time));
+        }
         if from.shard != self.shard || self.request.is_none() {
             return None;
         }

@@ -129,6 +129,12 @@ impl ClientCore {
         self.context.find_unknown_generation(shard)
     }
 
+    /// Tells a page of blocks that is arriving from a lost one. `get_read_time` returns when bytes of a validator's
+    /// incomplete frame last arrived.
+    pub fn observe_partial_frames(&mut self, get_read_time: impl Fn(ValidatorId) -> Option<Micros>) {
+        self.followers.values_mut().for_each(|follower| follower.observe_partial_frames(&get_read_time));
+    }
+
     /// Returns whether `call` needs an answer of `shard` next.
     pub(crate) fn is_waiting_for(&self, call: CallId, shard: ShardId) -> bool {
         self.submissions.get_awaited_shard(call, &self.context) == Some(shard)

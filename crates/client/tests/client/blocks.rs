@@ -93,9 +93,21 @@ fn duplicates_do_not_delay_pages_that_take_17_s() {
     assert_pages_are_not_delayed(17_000_000);
 }
 
-/// The bug is open: `journal/slow-follower-gave-no-signal.md`.
 #[test]
-#[should_panic(expected = "duplicates delayed the next page")]
+fn slow_pages_are_requested_from_one_validator_once_their_duration_is_known() {
+    let mut world = World::new();
+    world.run_transfers(1500);
+    world.page_transfer_time = 20_000_000;
+    world.core.follow_blocks(ShardId(0), Height(1), world.now).unwrap();
+    let count_requests =
+        |world: &World| world.count_sent(|_, message| matches!(message, ClientMessage::GetBlocks { .. }));
+    world.run_for(50_000_000);
+    let (request_count, page_count) = (count_requests(&world), world.events.len());
+    world.run_for(62_000_000);
+    assert_eq!((count_requests(&world) - request_count, world.events.len() - page_count), (3, 3));
+}
+
+#[test]
 fn duplicates_do_not_delay_pages_that_take_70_s() {
     assert_pages_are_not_delayed(70_000_000);
 }

@@ -207,6 +207,12 @@ impl World {
                     None => self.core.handle_disconnect(from, self.now),
                 }
             }
+            self.core.observe_partial_frames(|from| {
+                self.page_arrival_times
+                    .get(&from)
+                    .filter(|arrival| self.now + TICK < **arrival)
+                    .map(|_| self.now)
+            });
             if self.core.next_deadline().is_some_and(|deadline| deadline <= self.now) {
                 self.core.poll(self.now);
             }
