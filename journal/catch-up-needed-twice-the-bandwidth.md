@@ -62,3 +62,17 @@ The load average was 110 to 500, and a run ended after 150 s.
 A second pair at 1.25 is omitted: its reference rate was sampled during an overload, so its link carried about half of the shard's traffic. At 1.5 the lag also grew between the downloads, when the pacer is idle.
 
 No automated test shows the whole case: the simulator catches up at 1.25 times, also after 45 s of downtime.
+
+## Pausing pushed batches
+
+Batches are about 60% of what a validator receives, and it drops them while its rounds are behind. So peers stopped pushing them, and fetched rounds counted as progress for the stall timer, which starts state syncs.
+Four real validators took 3,200 transfers/s, and one was down for 20 s behind `tbf` with a queue of 100 ms. These are single runs at a load average of 90 to 160, which ended after 158 s.
+
+| Version | Level at 1.5 times the bandwidth | At 1.25 times | Simulator |
+|---|---|---|---|
+| Before | 132 s | 6,722 blocks behind | Passes |
+| No batches for a peer whose newest known round is 64 behind | 61 s | 135 s | A validator at a round trip of 4 s always appears that far behind, and never caught up |
+| The validator asks for the pause, and its next proposal ends it | 61 s | 135 s | `validator_catches_up_with_less_than_twice_the_bandwidth_of_its_shard` fails |
+
+In that failure a state sync began after 15 to 20 s, and requested up to 408 kB/s over a link of about 150 kB/s. Why it began was not traced. Every real run made one state sync too.
+The two parts were not measured separately on a real link. Neither is in the tree; the commit "Pause pushed batches for a validator that is far behind" has the last version.
