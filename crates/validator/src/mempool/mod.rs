@@ -78,12 +78,9 @@ impl Mempool {
         if self.height.0 == header.height {
             return;
         }
-        // If this clock is ahead of the others, its tick has not ended the hold, and nor would another at once.
-        let has_ticked = self.next_tick_at > std::mem::replace(&mut self.height, (header.height, now)).1;
-        let previous =
-            self.hold_end.filter(|(end_ms, _)| has_ticked && Some(*end_ms) == executor.get_hold_end_ms());
-        let backoff = previous
-            .map_or(0, |(_, backoff)| (2 * backoff).clamp(MIN_HOLD_TICK_BACKOFF, MAX_HOLD_TICK_BACKOFF));
+        self.height = (header.height, now);
+        let previous = self.hold_end.filter(|(end_ms, _)| Some(*end_ms) == executor.get_hold_end_ms());
+        let backoff = previous.map_or(0, |(_, backoff)| backoff);
         self.hold_end = executor.get_hold_end_ms().map(|end_ms| (end_ms, backoff));
     }
 
@@ -105,6 +102,12 @@ impl Mempool {
             match self.unreported_version {
                 Some(version) => self.protocol_queue.push_version_report(version),
                 None => self.protocol_queue.push_tick(),
+            }
+            // If this clock is ahead of the others, this tick does not end the hold, and nor would another at once.
+            if let Some((end_ms, backoff)) = &mut self.hold_end
+                && *end_ms <= consensus.get_clock_time_ms(now)
+            {
+                *backoff = (2 * *backoff).clamp(MIN_HOLD_TICK_BACKOFF, MAX_HOLD_TICK_BACKOFF);
             }
             self.next_tick_at = now.saturating_add(commit_time.get_backup_delay().max(1));
         }
