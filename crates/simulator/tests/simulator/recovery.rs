@@ -137,7 +137,8 @@ fn every_disk_of_an_idle_committee_is_replaced_after_its_logs_were_released() ->
     let mut script = Script::start(create_forgetful_scenario(1))?;
     let request = script.sign_transfer(1, 2, 7);
     script.settle(&request)?;
-    script.advance_rounds(Round(2 * GC_DEPTH))?;
+    // Logs are released only below the floor of a certified checkpoint, and checkpoints are `GC_DEPTH` empty rounds apart.
+    script.advance_rounds(Round(4 * GC_DEPTH))?;
     for node in 0..4 {
         script.run_for(60 * SECOND)?;
         script.replace_disk(node)?;
