@@ -31,7 +31,7 @@ pub(crate) struct Decider {
     /// The newest prediction of the next commit, and the log position after everything that it rests on.
     prediction: Option<(Block, Position, LogPosition)>,
     /// `durable_after` of the newest consumed commit.
-    consumed_durable_after: LogPosition,
+    pub consumed_durable_after: LogPosition,
 }
 
 /// Returns whether `block`, which leads to `position`, is executed. `previous_round` is `position.round` of the last commit.

@@ -118,7 +118,9 @@ impl Consensus {
         }
         context.outputs.extend(store.batches.start_load(log).map(Output::LoadBatch));
         // In an active committee, a decision shares the sync of the next vote or proposal.
-        if !proposer.is_active() && log.get_durable_end() < decider.commits.get_record_end() {
+        if !proposer.is_active()
+            && log.get_durable_end() < decider.commits.get_record_end().max(decider.consumed_durable_after)
+        {
             log.request_sync();
         }
     }
@@ -161,6 +163,9 @@ impl Consensus {
     /// Returns the next block with payload, once all of its batches are held.
     pub fn next_commit(&mut self, log: &mut dyn Log) -> Option<Commit> {
         let commit = self.decider.pop_commit(&mut self.store.batches, log)?;
+        if !self.proposer.is_active() && log.get_durable_end() < commit.durable_after {
+            log.request_sync();
+        }
         if self.decider.commits.count_pending() > 0 {
             self.fetcher.batches.request_commit_scan();
             self.context.request_poll();
