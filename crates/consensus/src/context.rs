@@ -18,8 +18,6 @@ pub(crate) struct Context {
     pub size: CommitteeSize,
     pub own_index: ValidatorIndex,
     pub peers: ValidatorSet,
-    /// The peers that get own batches unasked: all but those that have sent `PauseBatches` since their last proposal.
-    pub batch_recipients: ValidatorSet,
     /// The time of the newest call.
     pub now: Micros,
     pub timeouts: Timeouts,
@@ -40,7 +38,6 @@ impl Context {
             size,
             own_index: config.id.index,
             peers,
-            batch_recipients: peers,
             now,
             timeouts: Timeouts::new(config.timing.clone(), size),
             reputation: Reputation::new(size),

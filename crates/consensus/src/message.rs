@@ -78,8 +78,6 @@ pub enum Message {
     Clock {
         time_ms: u64,
     },
-    /// The sender is so far behind that it drops pushed batches. It needs none until its next proposal. From wire version 4.
-    PauseBatches,
 }
 
 /// Signed statements that anyone may forward. 2f+1 votes or f+1 strong links prove a vertex certified.
@@ -129,7 +127,6 @@ impl Message {
             | Self::FetchVertexBatches { .. }
             | Self::Progress { .. }
             | Self::FenceQuery { .. }
-            | Self::PauseBatches
             | Self::ClockQuery
             | Self::Clock { .. }
             | Self::Ping { .. }
@@ -143,7 +140,6 @@ impl Message {
         match self {
             Self::Batch(_)
             | Self::FetchedBatch { .. }
-            | Self::PauseBatches
             | Self::ClockQuery
             | Self::Clock { .. }
             | Self::Ping { .. }

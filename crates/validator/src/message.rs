@@ -114,12 +114,10 @@ impl PeerMessage {
 
     /// Returns the wire version that the recipient needs, unless every supported one decodes or ignores the message.
     pub fn find_min_wire_version(&self) -> Option<u16> {
-        use mojave_consensus::Message::{Clock, ClockQuery, PauseBatches};
+        use mojave_consensus::Message::{Clock, ClockQuery};
         matches!(
             self,
-            Self::Consensus(ClockQuery | Clock { .. } | PauseBatches)
-                | Self::GetValidHeights
-                | Self::ValidHeights(_)
+            Self::Consensus(ClockQuery | Clock { .. }) | Self::GetValidHeights | Self::ValidHeights(_)
         )
         .then_some(CLOCK_WIRE_VERSION)
     }

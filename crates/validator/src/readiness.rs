@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use mojave_consensus::{ClockState, Status};
 use mojave_sync::SyncService;
-use mojave_types::{Backoff, Height, Micros, Round};
+use mojave_types::{Backoff, Height, Micros};
 
 use crate::outbox::Outbox;
 use crate::pipeline::Pipeline;
@@ -77,8 +77,6 @@ pub(crate) struct StallTimer {
     /// The last height at which the timer expired, and the number of such heights since execution last had no backlog.
     /// Each doubles the timeout, so that a slow validator does not abandon every replay for a newer snapshot.
     expiries: Option<(Height, u32)>,
-    /// The round at the last poll. Execution waits for missed rounds, so their arrival is progress.
-    round: Round,
 }
 
 impl StallTimer {
@@ -94,10 +92,7 @@ impl StallTimer {
         let height = pipeline.executor().get_height();
         let has_work =
             status.pending_commit_count > 0 || status.lacks_commits || pipeline.certification.is_full();
-        let has_fetched_rounds =
-            std::mem::replace(&mut self.round, status.round) < status.round && !status.has_caught_up;
-        self.stall
-            .take_if(|(stalled_height, _)| !has_work || has_fetched_rounds || *stalled_height != height);
+        self.stall.take_if(|(stalled_height, _)| !has_work || *stalled_height != height);
         let has_expired = self.stall.take_if(|(_, due_at)| *due_at <= now).is_some();
         let mut expiry_count = self.expiries.map_or(0, |(_, count)| count);
         if has_expired && self.expiries.is_none_or(|(last_height, _)| last_height != height) {

@@ -156,7 +156,7 @@ impl Consensus {
     pub fn stream_batch(&mut self, batch: Batch, log: &mut dyn Log) {
         self.proposer.backlog.stage_batch(batch.clone());
         self.store.log_batch(&batch, log);
-        self.context.send_to_all(self.context.batch_recipients, Message::Batch(batch), IMMEDIATELY);
+        self.context.send_to_all(self.context.peers, Message::Batch(batch), IMMEDIATELY);
         self.context.request_poll();
     }
 

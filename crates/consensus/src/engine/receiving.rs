@@ -62,7 +62,6 @@ impl Consensus {
                 cost::MESSAGE
             }
             Message::Proposal(proposal) => {
-                context.batch_recipients.insert(from);
                 let id = proposal.vertex.id;
                 let (time_ms, size) = (proposal.vertex.timestamp_ms, context.size);
                 let may_be_old = store.fence.is_before_start(id.round);
@@ -85,10 +84,6 @@ impl Consensus {
             Message::Pong { sent_at } => {
                 fetcher.requester.queue_probe.handle_pong(from, sent_at, now);
                 self.delay_probe.handle_pong(from, sent_at, context);
-                cost::MESSAGE
-            }
-            Message::PauseBatches => {
-                context.batch_recipients.remove(from);
                 cost::MESSAGE
             }
             Message::ClockQuery => {
@@ -159,7 +154,6 @@ impl Consensus {
             | Message::Vertices(_)
             | Message::Rounds { .. }
             | Message::Pong { .. }
-            | Message::PauseBatches
             | Message::ClockQuery
             | Message::Clock { .. }
             | Message::FenceReply { .. } => {}

@@ -15,9 +15,6 @@ use crate::store::Store;
 /// A stalled validator fetches at most this many rounds again.
 const MAX_REFETCHED_ROUNDS: u64 = 16;
 
-/// A validator that trails by more rounds drops a pushed batch before it has the vertex that names it.
-const MAX_PUSH_LAG_ROUNDS: u64 = 64;
-
 /// How far this validator has come, relative to its peers.
 #[derive(Clone, Copy)]
 pub(crate) struct LocalView<'a> {
@@ -56,8 +53,6 @@ pub(crate) struct RoundFetcher {
     stall_timer: (Round, RetryTimer),
     /// Runs while a peer has deleted what this validator needs. It is stored with whether f+1 have.
     retention_timer: (bool, RetryTimer),
-    /// The committee's round at the last `PauseBatches`.
-    pause_round: Round,
 }
 
 impl RoundFetcher {
@@ -68,7 +63,6 @@ impl RoundFetcher {
             stream: None,
             stall_timer: Default::default(),
             retention_timer: (false, RetryTimer::fire_at(0)),
-            pause_round: Round(0),
         }
     }
 
@@ -105,14 +99,9 @@ impl RoundFetcher {
         if view.is_catching_up() || is_stalled || !self.peers_ahead.is_empty() {
             self.request_rounds(view, requester, context);
         }
-        let committee_round = view.claims.get_committee_round();
-        if self.pause_round.max(view.store.dag.complete_round()) + MAX_PUSH_LAG_ROUNDS < committee_round {
-            self.pause_round = committee_round;
-            context.send_to_all(context.peers, Message::PauseBatches, IMMEDIATELY);
-        }
         self.stream.take_if(|_| !view.is_catching_up());
         if let Some(stream) = &mut self.stream
-            && let Some(first_round) = stream.poll_request(committee_round, context)
+            && let Some(first_round) = stream.poll_request(view.claims.get_committee_round(), context)
         {
             requester.expect_evidence(stream.peer, context);
             context.send_to(stream.peer, Message::FetchRounds { first_round }, IMMEDIATELY);

@@ -221,8 +221,9 @@ impl Proposer {
         // The batches wait for the proposal's log sync, so that each peer gets one write and one wake-up.
         let unsent =
             batches.into_iter().filter_map(|(batch, is_unsent)| is_unsent.then_some(Message::Batch(batch)));
-        unsent.for_each(|message| context.send_to_all(context.batch_recipients, message, store.signed_end));
-        context.send_to_all(context.peers, Message::Proposal(node.proposal.clone()), store.signed_end);
+        for message in unsent.chain([Message::Proposal(node.proposal.clone())]) {
+            context.send_to_all(context.peers, message, store.signed_end);
+        }
         node
     }
 }

@@ -39,26 +39,6 @@ fn queued_proposals_are_not_fetched_because_of_their_votes() {
 }
 
 #[test]
-fn batches_are_pushed_only_to_a_validator_that_is_nearly_level() {
-    let mut cluster = Cluster::create(4, 1);
-    count_requests(&mut cluster, 20 * SECOND, |_| None, |_| false);
-    for (gets_rounds, expects_batches) in [(false, false), (true, true)] {
-        let pushed_count = Rc::new(Cell::new(0));
-        let counter = pushed_count.clone();
-        cluster.interceptor = Box::new(move |_, to, message| {
-            counter.set(
-                counter.get() + usize::from(to == SLOW_VALIDATOR && matches!(message, Message::Batch(_))),
-            );
-            (gets_rounds || !matches!(message, Message::Rounds { .. })).then_some(0)
-        });
-        cluster.run_load(&[0, 1, 2], 10 * MILLISECOND, 5 * SECOND);
-        pushed_count.set(0);
-        cluster.run_load(&[0, 1, 2], 10 * MILLISECOND, SECOND);
-        assert_eq!(pushed_count.get() > 0, expects_batches);
-    }
-}
-
-#[test]
 fn queued_rounds_are_not_requested_from_another_peer() {
     let mut cluster = Cluster::create(4, 1);
     let is_counted = |message: &Message| matches!(message, Message::FetchRounds { .. });
