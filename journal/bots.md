@@ -79,3 +79,5 @@ call of its own class only. With new calls of any class, the longest latency in 
 | The buyer's shard rejects them | The issuer may add seats, so that needs the handshake of a cancellation with every shard |
 | The gateway rejects them | The order may be the resend of a successful one, and the answer would have no proof |
 | **The gateway gives those of busy senders its smallest window** | Each still gets a certified result, and the excess costs validators nothing |
+
+The fixed thresholds of this entry were replaced by [measured windows](flow-control.md#the-second-attempt).

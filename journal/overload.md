@@ -155,3 +155,5 @@ Two more runs had 12.9 s without the planner and 5.8 s with it, as the worst p99
 
 The last run was slow only where the account's debits begin. That fits the [window for busy senders](../docs/fairness.md#windows), which lasts until 6 s after the last occasional
 user. The other two were also slow during the credits, which that does not explain. With the throttle unchanged, the slowdown ended with the fix in [late-watches.md](late-watches.md).
+
+The fixed thresholds of this entry were replaced by [measured windows](flow-control.md#the-second-attempt).

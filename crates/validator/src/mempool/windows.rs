@@ -19,7 +19,7 @@ const MIN_WINDOW_SIZE: usize = 16;
 /// The initial size of a window, relative to its least size.
 const INITIAL_SIZE_FACTOR: usize = 4;
 /// It exceeds the slack of the pending window, so a shard refuses its own new requests before it holds back receipts.
-const MIN_CHANNEL_SLACK: Micros = 300_000;
+const MIN_CHANNEL_SLACK: Micros = 400_000;
 /// A destination counts as having no quorum after this many usual latencies without an acknowledgement. One that is only
 /// overloaded acknowledges in each round.
 const STALL_LATENCY_COUNT: u64 = 4;
