@@ -63,6 +63,10 @@ pub fn has_checkpoints(location: &ArchiveLocation, network: &Arc<Network>) -> Re
     if can_start_from_genesis(&generations) {
         return Ok(true);
     }
+    // Its archiver may be starting. Each caller reports an archive that stays unreadable.
+    if archive.probe_reading().is_err() {
+        return Ok(false);
+    }
     for shard in network.shards() {
         let (inputs, mut rng) =
             (ArchivedInputs::new(&archive, shard), ChaCha20Rng::from_seed(rand::random()));
