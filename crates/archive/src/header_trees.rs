@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
+use mojave_crypto::Digest;
 use mojave_types::{BlockHeader, ClientCredential, HeaderPath, HeaderTree, Height, ShardId};
 
 use crate::archive::Archive;
@@ -25,16 +26,27 @@ fn iter_stored_heights(height: Height) -> impl Iterator<Item = Height> {
 }
 
 impl Archive {
-    fn get_tree_name(&self, shard: ShardId, height: Height) -> String {
+    fn get_tree_directory(&self, shard: ShardId, height: Height) -> String {
         let generation = self.objects.network.find_generation(shard, height);
         format!("headers/{}/{:06}/{:012}-{generation}", shard.0, height.0 / 1_000_000, height.0)
     }
 
+    /// Archivers may have stored several, which start after different gaps. It prefers the start of the newest restore's tree,
+    /// and otherwise the latest start.
     fn read_stored_tree(&self, shard: ShardId, height: Height) -> Result<Option<HeaderTree>> {
-        let name = self.get_tree_name(shard, height);
-        let bytes = ignore_damage(self.objects.read(&name, MAX_OBJECT_BYTES))?;
-        let confirmed = bytes.and_then(|bytes| decode_confirmed(&self.objects.network, &name, &bytes));
-        Ok(confirmed.map(|confirmed| confirmed.value))
+        let (network, directory) = (&self.objects.network, self.get_tree_directory(shard, height));
+        let mut trees: Vec<HeaderTree> = Vec::new();
+        for digest in self.objects.list_objects(&directory, |name, _| name.parse::<Digest>().ok())? {
+            let bytes = ignore_damage(self.objects.read(&format!("{directory}/{digest}"), MAX_OBJECT_BYTES))?;
+            let confirmed = bytes.and_then(|bytes| decode_confirmed(network, &directory, &bytes));
+            trees.extend(confirmed.map(|confirmed| confirmed.value));
+        }
+        let manifest =
+            network.genesis.restores.last().and_then(|restore| restore.manifest.get(shard.index()));
+        let first_kept_height = manifest.map(|manifest| manifest.kept_headers.first_height);
+        Ok(trees
+            .into_iter()
+            .max_by_key(|tree| (Some(tree.first_height) == first_kept_height, tree.first_height)))
     }
 
     /// Returns the last stored tree up to `height`, or the empty one.
@@ -170,9 +182,9 @@ impl HeaderTreeWriter {
         for header in &headers {
             tree.push(header);
             if header.height.0 % INTERVAL_BLOCKS == INTERVAL_BLOCKS - 1 {
-                let name = archive.get_tree_name(shard, header.height);
-                let (_, pieces) = encode_confirmed(network, credential, &name, &tree);
-                archive.objects.write(&name, pieces.into_iter().collect())?;
+                let directory = archive.get_tree_directory(shard, header.height);
+                let (digest, pieces) = encode_confirmed(network, credential, &directory, &tree);
+                archive.objects.write(&format!("{directory}/{digest}"), pieces.into_iter().collect())?;
             }
             self.gap_found_at = None;
         }
