@@ -34,6 +34,8 @@ A bucket that is being staged at the activation has no root. The first checkpoin
 - **A block waited only for the batches of its own commit.** On seed 354, a validator signed block 19 while its durable log led to block 15. A batch can be fetched after a later commit is predicted or decided,
   and that commit's position then precedes it. Requesting a sync hid the failure. We suspected proposals whose links count although they are not logged, and a signature that follows a certificate; a trace excluded the latter.
   Without that sync request the seed fails, and it passes once each commit's position is at least that of the previous one. That also shifts its timing, so the seed alone is no proof.
+- **A fetched reply can prove a vertex by the link of an author's second proposal, which is not logged.** That was found by reading, and no seed has shown it. A decided leader has logged links, so only a tentative block
+  could lack its proof. A validator now predicts a block only once it has stored the votes or f+1 links of each leader. Logging that proposal could have displaced the certified one from replies, which have two per vertex.
 
 ## The prepare phase
 
@@ -64,5 +66,3 @@ Timing a request from its source's last reply was rejected on paper: a faulty so
 
 The cost of hashing, the longer log and the time of a sync with a large state were not measured. A sync now hashes all of its own rows, where it skipped unchanged tables, and replays
 up to 512 MiB of log. It cannot read the archive, so one that outlasts its peers' leases is still repeated.
-
-A fetched reply can prove a vertex by the link of an equivocating author's second proposal, which is not logged. No seed has shown a log that is incomplete because of that.

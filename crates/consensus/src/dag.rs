@@ -58,6 +58,12 @@ impl Entry {
         linkers.map(|linkers| linkers.1).unwrap_or_default()
     }
 
+    /// Returns whether stored votes or strong links show the vertex to be certified. A fetched reply may have shown that by a
+    /// link of an author's second proposal, which is neither stored nor logged.
+    pub fn has_stored_proof(&self, size: CommitteeSize) -> bool {
+        !self.certificate.is_empty() || self.get_linkers().len() >= size.weak_quorum()
+    }
+
     pub fn get_certified_node(&self) -> Option<&Arc<Node>> {
         self.node.as_ref().filter(|_| self.certified_digest.is_some())
     }

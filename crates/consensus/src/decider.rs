@@ -99,7 +99,12 @@ impl Decider {
     pub fn predict_block(&mut self, own_index: ValidatorIndex, dag: &Dag, coins: &mut Coins, log: &dyn Log) {
         let round = self.position().round + 1;
         let Some(own) = dag.get_node(VertexId { round, author: own_index }) else { return };
-        if self.prediction.is_some() {
+        // A replay of this log alone must find every leader certified.
+        let has_proof = |author| {
+            let entry = dag.get_entry(VertexId { round: round - 1, author });
+            entry.is_some_and(|entry| entry.has_stored_proof(self.size))
+        };
+        if self.prediction.is_some() || !self.eligible().iter().all(has_proof) {
             return;
         }
         // A late validator's proposal may be left out of the DAG, with the only link to a leader.

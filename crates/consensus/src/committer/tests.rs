@@ -45,6 +45,25 @@ fn create_node(
     Node::new(Arc::new(Proposal { vertex, sequence: 0, signature: Signature([0; 64]) }))
 }
 
+#[test]
+fn vertex_has_a_stored_proof_only_with_the_links_of_f_plus_1_stored_proposals() {
+    let create_vertex = |round, author, parents: &[VertexRef]| {
+        let id = VertexId { round: Round(round), author: ValidatorIndex(author) };
+        create_node(id, parents, Vec::new(), ValidatorSet::default(), 0)
+    };
+    let (size, leader) = (CommitteeSize(4), create_vertex(1, 0, &[]));
+    let mut dag = Dag::new(size, Round(1));
+    dag.insert_vertex(&leader);
+    dag.insert_vertex(&create_vertex(2, 3, &[]));
+    // A fetched reply has these two proposals, of which the first is an equivocation.
+    dag.mark_certified(vec![leader.reference]);
+    assert!(!dag.insert_vertex(&create_vertex(2, 3, &[leader.reference])));
+    dag.insert_vertex(&create_vertex(2, 1, &[leader.reference]));
+    assert!(!dag.get_entry(leader.id()).unwrap().has_stored_proof(size));
+    dag.insert_vertex(&create_vertex(2, 2, &[leader.reference]));
+    assert!(dag.get_entry(leader.id()).unwrap().has_stored_proof(size));
+}
+
 /// One validator's DAG and committer, and what it has decided.
 struct View {
     size: CommitteeSize,
