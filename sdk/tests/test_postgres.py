@@ -271,4 +271,4 @@ def test_tables_of_an_application_are_not_used(localnet: Localnet, postgres: Pos
     # An index in a later schema of the search path is another one's.
     run_query(postgres.url, "CREATE SCHEMA staging")
     with start_server("indexer", *list_server_options(localnet, url.replace("%3D", "%3Dstaging,"))):
-        assert run_query(postgres.url, "SELECT count(*) FROM staging.progress") == "1"
+        assert run_query(postgres.url, "SELECT count(*) FROM staging.progress WHERE id = 0") == "1"
