@@ -206,7 +206,12 @@ fn period_is_refused_until_every_shard_has_a_later_block() {
         harness.wait_for_heights(&heights);
         assert_eq!(list_refusals(10), [is_refused; 3], "{heights:?}");
     }
-    for time_ms in [11, 1 << 63, u64::MAX] {
-        assert_eq!(list_refusals(time_ms), [true; 3]);
+    assert_eq!(list_refusals(11), [true; 3]);
+    // Without a start, a distant end counts as none.
+    for time_ms in [1 << 63, u64::MAX] {
+        assert_eq!(list_refusals(time_ms), [false, true, true]);
+        let range = TimeRange { since_ms: None, until_ms: Some(time_ms) };
+        assert!(!reader.list_statement(account, range, None, 9).unwrap().is_final);
+        assert!(reader.list_statement(account, TimeRange { since_ms: Some(0), ..range }, None, 9).is_err());
     }
 }
