@@ -52,3 +52,5 @@ So only an end that is over 10 minutes ahead, without a start, counts as omitted
 
 An index from a cut was designed and not built. The receipts in transit there can be found by draining the channels and scanning the blocks in between. But the prices and listings of running events lie before the cut, so the feed would stop at
 its first sale, unless the index also loaded those from a state at exactly that cut.
+
+The derived prices first missed that a hold keeps its price when the seats are repriced. A tester's confirmation at 1,000 showed a gross of 3,000 after a rise, and stopped the feed after a cut. The index now stores each seat's price at its last hold.

@@ -1,13 +1,13 @@
 //! The gross, the fee and the royalty of a sale.
 //!
 //! The seller's entry has only the payment and the proceeds. The prices come from earlier entries: table `seat_prices` has
-//! each event's terms after its issues and price changes, and table `tickets` has the listings.
+//! each event's terms after its issues and price changes, and each seat's price at its last hold. Table `tickets` has the listings.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::{HashMap, HashSet};
 use mojave_types::{
-    Amount, BASIS_POINTS, Entry, EventId, Network, Operation, ReceiptBody, SeatRange, Status, Step, TicketId,
-    decode, encode,
+    Amount, BASIS_POINTS, Entry, EventId, Network, Operation, ReceiptBody, SeatChoice, SeatRange, Status,
+    Step, TicketId, decode, encode,
 };
 
 use crate::database::{Connection, Parameter, run_in_chunks};
@@ -50,6 +50,38 @@ fn insert_range(ranges: &mut EventTerms, range: SeatRange, issue_sequence: u64) 
     );
 }
 
+fn find_terms(ranges: &EventTerms, seat: u32) -> Option<&SaleTerms> {
+    let index = ranges.partition_point(|(seats, _)| seats.end <= seat.into());
+    ranges.get(index).filter(|(seats, _)| seats.start <= seat.into()).map(|(_, terms)| terms)
+}
+
+/// Returns the event of which `entry` is an order for held seats.
+fn find_confirmed_event(entry: &Entry) -> Option<EventId> {
+    let Step::Receipt(ReceiptBody::Order { event, seats: SeatChoice::Held(_), .. }) = entry.step else {
+        return None;
+    };
+    Some(event)
+}
+
+/// Reads the rows of `keys`, which are events or tickets.
+fn read_price_rows<K: BorshSerialize + BorshDeserialize, V: BorshDeserialize>(
+    connection: &mut Connection,
+    keys: impl Iterator<Item = K>,
+) -> Result<Vec<(K, V)>, IndexError> {
+    let (keys, mut rows) = (Vec::from_iter(keys.map(|key| encode(&key))), Vec::new());
+    let sql = connection.select_dialect(
+        "SELECT event, terms FROM seat_prices WHERE event IN (SELECT unhex(value) FROM json_each($1))",
+        "SELECT event, terms FROM seat_prices WHERE event = ANY($1)",
+    );
+    run_in_chunks(keys.len(), |range| {
+        rows.extend(connection.query_rows(sql, &[Parameter::ByteStrings(&keys[range])], |row| {
+            Ok((decode(row.get_bytes(0)?)?, decode(row.get_bytes(1)?)?))
+        })?);
+        Ok(())
+    })?;
+    Ok(rows)
+}
+
 fn set_face_price(ranges: &mut EventTerms, changed_seats: [u64; 2], face_price: Amount) {
     for (seats, terms) in std::mem::take(ranges) {
         let [start, end] = changed_seats.map(|seat| seat.clamp(seats.start, seats.end));
@@ -71,6 +103,8 @@ fn set_face_price(ranges: &mut EventTerms, changed_seats: [u64; 2], face_price: 
 pub(crate) struct SeatPrices {
     events: HashMap<EventId, EventTerms>,
     changed_events: HashSet<EventId>,
+    /// A hold keeps its price, and only the last hold of a seat can be confirmed.
+    held_prices: HashMap<TicketId, Amount>,
 }
 
 impl SeatPrices {
@@ -96,23 +130,19 @@ impl SeatPrices {
                 .entry(event)
                 .or_insert_with(|| genesis_prices.events.get(&event).cloned().unwrap_or_default());
         }
-        let keys: Vec<_> = events.keys().map(encode).collect();
-        let sql = connection.select_dialect(
-            "SELECT event, terms FROM seat_prices WHERE event IN (SELECT unhex(value) FROM json_each($1))",
-            "SELECT event, terms FROM seat_prices WHERE event = ANY($1)",
-        );
-        run_in_chunks(keys.len(), |range| {
-            events.extend(connection.query_rows(sql, &[Parameter::ByteStrings(&keys[range])], |row| {
-                Ok((decode::<EventId>(row.get_bytes(0)?)?, decode(row.get_bytes(1)?)?))
-            })?);
-            Ok(())
-        })?;
-        Ok(Self { events, ..Self::default() })
+        events.extend(read_price_rows(connection, events.keys().copied())?);
+        let confirmed_tickets = entries.iter().flat_map(|IndexedEntry { entry, .. }| {
+            let event = find_confirmed_event(entry);
+            entry.seats.iter().filter_map(move |&seat| Some(TicketId { event: event?, seat }))
+        });
+        let held_prices = HashMap::from_iter(read_price_rows(connection, confirmed_tickets)?);
+        Ok(Self { events, held_prices, ..Self::default() })
     }
 
     pub fn save_changed_rows(self, connection: &mut Connection) -> Result<(), IndexError> {
-        let (keys, values): (Vec<_>, Vec<_>) =
-            self.changed_events.iter().map(|event| (encode(event), encode(&self.events[event]))).unzip();
+        let events = self.changed_events.iter().map(|event| (encode(event), encode(&self.events[event])));
+        let holds = self.held_prices.iter().map(|(ticket, price)| (encode(ticket), encode(price)));
+        let (keys, values): (Vec<_>, Vec<_>) = events.chain(holds).unzip();
         connection.delete_rows("seat_prices", "event", &keys)?;
         let rows =
             keys.iter().zip(&values).map(|(key, value)| [Parameter::Bytes(key), Parameter::Bytes(value)]);
@@ -121,8 +151,14 @@ impl SeatPrices {
 
     /// `event` is the one that the entry names.
     pub fn apply_entry(&mut self, event: EventId, IndexedEntry { sequence, entry, .. }: &IndexedEntry) {
-        let (Step::Request { operation, .. }, Status::Settled) = (&entry.step, entry.status) else { return };
         let ranges = self.events.entry(event).or_default();
+        if let Step::Receipt(ReceiptBody::SeatHold { seats, .. }) = &entry.step
+            && !matches!(seats, SeatChoice::Held(_))
+        {
+            let find_price = |&seat| Some((TicketId { event, seat }, find_terms(ranges, seat)?.face_price));
+            self.held_prices.extend(entry.seats.iter().filter_map(find_price));
+        }
+        let (Step::Request { operation, .. }, Status::Settled) = (&entry.step, entry.status) else { return };
         match *operation {
             Operation::IssueTickets { range, .. } => insert_range(ranges, range, *sequence),
             Operation::UpdateSeats { seats, face_price: Some(face_price), .. } => {
@@ -145,10 +181,11 @@ impl SeatPrices {
         let ranges = self.events.get(&event)?;
         let (mut gross, mut royalty): (Amount, Amount) = (0, 0);
         for &seat in &entry.seats {
-            let index = ranges.partition_point(|(seats, _)| seats.end <= seat.into());
-            let (_, terms) = ranges.get(index).filter(|(seats, _)| seats.start <= seat.into())?;
+            let terms = find_terms(ranges, seat)?;
             gap_spans.require_sequences(terms.issue_sequence..*sequence).ok()?;
-            if entry.account == event.issuer {
+            if find_confirmed_event(entry).is_some() {
+                gross = gross.checked_add(*self.held_prices.get(&TicketId { event, seat })?)?;
+            } else if entry.account == event.issuer {
                 gross = gross.checked_add(terms.face_price)?;
             } else {
                 let price = holdings.get_listed_price(TicketId { event, seat })?;

@@ -163,3 +163,43 @@ fn migration_finds_the_event_of_a_fee_at_any_position() {
         assert_eq!(feed.iter().find_map(IndexedEntry::get_sale_amounts), Some(expected));
     }
 }
+
+#[test]
+fn confirmation_has_the_price_of_the_last_hold() {
+    let (harness, event) = (Harness::new(1), get_event());
+    let build_update = |price| {
+        let (seats, face_price) = (SeatSpan { first_seat: 0, seat_count: 4 }, Some(price));
+        let update = Operation::UpdateSeats {
+            event_number: 1,
+            seats,
+            face_price,
+            opens_at_ms: None,
+            is_withdrawn: None,
+        };
+        vec![build_request(51, 9, update, Settled)]
+    };
+    let build_hold = |number, numbers: &[u32]| {
+        let (seats, max_total) = (SeatChoice::Named(numbers.to_vec()), PAYMENT);
+        let request = Operation::HoldSeats { event, seats: seats.clone(), max_total };
+        let receipt = build_receipt(number, 9, ReceiptBody::SeatHold { event, seats, max_total }, Settled);
+        vec![build_request(number, 0, request, Saved), Entry { seats: numbers.to_vec(), ..receipt }]
+    };
+    let build_confirmation = |number, numbers: &[u32], gross| {
+        let mut entries = build_sale(number, 9, numbers, [gross, 0, 0]);
+        let seats = SeatChoice::Held(numbers.to_vec());
+        entries[1].step = Step::Receipt(ReceiptBody::Order { event, seats, payment: PAYMENT });
+        entries
+    };
+    let blocks = [
+        vec![vec![build_issue(52, 0..4, 1000, 0)], build_hold(1, &[0, 1, 2, 3]), build_update(3000)],
+        vec![build_confirmation(2, &[0], 1000), build_hold(3, &[1, 2]), build_update(400)],
+        vec![build_hold(4, &[2]), build_update(5), build_confirmation(5, &[1, 2], 3400)],
+        vec![build_sale(6, 9, &[3], [5, 0, 0])],
+    ];
+    for (height, entries) in (1..).zip(blocks) {
+        harness.append_block(0, vec![], entries.concat());
+        harness.index_until(&[height]);
+    }
+    let sales = Vec::from_iter(list_event_feed(&harness).iter().filter_map(IndexedEntry::get_sale_amounts));
+    assert_eq!(sales, [1000, 3400, 5].map(|gross| SaleAmounts { gross, fee: 0, royalty: 0 }));
+}
