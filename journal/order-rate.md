@@ -27,6 +27,7 @@ Only the chosen options were built. The others were rejected by argument, not by
 - Admission first read the grant from the store. The simulator's guard against blocking reads on the protocol thread caught that. It now uses the caches only.
 - A confirmation that its sender cannot pay keeps its grant, so it could have passed the windows again and again. Admission now checks the key and the funds too.
 - Orders with a rate first skipped the channel's window without a condition. An issuer's rate above the shard's capacity would then have turned flow control off.
+- A confirmation that failed on the issuer, such as one with an expired and a live seat, had used up the grants of both. The retry for the live seat then starved. The return now brings a new grant.
 - The client watched the issuer for every hold at once. That was one watch on the hot shard per rejected hold.
 
 ## Measurements

@@ -284,11 +284,15 @@ impl Replay<'_, '_> {
         let receipt_hash = hash_receipt((&entry.key, &entry.digest, &entry.account, body));
         self.hop_ends.push(receipt_hash, &HopEnd { role: HopRole::Applied, position });
         // Channels are not modelled, so the order's own return is the only evidence of congestion.
-        if let ReceiptBody::Order { payment, .. } = *body
-            && self.is_congested
-        {
-            let body = ReceiptBody::Return { amount: payment, code: RejectCode::RouteCongested };
-            return Effect::emit(entry.key.account, body);
+        if matches!(body, ReceiptBody::Order { .. }) && self.is_congested {
+            return self.apply_hop(position, |bucket, conditions| {
+                bucket.return_order(
+                    (entry.key.account, entry.account),
+                    body,
+                    RejectCode::RouteCongested,
+                    conditions,
+                )
+            });
         }
         if let ReceiptBody::Cancellation { event } = *body {
             self.check_settled_cancellation(position, event);

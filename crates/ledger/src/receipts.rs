@@ -9,7 +9,7 @@ use crate::quotas::charge_received_ticket;
 use crate::refunds::{accept_refund_claim, finish_recall, restore_escrow, take_recalled_ticket};
 use crate::reserves::capture_funds;
 use crate::rows::TicketRow;
-use crate::seat_grants::add_grants;
+use crate::seat_grants::{add_grants, renew_grant};
 use crate::state::LedgerState;
 use crate::step::{AddressedReceipt, Environment, require, to_change};
 use crate::tickets::{add_ticket, check_token_key, load_redeemable_ticket};
@@ -104,7 +104,12 @@ pub fn apply_receipt<S: LedgerState>(
             let order = Order { buyer: sender, event, choice: seats, payment };
             match fill_order(state, environment, account, handle, &order) {
                 Ok(sale) => describe_sale(environment, sender, event, sale),
-                Err(code) => ReceiptEffects::reply(sender, ReceiptBody::Return { amount: payment, code }),
+                Err(code) => {
+                    let mut effects =
+                        ReceiptEffects::reply(sender, ReceiptBody::Return { amount: payment, code });
+                    effects.receipts.extend(renew_grant(state, environment, account, &order));
+                    effects
+                }
             }
         }
         ReceiptBody::RefundClaim { event, seat } => {

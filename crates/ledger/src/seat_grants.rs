@@ -3,10 +3,13 @@
 //! A grant does not expire. A late confirmation thus reaches the issuer, whose time alone ends a hold.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_types::{AccountId, Amount, EventId, MAX_HELD_SEATS, PrimaryOrder, Seat};
+use mojave_types::{AccountId, Amount, EventId, MAX_HELD_SEATS, PrimaryOrder, ReceiptBody, Seat, SeatChoice};
 
+use crate::managed_sale::load_buyer;
+use crate::orders::Order;
 use crate::rows::SaleKey;
 use crate::state::LedgerState;
+use crate::step::{AddressedReceipt, Environment};
 
 /// It exceeds `MAX_HELD_SEATS`, because the buyer's bucket does not learn when a hold ends.
 const MAX_GRANTED_SEATS: usize = 2 * MAX_HELD_SEATS;
@@ -70,4 +73,22 @@ pub fn remove_grants(
         grants.0.retain(|grant| !numbers.contains(&grant.number));
         state.write_sale_row(key, &grants);
     }
+}
+
+/// Returns a new grant for the seats of the failed `order` that its buyer still holds, so that a retry passes too.
+pub fn renew_grant(
+    state: &mut impl LedgerState,
+    environment: &Environment<'_>,
+    seller: AccountId,
+    &Order { buyer, event, choice, .. }: &Order<'_>,
+) -> Option<AddressedReceipt> {
+    let SeatChoice::Held(numbers) = choice else { return None };
+    if !environment.protocol.has_order_rates || seller != event.issuer {
+        return None;
+    }
+    let mut holds = load_buyer(state, event, buyer, state.get_account_time_ms(environment, seller)).holds;
+    holds.retain(|hold| numbers.contains(&hold.seat.number));
+    let until_ms = holds.iter().map(|hold| hold.until_ms).max()?;
+    let seats = holds.iter().map(|hold| hold.seat).collect();
+    Some(AddressedReceipt { account: buyer, body: ReceiptBody::SeatGrant { event, seats, until_ms } })
 }

@@ -1,6 +1,9 @@
 //! The grants of a buyer's holds, and an issuer's order limits, written from `docs/oversubscription.md`.
 
-use mojave_types::{AccountId, Amount, EventId, HeldSeat, OrderLimits, PrimaryOrder, RejectCode, Seat};
+use mojave_types::{
+    AccountId, Amount, EventId, HeldSeat, OrderLimits, PrimaryOrder, ReceiptBody, RejectCode, Seat,
+    SeatChoice,
+};
 
 use super::{Bucket, Conditions, Effect, require};
 
@@ -29,6 +32,31 @@ impl Bucket<'_> {
             );
         }
         grants.drain(..grants.len().saturating_sub(32));
+    }
+
+    /// Returns the effect of the `Order` in `body` on `seller` if it fails with `code`.
+    pub fn return_order(
+        &mut self,
+        (buyer, seller): (AccountId, AccountId),
+        body: &ReceiptBody,
+        code: RejectCode,
+        conditions: &Conditions,
+    ) -> Effect {
+        let mut effect = Effect::emit(buyer, ReceiptBody::Return { amount: body.get_amount(), code });
+        if let ReceiptBody::Order { event, seats: SeatChoice::Held(ref numbers), .. } = *body
+            && seller == event.issuer
+            && conditions.protocol.has_order_rates
+        {
+            let holds = self.describe_buyer(event, buyer, conditions.account_time_ms).holds.into_iter();
+            let (seats, ends_ms): (Vec<_>, Vec<_>) = (holds
+                .filter(|hold| numbers.contains(&hold.seat.number)))
+            .map(|hold| (hold.seat, hold.until_ms))
+            .unzip();
+            let grant =
+                ends_ms.into_iter().max().map(|until_ms| ReceiptBody::SeatGrant { event, seats, until_ms });
+            effect.receipts.extend(grant.map(|grant| (buyer, grant)));
+        }
+        effect
     }
 
     fn has_grants(&self, buyer: AccountId, event: EventId, numbers: &[u32], max_total: Amount) -> bool {

@@ -67,7 +67,8 @@ impl Bucket<'_> {
             }
             ReceiptBody::Order { event, ref seats, payment } => {
                 let order = Order { buyer: sender, seller: account, event, choice: seats, payment };
-                self.sell_seats(&order, conditions).unwrap_or_else(|code| return_money(payment, code))
+                self.sell_seats(&order, conditions)
+                    .unwrap_or_else(|code| self.return_order((sender, account), body, code, conditions))
             }
             ReceiptBody::Delivery { event, ref seats, change } => {
                 seats.iter().for_each(|seat| self.insert_seat(account, event, *seat, TicketState::Held));

@@ -150,6 +150,30 @@ fn a_granted_confirmation_passes_once_and_an_early_one_is_refused() {
 }
 
 #[test]
+fn a_confirmation_that_fails_on_the_issuer_leaves_the_grants_of_live_holds() {
+    for wallet_index in [0, 3] {
+        let mut sale = LimitedSale::with_rate();
+        let buyer = sale.test.get_wallet(wallet_index);
+        assert_eq!(sale.test.run(buyer, sale.build_hold(7)), Settled);
+        sale.test.now_ms += 40_000;
+        assert_eq!(sale.test.run(buyer, sale.build_hold(8)), Settled);
+        sale.test.now_ms += 40_000;
+        let [both, expired, live] = [vec![7, 8], vec![7], vec![8]]
+            .map(|seats| sale.build_purchase(SeatChoice::Held(seats), 2 * PRICE));
+        assert_eq!(sale.test.run(buyer, both), Rejected(HoldNotFound));
+        assert_eq!(sale.classify_operation(buyer, expired), OrderClass::RateLimited);
+        assert_eq!(sale.classify_operation(buyer, live.clone()), OrderClass::Confirmation);
+
+        assert_eq!(sale.test.run(sale.event.issuer, Operation::FreezeAccount), Settled);
+        assert_eq!(sale.test.run(buyer, live.clone()), Rejected(SeatUnavailable));
+        assert_eq!(sale.test.run(sale.event.issuer, Operation::UnfreezeAccount), Settled);
+        assert_eq!(sale.classify_operation(buyer, live.clone()), OrderClass::Confirmation);
+        assert_eq!(sale.test.run(buyer, live), Settled);
+        sale.test.verify_history();
+    }
+}
+
+#[test]
 fn a_confirmation_passes_a_full_channel() {
     let mut sale = LimitedSale::new(Parameters { max_channel_backlog_bytes: 4096, ..Parameters::default() });
     let buyer = sale.test.get_wallet(0);
