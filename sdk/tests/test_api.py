@@ -123,6 +123,17 @@ def test_buyer_learns_the_seats_before_their_delivery(localnet: Localnet) -> Non
             assert (final.status, len(final.seats), final.seats) == ("settled", 1, result.seats)
 
 
+def test_batch_read_equals_single_reads(localnet: Localnet) -> None:
+    ledger = localnet.ledger
+    ids = [wallet.account for balance in (1, 2, 3) for wallet in localnet.open_wallets(2, balance)] + ["ab" * 16]
+    expected = [ledger.get_account(account) for account in ids]
+    assert ledger.get_accounts(ids * 300) == expected * 300
+    assert ledger.get_accounts([]) == []
+    for invalid_ids, message in [(",".join(ids * 29), "203 items, expected at most 200"), (f"{ids[0]},x", "ids[1]")]:
+        response = httpx.get(f"{localnet.url}/v1/accounts", params={"ids": invalid_ids})
+        assert response.status_code == 400 and message in response.json()["error"]["message"]
+
+
 def test_command_line_verifies_the_proof_of_an_sdk(localnet, tmp_path):
     ledger = localnet.ledger
     outcome = ledger.submit(

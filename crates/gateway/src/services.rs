@@ -33,6 +33,8 @@ pub const BUSY_CLIENT_COUNT: usize = 4;
 const REQUESTS_PER_CLIENT_TURN: u64 = 64;
 /// The most index queries at a time, and so the most database connections.
 const MAX_INDEX_QUERIES: usize = 16;
+/// The most batch reads at a time. Their rows leave most of a busy client's calls to requests.
+const MAX_BATCH_READS: usize = 32;
 /// How often a waiting call checks the database, which another process may write.
 pub const INDEX_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// How long a call that only reports the index's lag waits for quorum reads. It then reports the samples' bound.
@@ -53,6 +55,7 @@ pub struct Services {
     pub status: ServiceStatus,
     clients: Vec<Client>,
     light_page_reads: LightPageReads,
+    pub batch_read_slots: Semaphore,
     index: Option<IndexReader>,
     index_slots: Arc<Semaphore>,
     /// For each caller's first waiting calls, and for its further ones.
@@ -80,6 +83,7 @@ impl Services {
             status: ServiceStatus::default(),
             clients,
             light_page_reads: LightPageReads::default(),
+            batch_read_slots: Semaphore::new(MAX_BATCH_READS),
             index,
             index_slots: Arc::new(Semaphore::new(MAX_INDEX_QUERIES)),
             long_polls: [(); 2].map(|()| LongPolls::new(MAX_INDEX_QUERIES * 3 / 16, INDEX_POLL_INTERVAL)),

@@ -1,13 +1,13 @@
 //! Statements, ticket histories, listings and the change feed. Every method blocks.
 
-use std::sync::{Arc, Mutex, PoisonError, Weak};
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use mojave_types::{AccountId, Amount, EventId, Network, TicketId};
 
 use crate::books::has_cancellation;
 use crate::chain::Cursor;
-use crate::database::Connection;
+use crate::database::{Connection, ConnectionPool};
 use crate::entries::{IndexedEntry, read_entry_range};
 use crate::entry_facts::attach_facts;
 use crate::holdings::{Holding, read_holdings, read_listings, read_sold_events};
@@ -68,7 +68,7 @@ pub struct IndexStatus {
 pub struct IndexReader {
     location: Arc<DatabaseLocation>,
     network: Arc<Network>,
-    idle_connections: Arc<Mutex<Vec<Connection>>>,
+    idle_connections: ConnectionPool,
     caller: Option<Weak<()>>,
 }
 
@@ -76,7 +76,7 @@ impl IndexReader {
     /// Does not access the database, which may be down or not yet created.
     pub fn new(location: DatabaseLocation, network: &Network) -> Self {
         let (location, network) = (Arc::new(location), Arc::new(network.clone()));
-        Self { location, network, idle_connections: Arc::default(), caller: None }
+        Self { location, network, idle_connections: ConnectionPool::default(), caller: None }
     }
 
     /// Returns a reader on the same connections, whose queries end after their current statement once `caller` is dropped.
@@ -105,8 +105,7 @@ impl IndexReader {
         &self,
         action: impl FnOnce(&mut Connection, Progress) -> Result<T, IndexError>,
     ) -> Result<T, IndexError> {
-        let lock_pool = || self.idle_connections.lock().unwrap_or_else(PoisonError::into_inner);
-        let idle_connection = lock_pool().pop();
+        let idle_connection = self.idle_connections.take_connection();
         let mut connection =
             idle_connection.map_or_else(|| Connection::open_existing(&self.location, READ_TIMEOUT), Ok)?;
         connection.caller.clone_from(&self.caller);
@@ -119,10 +118,9 @@ impl IndexReader {
         });
         if matches!(result, Err(IndexError::Database(_) | IndexError::Io { .. })) {
             // After a restart of the server, the other connections are closed too.
-            lock_pool().clear();
-        } else if let DatabaseLocation::Postgres(_) = *self.location {
-            // A SQLite connection would go on reading its file after that was deleted or replaced.
-            lock_pool().push(connection);
+            self.idle_connections.clear_connections();
+        } else {
+            self.idle_connections.return_connection(connection);
         }
         result
     }

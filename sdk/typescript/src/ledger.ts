@@ -30,6 +30,7 @@ import type {
   Ticket,
 } from "./views.js";
 
+const MAX_ACCOUNTS_PER_READ = 200;
 const MAX_CONCURRENT_BATCHES = 8;
 const ID_CLOCK_TIMEOUT_MS = 2000;
 
@@ -253,6 +254,29 @@ export class Ledger {
 
   getAccount(account: AccountId): Promise<Account | null> {
     return this.#getOptional(["accounts", account]);
+  }
+
+  /** Returns what `getAccount` does for each of any number of ids. The result is not one snapshot. */
+  async getAccounts(accounts: readonly AccountId[]): Promise<(Account | null)[]> {
+    const groups: (Account | null)[][] = [];
+    let nextIndex = 0;
+    const readGroups = async () => {
+      while (nextIndex * MAX_ACCOUNTS_PER_READ < accounts.length) {
+        const index = nextIndex++;
+        const ids = accounts.slice(index * MAX_ACCOUNTS_PER_READ, nextIndex * MAX_ACCOUNTS_PER_READ);
+        const group = await this.#getJson<{ accounts: (Account | null)[] }>("/v1/accounts", { ids: ids.join() });
+        if (group.accounts.length !== ids.length) {
+          throw new LedgerError("invalid_parameter", "an account id contains a comma");
+        }
+        groups[index] = group.accounts;
+      }
+    };
+    try {
+      await Promise.all(Array.from({ length: MAX_CONCURRENT_BATCHES }, readGroups));
+    } finally {
+      nextIndex = Infinity;
+    }
+    return groups.flat();
   }
 
   /** Null does not mean that the request will never be executed. */

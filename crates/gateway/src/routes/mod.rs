@@ -46,6 +46,7 @@ pub fn build_router(services: Arc<Services>, monitor_routes: Router) -> Router {
         routes!(requests::submit_request),
         routes!(requests::submit_batch),
         routes!(accounts::get_account),
+        routes!(accounts::get_accounts),
         routes!(accounts::get_request),
         routes!(tickets::list_tickets),
         routes!(tickets::get_ticket),

@@ -36,7 +36,9 @@ impl SqliteFile {
         is_writer: bool,
         timeout: Duration,
     ) -> Result<(rusqlite::Connection, Self), IndexError> {
-        if !is_writer && read_inode(path)?.is_none() {
+        // It is read first, so that a replacement during the call is noticed.
+        let inode = read_inode(path)?;
+        if !is_writer && inode.is_none() {
             let message = format!("{} does not exist; start the indexer first", path.display());
             return Err(IndexError::Database(message));
         }
@@ -47,7 +49,7 @@ impl SqliteFile {
         if is_writer {
             connection.execute_batch(WRITER_SETTINGS)?;
         }
-        Ok((connection, Self { path: path.to_owned(), inode: read_inode(path)? }))
+        Ok((connection, Self { path: path.to_owned(), inode: inode.or(read_inode(path)?) }))
     }
 
     /// SQLite would go on using a deleted file, which no other process can open.

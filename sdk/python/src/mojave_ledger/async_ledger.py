@@ -44,6 +44,7 @@ from .views import (
 T = TypeVar("T")
 
 _MAX_CONCURRENT_BATCHES = 8
+_MAX_ACCOUNTS_PER_READ = 200
 _ID_CLOCK_TIMEOUT_S = 2.0
 
 
@@ -247,6 +248,27 @@ class AsyncLedger(BaseLedger):
 
     async def get_account(self, account: AccountId) -> Account | None:
         return await self._get_optional(Account, "accounts", account)
+
+    async def get_accounts(self, accounts: Sequence[AccountId]) -> list[Account | None]:
+        """Returns what `get_account` does for each of any number of ids. The result is not one snapshot."""
+        results: list[Account | None] = [None] * len(accounts)
+        starts = iter(range(0, len(accounts), _MAX_ACCOUNTS_PER_READ))
+
+        async def read_groups() -> None:
+            for start in starts:
+                ids = accounts[start : start + _MAX_ACCOUNTS_PER_READ]
+                document = await self._get_json("/v1/accounts", {"ids": ",".join(ids)})
+                if len(document["accounts"]) != len(ids):
+                    raise LedgerError("invalid_parameter", "an account id contains a comma")
+                results[start : start + len(ids)] = convert_json(list[Account | None], document["accounts"])
+
+        tasks = [asyncio.create_task(read_groups()) for _ in range(_MAX_CONCURRENT_BATCHES)]
+        try:
+            await asyncio.gather(*tasks)
+        finally:
+            for task in tasks:
+                task.cancel()
+        return results
 
     async def get_request(self, sender: AccountId, request_id: RequestId) -> RequestRecord | None:
         """None does not mean that the request will never be executed."""

@@ -90,6 +90,9 @@ class Ledger(BaseLedger):
     def get_account(self, account: AccountId) -> Account | None:
         return run_coroutine(self._client.get_account(account))
 
+    def get_accounts(self, accounts: Sequence[AccountId]) -> list[Account | None]:
+        return run_coroutine(self._client.get_accounts(accounts))
+
     def get_request(self, sender: AccountId, request_id: RequestId) -> RequestRecord | None:
         return run_coroutine(self._client.get_request(sender, request_id))
 
