@@ -1,11 +1,12 @@
 //! `mojave restore-nonces`.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use anyhow::Result;
 use mojave_node::deployment::{HostDirectory, RestoreNonces};
 
-use crate::standard_output::print_result;
+use crate::standard_output::FormatArguments;
 
 /// Draw a nonce for each validator of this host, as the first step of a restore
 ///
@@ -16,8 +17,13 @@ pub struct Arguments {
     /// The directory with validators/SHARD-INDEX/validator.key
     #[arg(long, value_name = "DIR")]
     directory: PathBuf,
+    #[command(flatten)]
+    format: FormatArguments,
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    print_result(RestoreNonces::draw(&HostDirectory(arguments.directory))?.to_string())
+    let nonces = RestoreNonces::draw(&HostDirectory(arguments.directory))?;
+    let nonces_by_validator: BTreeMap<_, _> =
+        nonces.0.iter().map(|(id, nonce)| (id.to_string(), nonce.to_string())).collect();
+    arguments.format.print(&nonces, serde_json::json!({ "nonces": nonces_by_validator }))
 }
