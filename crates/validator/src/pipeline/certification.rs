@@ -429,7 +429,7 @@ impl Certification {
         outbox: &mut Outbox,
         now: Micros,
     ) -> Vec<(Certificate, PendingBlock)> {
-        // Only a first signature waits for a durable decision. A flush requests one, to shorten a recovery.
+        // A first signature and a flush wait for a durable decision.
         let needs_sync =
             |block: &PendingBlock| block.tentative_signature.is_none() || block.snapshot.is_some();
         if let Some((_, newest)) = self.pending.iter().rfind(|(_, block)| needs_sync(block)) {

@@ -233,7 +233,20 @@ impl Validator {
             });
             let request =
                 FlushRequest { changes, certificate, position, replay_from, pinned_heights, before_flush };
+            self.waiting_flushes.push_back((pending.durable_after, request));
+            self.submit_durable_flushes(now);
+        }
+    }
+
+    /// Flushes the snapshots whose commits are durable. A restart on a snapshot that is ahead of the log would skip the
+    /// commits between them, and the log would no longer continue the checkpoint.
+    pub(super) fn submit_durable_flushes(&mut self, now: Micros) {
+        let durable_end = self.log.get_durable_end();
+        while let Some((_, request)) = self.waiting_flushes.pop_front_if(|(after, _)| *after <= durable_end) {
             self.sync.flush(request, now);
+        }
+        if let Some((after, _)) = self.waiting_flushes.back() {
+            self.outbox.require_durable(*after, &mut *self.log);
         }
     }
 }

@@ -31,6 +31,7 @@ impl Validator {
         }
         self.outbox.schedule_poll(self.peer_queue.get_turn_time());
         self.pipeline.write_signed_blocks();
+        self.submit_durable_flushes(now);
         self.sync.poll(now);
         self.process_sync_outputs(now);
         let was_behind = self.readiness.is_behind;
