@@ -34,6 +34,9 @@ A bucket that is being staged at the activation has no root. The first checkpoin
 - **A block waited only for the batches of its own commit.** On seed 354, a validator signed block 19 while its durable log led to block 15. A batch can be fetched after a later commit is predicted or decided,
   and that commit's position then precedes it. Requesting a sync hid the failure. We suspected proposals whose links count although they are not logged, and a signature that follows a certificate; a trace excluded the latter.
   Without that sync request the seed fails, and it passes once each commit's position is at least that of the previous one. That also shifts its timing, so the seed alone is no proof.
+- **A snapshot was flushed before the log.** On seed 401, a validator with a new disk installed the checkpoint of round 93, executed to round 97 on its peers' certificates, flushed that state and crashed before its log was synced.
+  The restart jumped to round 97, so the log lacked rounds 45 to 48, which a replay from the checkpoint needs, and the validator then signed block 80. The first guess was a release of the log during the download;
+  a trace showed none. A flush now waits until its commit is durable. That also shifts the seed's timing, and there is no directed test.
 - **A fetched reply can prove a vertex by the link of an author's second proposal, which is not logged.** That was found by reading, and no seed has shown it. A decided leader has logged links, so only a tentative block
   could lack its proof. A validator now predicts a block only once it has stored the votes or f+1 links of each leader. Logging that proposal could have displaced the certified one from replies, which have two per vertex.
 

@@ -15,8 +15,10 @@ USER = "postgres" if os.geteuid() == 0 else None
 
 
 def find_free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as reservation:
-        return reservation.getsockname()[1]
+    """Leaves the port in TIME_WAIT, so that the kernel assigns it to no other socket before a server binds it."""
+    with socket.create_server(("127.0.0.1", 0)) as listener, socket.create_connection(listener.getsockname()):
+        listener.accept()[0].close()
+        return listener.getsockname()[1]
 
 
 def find_tool(name: str) -> Path:
