@@ -197,7 +197,7 @@ fn build_target(template: &str, parameters: &[Value], name: &str, value: i128) -
         let other_name = parameter["name"].as_str().unwrap();
         let text = match other_name {
             _ if other_name == name => value.to_string(),
-            "account" | "issuer" | "request_id" => "00".repeat(16),
+            "account" | "ids" | "issuer" | "request_id" => "00".repeat(16),
             "timeout_ms" => "1".to_owned(),
             _ if parameter["required"] == true => "1".to_owned(),
             _ => continue,
