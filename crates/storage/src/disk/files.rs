@@ -26,6 +26,8 @@ pub fn is_present(path: &Path) -> Result<bool> {
         Err(error) if !is_not_found(&error) => Err(error).context("inspect", path),
         Err(error) => match fs::symlink_metadata(path) {
             Err(error) if is_not_found(&error) => path.parent().map(is_present).transpose().map(|_| false),
+            // Another thread has created `path` between the two calls.
+            Ok(metadata) if !metadata.is_symlink() => Ok(true),
             _ => Err(error).context("follow", path),
         },
     }
