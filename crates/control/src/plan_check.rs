@@ -93,7 +93,7 @@ fn check_routes(network: &Network, view: &ControlView, routes: &[BucketMove]) ->
 }
 
 fn check_limits(network: &Network, view: &ControlView, routes: &[BucketMove]) -> Result<(), PlanRejection> {
-    let parameters = &network.genesis.parameters;
+    let parameters = &network.settings.parameters;
     let move_count = view.moves.len() + routes.len();
     let moving_bytes = (view.moves.iter().map(|status| &status.route).chain(routes))
         .map(|route| view.loads[route.bucket.index()].size_bytes)

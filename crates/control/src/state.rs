@@ -91,7 +91,7 @@ pub struct ControlState {
 
 impl ControlState {
     pub fn new(network: &Network) -> Self {
-        let parameters = &network.genesis.parameters;
+        let parameters = &network.settings.parameters;
         Self {
             cooldown_ms: parameters.move_cooldown_ms,
             report_interval_ms: parameters.load_report_interval_ms,
@@ -149,7 +149,7 @@ impl ControlState {
         // Only a rejected plan can be longer. This bounds the size of the history.
         match &mut plan.action {
             PlanAction::Move(routes) => {
-                routes.truncate(network.genesis.parameters.max_concurrent_moves as usize)
+                routes.truncate(network.settings.parameters.max_concurrent_moves as usize)
             }
             PlanAction::ActivateProtocol { ignored_validators, .. } => {
                 ignored_validators.truncate(network.validators().count())

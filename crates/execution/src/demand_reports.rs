@@ -45,7 +45,7 @@ impl DemandReports {
     /// Drops the outdated reports, and returns the committee's demand unless there is none.
     pub fn combine_reports(&mut self, network: &Network, timer_ms: u64) -> Option<DemandReport> {
         let lifetime_ms =
-            network.genesis.parameters.load_report_interval_ms.saturating_mul(LIFETIME_INTERVALS);
+            network.settings.parameters.load_report_interval_ms.saturating_mul(LIFETIME_INTERVALS);
         self.0.retain(|_, (executed_at_ms, _)| timer_ms <= executed_at_ms.saturating_add(lifetime_ms));
         let (reports, max_faulty) =
             (self.0.values().map(|(_, report)| report), network.committee_size.max_faulty());

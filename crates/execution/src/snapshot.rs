@@ -23,7 +23,7 @@ pub struct SnapshotSchedule {
 /// Returns the index of the snapshot interval at `time_ms`. The intervals of the shards are staggered, so that
 /// validators on one machine do not all flush at once.
 pub fn get_interval_index(network: &Network, shard: ShardId, time_ms: u64) -> u64 {
-    let interval_ms = network.genesis.parameters.snapshot_interval_ms.max(1);
+    let interval_ms = network.settings.parameters.snapshot_interval_ms.max(1);
     let offset_ms = interval_ms / network.shard_count() as u64 * u64::from(shard.0);
     time_ms.saturating_add(offset_ms) / interval_ms
 }
@@ -47,7 +47,7 @@ impl SnapshotSchedule {
     /// Returns whether a snapshot is due after the last block of a commit at `timer_ms`.
     pub fn finish_commit(&mut self, network: &Network, shard: ShardId, timer_ms: u64, state: &State) -> bool {
         let State { journal, seals, .. } = state;
-        let parameters = &network.genesis.parameters;
+        let parameters = &network.settings.parameters;
         if journal.is_snapshot_requested() {
             // A shorter delay would make all shards of a plan flush at once.
             self.deadline_ms.get_or_insert(timer_ms.saturating_add(parameters.snapshot_interval_ms));

@@ -196,7 +196,7 @@ impl ManagedSale {
         let (numbers, total, rules) = (list_numbers(&seats), sum_face_prices(&seats), self.sale.rules);
         // The fee on an escrow is due at its release, so that it covers every refund.
         let is_escrowed = rules.escrow_until_ms.is_some();
-        let fee_bps = if is_escrowed { 0 } else { environment.genesis.parameters.fee_bps };
+        let fee_bps = if is_escrowed { 0 } else { environment.settings.parameters.fee_bps };
         let sale = divide_payment(state, environment, order, seats, total, 0, fee_bps)?;
 
         let is_confirmation = matches!(order.choice, SeatChoice::Held(_));

@@ -94,7 +94,7 @@ fn apply_operation<S: LedgerState>(
             );
         }
         Operation::OpenAccount { account, key, recovery_key } => {
-            require(sender.id == environment.genesis.registrar, RejectCode::NotAuthorized)?;
+            require(sender.id == environment.settings.registrar, RejectCode::NotAuthorized)?;
             check_keys(&key, recovery_key.as_ref())?;
             return emit_receipt(account, ReceiptBody::Open { key, recovery_key });
         }
@@ -182,7 +182,7 @@ fn apply_operation<S: LedgerState>(
         Operation::ReleaseEscrow { event_number } => {
             let amount = release_escrow(state, environment, sender.handle, get_own_event(event_number))?;
             if amount > 0 {
-                return emit_receipt(environment.genesis.fee_account, ReceiptBody::Fee { amount });
+                return emit_receipt(environment.settings.fee_account, ReceiptBody::Fee { amount });
             }
         }
         Operation::RotateKey { key, recovery_key } => {

@@ -80,7 +80,7 @@ fn sell_unsold_seats<S: LedgerState>(
         );
     }
     let seats = choose_unsold_seats(state, environment, event, &row, choice)?;
-    let (total, fee_bps) = (sum_face_prices(&seats), environment.genesis.parameters.fee_bps);
+    let (total, fee_bps) = (sum_face_prices(&seats), environment.settings.parameters.fee_bps);
     let sale = divide_payment(state, environment, order, seats, total, 0, fee_bps)?;
     mark_seats_sold(state, event, &row, choice, &sale.seats);
     Ok(sale)
@@ -111,7 +111,7 @@ fn resell_tickets(
         seats,
         total,
         royalty,
-        environment.genesis.parameters.fee_bps,
+        environment.settings.parameters.fee_bps,
     )?;
     for &seat in numbers {
         remove_ticket(state, seller, TicketId { event, seat });
@@ -135,7 +135,7 @@ pub fn divide_payment(
     let fee = compute_share(total, fee_bps).min(total - royalty);
     // The buyer's channel does not matter here: a return would need it too.
     let is_congested = royalty > 0 && state.is_congested(event.issuer)
-        || fee > 0 && state.is_congested(environment.genesis.fee_account);
+        || fee > 0 && state.is_congested(environment.settings.fee_account);
     require(!is_congested, RejectCode::RouteCongested)?;
     Ok(Sale { seats, change: payment - total, royalty, fee, proceeds: total - royalty - fee })
 }

@@ -226,7 +226,7 @@ fn describe_sale(
     }
     if fee > 0 {
         receipts.push(AddressedReceipt {
-            account: environment.genesis.fee_account,
+            account: environment.settings.fee_account,
             body: ReceiptBody::Fee { amount: fee },
         });
     }

@@ -198,5 +198,5 @@ pub fn release_escrow<S: LedgerState>(
     managed.change_escrow(state, issuer, -to_change(sale.escrow));
     managed.sale.rules.escrow_until_ms = None;
     managed.save(state);
-    Ok(compute_share(sale.escrow, environment.genesis.parameters.fee_bps))
+    Ok(compute_share(sale.escrow, environment.settings.parameters.fee_bps))
 }

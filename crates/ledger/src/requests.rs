@@ -31,7 +31,7 @@ pub fn authenticate_sender<S: LedgerState>(
     });
     // A record would end the request too, but any stranger could then write one.
     let choose_refusal = |refusal| if is_expired && has_final_expiry { Refusal::Expired } else { refusal };
-    let max_lead_ms = environment.genesis.parameters.max_id_lead_ms;
+    let max_lead_ms = environment.settings.parameters.max_id_lead_ms;
     let is_ahead_of = |time_ms: u64| key.id.timestamp_ms() > time_ms.saturating_add(max_lead_ms);
     if is_ahead_of(environment.ledger_time_ms)
         && (!environment.protocol.accepts_inherited_id_times

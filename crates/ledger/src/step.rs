@@ -1,11 +1,11 @@
 //! What all steps have in common.
 
-use mojave_types::{AccountId, Amount, Genesis, ProtocolConfig, ReceiptBody, RejectCode};
+use mojave_types::{AccountId, Amount, ProtocolConfig, ReceiptBody, RejectCode, Settings};
 
 /// What a step depends on besides the state.
 #[derive(Clone, Copy)]
 pub struct Environment<'a> {
-    pub genesis: &'a Genesis,
+    pub settings: &'a Settings,
     pub protocol: &'a ProtocolConfig,
     pub ledger_time_ms: u64,
 }

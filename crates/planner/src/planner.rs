@@ -126,7 +126,7 @@ impl Planner {
             let source = &mut self.shards[route.source.index()];
             source.failed_destinations.insert(route.destination);
             source.failures_expire_at_ms =
-                (now_ms + STUCK_DESTINATION_MS).saturating_add(network.genesis.parameters.move_cooldown_ms);
+                (now_ms + STUCK_DESTINATION_MS).saturating_add(network.settings.parameters.move_cooldown_ms);
         }
         let elapsed_ms = self.timer.observe_view(view, now_ms);
         let idle_view =
@@ -184,7 +184,7 @@ impl Planner {
     /// Returns the time since a view had something new, if that is long.
     fn measure_view_gap(&self, network: &Network, now_ms: u64) -> Option<u64> {
         let min_gap_ms =
-            network.genesis.parameters.load_report_interval_ms.saturating_mul(MIN_OUTAGE_INTERVALS);
+            network.settings.parameters.load_report_interval_ms.saturating_mul(MIN_OUTAGE_INTERVALS);
         Some(now_ms - self.changed_at_ms?).filter(|gap_ms| *gap_ms >= min_gap_ms)
     }
 
@@ -206,7 +206,7 @@ impl Planner {
             self.overload.record_cause(now_ms, now_ms);
         }
         let is_overloaded = self.overload.is_present(now_ms);
-        let drain_ms = network.genesis.parameters.load_report_interval_ms.saturating_mul(DRAIN_INTERVALS);
+        let drain_ms = network.settings.parameters.load_report_interval_ms.saturating_mul(DRAIN_INTERVALS);
         for status in view.moves.iter().filter(|_| is_overloaded) {
             let source = &mut self.shards[status.route.source.index()];
             source.draining_until_ms = now_ms.saturating_add(drain_ms);
@@ -234,7 +234,7 @@ impl Planner {
         let loads = self.smoothed_costs.sum_by_owner(&view.ownership.owners, network.shard_count());
         let mean_load = loads.iter().sum::<f64>() / available.len().max(1) as f64;
         let spread = SaleSpread {
-            parameters: &network.genesis.parameters,
+            parameters: &network.settings.parameters,
             view,
             seat_counts: &demand.upcoming_seat_counts,
             smoothed_costs: &self.smoothed_costs,
@@ -250,7 +250,7 @@ impl Planner {
 
     fn compute_hot_load(&self, network: &Network, mean_load: f64) -> f64 {
         (mean_load * self.config.trigger_ratio)
-            .max(mean_load + compute_noise(&network.genesis.parameters, mean_load))
+            .max(mean_load + compute_noise(&network.settings.parameters, mean_load))
             .max(self.config.min_hot_cost_per_s as f64)
     }
 
@@ -264,7 +264,7 @@ impl Planner {
         now_ms: u64,
     ) -> Option<Vec<BucketMove>> {
         let (parameters, reported_loads) =
-            (&network.genesis.parameters, project_shard_loads(network, view, &[]));
+            (&network.settings.parameters, project_shard_loads(network, view, &[]));
         let mut available = self.list_available_shards(network, view, now_ms);
         let backlogged = self.list_backlogged_shards(network, view, demand, &available, now_ms);
         let view = &mut view.clone();

@@ -37,7 +37,7 @@ impl<'a> Selection<'a> {
         loads: Vec<u64>,
         smoothed_costs: &'a BucketCosts,
     ) -> Self {
-        Self { parameters: &network.genesis.parameters, view, smoothed_costs, loads, routes: Vec::new() }
+        Self { parameters: &network.settings.parameters, view, smoothed_costs, loads, routes: Vec::new() }
     }
 
     pub fn is_empty(&self) -> bool {

@@ -9,7 +9,7 @@ use crate::parameters::Strictness;
 use crate::restore::compute_generation_id;
 use crate::{
     AccountId, Amount, BUCKET_COUNT, CommitteeSize, DOCUMENT_VERSION, MAX_COMMITTEE_SIZE, Parameters,
-    Population, ProtocolVersion, Restore, ShardId, ValidatorId, hash_value,
+    Population, ProtocolVersion, Restore, Settings, ShardId, ValidatorId, hash_value,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -196,6 +196,8 @@ impl Genesis {
 #[derive(Clone, Debug)]
 pub struct Network {
     pub genesis: Genesis,
+    /// Use these instead of the fields of `genesis`, which a proposal does not change.
+    pub settings: Settings,
     /// The hash of genesis. Every signature covers it.
     pub id: Digest,
     pub committee_size: CommitteeSize,
@@ -232,6 +234,7 @@ impl Network {
         let has_manifest = genesis.restores.last().is_some_and(|restore| !restore.manifest.is_empty());
         let restore_id = if has_manifest { compute_generation_id(id, &genesis.restores) } else { id };
         Ok(Self {
+            settings: Settings::for_genesis(&genesis),
             genesis,
             id,
             committee_size,

@@ -65,7 +65,7 @@ impl Executor {
         if self.awaits_first_block()
             || !self.restored_receipts.is_empty()
             || self.channels.has_work()
-            || self.source.has_work(&self.channels, &self.network.genesis.parameters)
+            || self.source.has_work(&self.channels, &self.network.settings.parameters)
             || self.destination.has_work()
         {
             return Some(self.get_header().ledger_time_ms);
@@ -145,7 +145,7 @@ impl Executor {
                 Refusal::Malformed
             });
         }
-        let (fee_account, request) = (self.network.genesis.fee_account, &signed.request);
+        let (fee_account, request) = (self.network.settings.fee_account, &signed.request);
         // Only execution knows whether such an order needs its channel.
         let is_deferred = request.operation.get_primary_order().is_some_and(|order| {
             self.order_rates.has_rate(order.event)
@@ -170,7 +170,7 @@ impl Executor {
 
     #[inline]
     pub fn borrow_sealed(&self) -> SealedLookup<'_> {
-        let records = RecordKeeper::new(&self.network.genesis.parameters, self.get_header().ledger_time_ms);
+        let records = RecordKeeper::new(&self.network.settings.parameters, self.get_header().ledger_time_ms);
         SealedLookup { state: &self.state, records }
     }
 
@@ -184,7 +184,7 @@ impl Executor {
     /// Estimates the size of the active buckets in a snapshot.
     pub fn estimate_state_bytes(&self) -> u64 {
         let (buckets, retention_ms) =
-            (&self.state.buckets, self.network.genesis.parameters.record_retention_ms);
+            (&self.state.buckets, self.network.settings.parameters.record_retention_ms);
         let summaries = buckets.list_active().map(|bucket| buckets[bucket].summary);
         summaries
             .map(|summary| summary.estimate_size_bytes(self.get_header().ledger_time_ms, retention_ms))
@@ -209,7 +209,7 @@ impl Executor {
             return None;
         }
         self.state.evict_loaded_rows();
-        self.history.answer_query(&mut self.state, &self.network.genesis.parameters, height, query, clock)
+        self.history.answer_query(&mut self.state, &self.network.settings.parameters, height, query, clock)
     }
 
     /// Calls `read`, which may use the methods of this file, without waiting for the disk. Returns `None` if it has

@@ -35,7 +35,7 @@ impl Executor {
     }
 
     fn observe_peer_certificate(&mut self, certificate: &Certificate) {
-        let tolerance_ms = self.network.genesis.parameters.max_id_lead_ms;
+        let tolerance_ms = self.network.settings.parameters.max_id_lead_ms;
         let time_ms = certificate.header.ledger_time_ms;
         if self.protocol.accepts_inherited_id_times
             && time_ms > self.block.header.ledger_time_ms.saturating_add(tolerance_ms)
@@ -172,7 +172,7 @@ impl Executor {
             }
             Message::CaughtUp { id } => self.update_control(|control, _| control.apply_caught_up(id)),
             Message::Handoff { id, summary } => {
-                let parameters = &self.network.genesis.parameters;
+                let parameters = &self.network.settings.parameters;
                 destination.apply_handoff(state, &mut self.block, parameters, id, summary);
                 self.channels.release_parked_backlog(state, id);
             }
@@ -229,7 +229,7 @@ impl Executor {
             ownership.owners[route.bucket.index()] = route.destination;
             self.destination.discard_moves(state, route.bucket, id);
             if route.source == self.shard {
-                let parameters = &self.network.genesis.parameters;
+                let parameters = &self.network.settings.parameters;
                 if self.protocol.pins_residue_watermarks {
                     let watermark_ms =
                         block.header.ledger_time_ms.saturating_sub(parameters.record_retention_ms);

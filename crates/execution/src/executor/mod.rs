@@ -106,7 +106,7 @@ impl Executor {
             Arc::make_mut(control).sales = Arc::new(load_optional_row(&*store, RowKey::for_sale_forecast()));
             Arc::make_mut(control).demands = load_optional_row(&*store, RowKey::for_shard_demands());
         }
-        let max_backlog_bytes = network.genesis.parameters.max_channel_backlog_bytes;
+        let max_backlog_bytes = network.settings.parameters.max_channel_backlog_bytes;
         let mut channels = Channels::new(shard, ownership.epoch, max_backlog_bytes, channels);
         channels.parked_backlogs = load_optional_row(&*store, RowKey::for_parked_backlogs());
         let seals = Seals::load(&network, shard, &*store);
@@ -238,7 +238,7 @@ impl Executor {
                 Arc::make_mut(control).observe_standstill(standstill_ms, clock_time_ms);
             }
         }
-        let period_ms = self.network.genesis.parameters.record_retention_ms.max(1);
+        let period_ms = self.network.settings.parameters.record_retention_ms.max(1);
         let period_count = ledger_time_ms / period_ms - previous_ms / period_ms;
         if period_count > 0 {
             self.state.buckets.advance_record_periods(period_count);
@@ -269,16 +269,16 @@ impl Executor {
 
     #[inline]
     fn create_hop_executor(&mut self) -> HopExecutor<'_> {
-        let (genesis, ledger_time_ms) = (&self.network.genesis, self.block.header.ledger_time_ms);
+        let (settings, ledger_time_ms) = (&self.network.settings, self.block.header.ledger_time_ms);
         HopExecutor {
-            environment: Environment { genesis, protocol: self.protocol, ledger_time_ms },
+            environment: Environment { settings, protocol: self.protocol, ledger_time_ms },
             ledger: ShardLedger {
                 state: &mut self.state,
                 block: &mut self.block,
                 channels: &mut self.channels,
                 ownership: &self.ownership,
             },
-            records: RecordKeeper::new(&genesis.parameters, ledger_time_ms),
+            records: RecordKeeper::new(&settings.parameters, ledger_time_ms),
             destination: &mut self.destination,
             load: &mut self.load,
             cancellations: &mut self.cancellations,
@@ -313,7 +313,7 @@ impl Executor {
             Item::Attestation(attestation) => self.execute_attestation(author, *attestation),
             Item::Witness(witness) => {
                 if let Some(record) =
-                    RecordKeeper::new(&self.network.genesis.parameters, self.block.header.ledger_time_ms)
+                    RecordKeeper::new(&self.network.settings.parameters, self.block.header.ledger_time_ms)
                         .verify_witness(&self.state, witness)
                 {
                     self.state.witnesses.ordered.insert((witness.bucket, witness.key), record);
@@ -402,7 +402,13 @@ impl Executor {
         if self.protocol.aborts_moves_to_leading_shards {
             ledger_leads.advance_checks(state, channels, source.list_destinations(), ledger_time_ms);
         }
-        source.advance_moves(state, channels, &self.network.genesis.parameters, ledger_leads, ledger_time_ms);
+        source.advance_moves(
+            state,
+            channels,
+            &self.network.settings.parameters,
+            ledger_leads,
+            ledger_time_ms,
+        );
         if self.protocol.bounds_move_deltas {
             self.source.announce_congestion(&mut self.state, &mut self.channels);
         }
@@ -410,7 +416,7 @@ impl Executor {
 
     fn send_reports(&mut self) {
         let (parameters, ledger_time_ms) =
-            (&self.network.genesis.parameters, self.block.header.ledger_time_ms);
+            (&self.network.settings.parameters, self.block.header.ledger_time_ms);
         if let Some(report) =
             self.load.take_report(&mut self.state.buckets, parameters, self.protocol, ledger_time_ms)
             && !(self.protocol.bounds_load_reports
@@ -437,7 +443,7 @@ impl Executor {
     fn finish_block(&mut self) {
         self.source.capture_changed_rows(&mut self.state, &mut self.channels);
         let block = self.block.finish_block(&mut self.state, &mut self.channels);
-        self.snapshots.count_block(&self.network.genesis.parameters, &block);
+        self.snapshots.count_block(&self.network.settings.parameters, &block);
         self.finished_blocks.push(block);
         self.publish_version();
     }

@@ -39,7 +39,7 @@ impl Executor {
     /// A rate above what the issuer's shard executes protects nothing, so flow control must apply again.
     fn has_short_backlog(&self, issuer: AccountId) -> bool {
         let backlog_bytes = self.channels[self.ownership.get_owner(issuer.bucket())].get_backlog_bytes();
-        backlog_bytes <= self.network.genesis.parameters.max_channel_backlog_bytes / SHORT_BACKLOG_DIVISOR
+        backlog_bytes <= self.network.settings.parameters.max_channel_backlog_bytes / SHORT_BACKLOG_DIVISOR
     }
 
     /// A request that its sender's checks reject keeps its grants, so it could claim their exemption for ever.

@@ -31,7 +31,7 @@ impl Executor {
         self.start_checkpoint_if_due();
         let (header, timer_ms) = (self.block.get_finished_header(), self.get_timer_ms());
         if self.protocol.leaves_residues {
-            let (parameters, ages) = (&self.network.genesis.parameters, &self.snapshots.id_ages);
+            let (parameters, ages) = (&self.network.settings.parameters, &self.snapshots.id_ages);
             create_residues(&mut self.state, parameters, header.ledger_time_ms, ages, exported);
         }
         self.snapshots = SnapshotSchedule::default();
@@ -73,9 +73,9 @@ impl Executor {
         };
         journal.write_log.append(&RowKey::for_shard_state(), Some(&row.encode_row(&self.network, buckets)));
 
-        let retention_ms = self.network.genesis.parameters.record_retention_ms;
+        let retention_ms = self.network.settings.parameters.record_retention_ms;
         let interval_index = get_interval_index(&self.network, self.shard, timer_ms);
-        seals.update_pins(&self.network.genesis.parameters, interval_index);
+        seals.update_pins(&self.network.settings.parameters, interval_index);
         if self.protocol.abandons_stale_seals {
             seals.abandon_if_stale(journal, header.ledger_time_ms, retention_ms);
         }
@@ -91,7 +91,7 @@ impl Executor {
         let mut record_watermarks_ms = Vec::new();
         if self.protocol.seals_records {
             if self.protocol.keeps_volumes_of_moved_buckets {
-                seals.update_volume_lifetimes(buckets, &self.network.genesis.parameters, interval_index);
+                seals.update_volume_lifetimes(buckets, &self.network.settings.parameters, interval_index);
             }
             seals.start_if_due(buckets, header, interval_index, retention_ms);
             record_watermarks_ms = seals.write_row(journal, &live_partitions);

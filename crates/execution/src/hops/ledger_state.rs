@@ -240,7 +240,7 @@ impl LedgerState for ShardLedger<'_> {
     fn get_account_time_ms(&self, environment: &Environment<'_>, account: AccountId) -> u64 {
         get_account_time_ms(
             self.state,
-            &environment.genesis.parameters,
+            &environment.settings.parameters,
             environment.ledger_time_ms,
             account.bucket(),
         )

@@ -60,7 +60,7 @@ impl HopExecutor<'_> {
                 self.ledger.channels,
                 self.ledger.ownership,
                 self.environment.protocol,
-                self.environment.genesis.fee_account,
+                self.environment.settings.fee_account,
                 request,
             )?;
         } else if verdict == OrderVerdict::Oversubscribed && self.ledger.channels.has_congested_deltas(bucket)
@@ -270,6 +270,6 @@ impl HopExecutor<'_> {
     #[inline]
     fn add_cost(&mut self, bucket: BucketId, cost: u32) {
         self.ledger.state.buckets.add_cost(bucket, cost);
-        self.load.start_interval(&self.environment.genesis.parameters, self.ledger.block);
+        self.load.start_interval(&self.environment.settings.parameters, self.ledger.block);
     }
 }

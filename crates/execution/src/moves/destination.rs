@@ -185,7 +185,7 @@ impl MigrationDestination {
         if incoming.attesters.len() < size.quorum() {
             return;
         }
-        let after_grace_ms = now_ms.saturating_add(network.genesis.parameters.staging_grace_ms);
+        let after_grace_ms = now_ms.saturating_add(network.settings.parameters.staging_grace_ms);
         let deadline_ms = if incoming.attesters == size.members() {
             now_ms
         } else if eligible.is_subset(incoming.attesters) {

@@ -113,7 +113,7 @@ impl StateImport {
                 return Err(ReplayError(format!("bucket {} is not active on shard {owner}", id.0)));
             }
             let watermark_ms =
-                header.ledger_time_ms.saturating_sub(network.genesis.parameters.record_retention_ms);
+                header.ledger_time_ms.saturating_sub(network.settings.parameters.record_retention_ms);
             let watermark_ms = watermark_ms.max(bucket.summary.watermark_ms);
             // A restore counts the records again.
             bucket.summary =

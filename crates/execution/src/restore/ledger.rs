@@ -245,7 +245,7 @@ impl ReplayedLedger {
     }
 
     fn is_outcome_returned(&self, environment: &Environment<'_>, entry: &Entry) -> bool {
-        let records = RecordKeeper::new(&environment.genesis.parameters, environment.ledger_time_ms);
+        let records = RecordKeeper::new(&environment.settings.parameters, environment.ledger_time_ms);
         environment.protocol.returns_pruned_outcomes
             && entry.status.is_final()
             && records.is_pruned(&self.state, entry.account.bucket(), entry.key)

@@ -148,7 +148,7 @@ impl Replay {
         let protocol = (version.find_config())
             .ok_or_else(|| format!("this release does not support protocol version {version}"))?;
         let environment =
-            Environment { genesis: &network.genesis, protocol, ledger_time_ms: header.ledger_time_ms };
+            Environment { settings: &network.settings, protocol, ledger_time_ms: header.ledger_time_ms };
         let mut start = 0;
         for event in &block.events {
             if let ShardEvent::EventCancelled { event, entry_index } = *event {
@@ -215,7 +215,7 @@ impl Replay {
 
     /// The watermark is in the replayed state, because the rules take the account time from it.
     fn raise_watermark(&mut self, bucket: BucketId, ledger_time_ms: u64) {
-        let retention_ms = self.network.genesis.parameters.record_retention_ms;
+        let retention_ms = self.network.settings.parameters.record_retention_ms;
         let watermark_ms = &mut self.ledger.state.buckets.get_summary_mut(bucket).watermark_ms;
         *watermark_ms = ledger_time_ms.saturating_sub(retention_ms).max(*watermark_ms);
     }
@@ -229,7 +229,7 @@ impl Replay {
             }
         };
         let ledger_time_ms = executing_shard.map_or(0, |shard| self.get_header(shard).ledger_time_ms);
-        let retention_ms = self.network.genesis.parameters.record_retention_ms;
+        let retention_ms = self.network.settings.parameters.record_retention_ms;
         ledger_time_ms
             .saturating_sub(retention_ms)
             .max(self.ledger.state.buckets[bucket].summary.watermark_ms)

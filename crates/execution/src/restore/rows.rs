@@ -116,7 +116,7 @@ impl Replay {
         let mut active: Vec<_> = buckets.list_active().map(|id| (id, buckets[id])).collect();
         active.sort_by_key(|(_, bucket)| bucket.partition);
         let partitions = active.iter().map(|(_, bucket)| bucket.partition);
-        let retention_ms = self.network.genesis.parameters.record_retention_ms;
+        let retention_ms = self.network.settings.parameters.record_retention_ms;
         RestoredShard {
             certificate: progress.certificate.clone(),
             live_partitions: partitions.chain([Partition::SHARD]).collect(),

@@ -1,0 +1,45 @@
+//! The parameters and role keys in force. They start as those of genesis, and proposals change them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use mojave_crypto::PublicKey;
+use serde::Serialize;
+
+use crate::{AccountId, Genesis, Parameters};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Settings {
+    pub parameters: Parameters,
+    /// Each of them alone signs plans and credentials.
+    pub operator_keys: Vec<PublicKey>,
+    /// How many of `operator_keys` must approve a proposal.
+    pub operator_threshold: u8,
+    /// The former operator keys, each with the client keys whose credentials stay valid. `None` stands for all.
+    pub former_operator_keys: BTreeMap<PublicKey, Option<BTreeSet<PublicKey>>>,
+    pub planner_key: PublicKey,
+    pub registrar: AccountId,
+    pub fee_account: AccountId,
+}
+
+impl Settings {
+    pub fn for_genesis(genesis: &Genesis) -> Self {
+        Self {
+            parameters: genesis.parameters.clone(),
+            operator_keys: vec![genesis.operator_key],
+            operator_threshold: 1,
+            former_operator_keys: BTreeMap::new(),
+            planner_key: genesis.planner_key,
+            registrar: genesis.registrar,
+            fee_account: genesis.fee_account,
+        }
+    }
+
+    pub fn is_operator_key(&self, key: &PublicKey) -> bool {
+        self.operator_keys.contains(key)
+    }
+
+    /// Returns whether `key` is an operator's or the planner's, which sign plans and connect without a credential.
+    pub fn is_role_key(&self, key: &PublicKey) -> bool {
+        self.is_operator_key(key) || *key == self.planner_key
+    }
+}
