@@ -80,6 +80,7 @@ async fn build_report(services: Arc<Services>, role: Role, authentication: Authe
             .problems
             .push("no shard answers; check the credential, the network and the validators".to_owned());
     }
+    report.problems.extend(services.monitor.find_genesis_mismatch());
     if !authentication.admits_callers() {
         report.problems.push("--token-file is unusable or empty".to_owned());
     }

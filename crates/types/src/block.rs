@@ -98,9 +98,10 @@ pub enum ProofError {
     WrongContents,
     #[error("a restore of the network has discarded the block")]
     Discarded,
+    /// A proof does not name its network, so the message must not advise trusting its sender's genesis.
     #[error(
-        "the block is from restore {0}, whose manifest is not in this genesis.json; install the new file if that restore is \
-         real, and not if it is a drill"
+        "the block is from restore {0} of this or another network, and this genesis.json has no such manifest. Never take \
+         a genesis.json from the proof's sender: a newer one comes from this network's operator, and has the same network id"
     )]
     UnknownCommittee(usize),
     #[error(

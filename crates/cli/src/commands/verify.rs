@@ -78,7 +78,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     text += &format!("digest    {}\n", entry.digest);
     text += &format!("step      {} on {}\n", serde_json::to_string(&entry.step)?, entry.account);
+    text += &format!("network   {:?} ({})\n", network.genesis.name, network.id);
     text += &format!("The proof is valid: {} validators signed its block.", proof.certificate.signers.len());
+    json["network_id"] = json!(network.id);
     (json["digest"], json["operation"]) = (json!(entry.digest), json!(operation));
     (json["account"], json["step"]) = (json!(entry.account), json!(entry.step));
     arguments.network.print(text, json)

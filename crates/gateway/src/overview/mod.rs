@@ -14,13 +14,14 @@ mod shard;
 mod timeline;
 mod topology;
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use futures_util::future::join_all;
-use mojave_client::Client;
+use mojave_client::{Client, ClientError};
 use mojave_indexer::ShardProgress;
-use mojave_types::{Answer, CONTROL_SHARD, Ownership, Query, ShardId, ValidatorId};
+use mojave_types::{Answer, BlockHeader, CONTROL_SHARD, Ownership, Query, ShardId, ValidatorId};
 use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
@@ -66,6 +67,8 @@ struct History {
     topology: Topology,
     moves: MoveLog,
     connection_error: ConnectionError,
+    /// The newest header of each shard that a quorum has returned.
+    headers: BTreeMap<ShardId, BlockHeader>,
 }
 
 pub struct Monitor {
@@ -119,8 +122,10 @@ impl Monitor {
     }
 
     fn record_sample(&self, sample: &Sample, clients: &[Client]) {
-        let History { timelines, plan_loads, false_replies, topology, moves, connection_error } =
+        let History { timelines, plan_loads, false_replies, topology, moves, connection_error, headers } =
             &mut *self.lock_history();
+        let new_headers = sample.shards.iter().filter_map(|shard| shard.header.clone());
+        headers.extend(new_headers.map(|header| (header.shard, header)));
         timelines.iter_mut().zip(&sample.shards).for_each(|(timeline, shard)| timeline.record_sample(shard));
         if let Some(control) = &sample.control {
             plan_loads.record_view(&control.value, timelines);
@@ -168,6 +173,24 @@ impl Monitor {
     pub async fn list_quorums(&self) -> Vec<bool> {
         self.first_sample.wait().await;
         self.lock_history().timelines.iter().map(|timeline| timeline.heights.has_quorum()).collect()
+    }
+
+    /// Returns why certificates would not verify, if genesis lists other restores than a shard's validators run.
+    /// Quorum reads need no certificate, so they succeed all the same.
+    pub fn find_genesis_mismatch(&self) -> Option<String> {
+        let network = self.client.network();
+        self.lock_history().headers.values().find_map(|header| {
+            let generation = header.epoch.get_generation();
+            if generation > network.get_generation() {
+                return Some(ClientError::UnknownCommittee { generation }.to_string());
+            }
+            network.is_discarded(header).then(|| {
+                format!(
+                    "genesis.json lists a restore that the validators of shard {} do not run",
+                    header.shard
+                )
+            })
+        })
     }
 
     /// Classifies an index at `shards` for each shard. It waits only for the gateway's first sample.

@@ -1,5 +1,7 @@
 //! Tokens.
 
+use std::io::{Read, Write};
+
 use mojave_gateway::{Authentication, GatewayConfig, TokenFile, TokenSet};
 use serde_json::json;
 
@@ -123,4 +125,21 @@ fn probes_need_no_token_or_host_and_fail_without_validators_or_tokens() {
     drop(state);
     wait_until(|| probe("/ready", "host: localhost") == 503);
     assert_eq!(probe("/health", "host: localhost"), 200);
+}
+
+#[test]
+fn gateway_is_not_ready_with_a_genesis_from_before_a_restore() {
+    let (network, state) = start_committee();
+    let epoch = state.lock().unwrap().header.epoch;
+    state.lock().unwrap().header.epoch = epoch.move_to_generation(1);
+    let fixture = Fixture::connect(network, Default::default(), Default::default()).unwrap();
+    wait_until(|| {
+        let (mut stream, mut response) = (fixture.connect_stream(), String::new());
+        stream.write_all(b"GET /ready HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\r\n").unwrap();
+        stream.read_to_string(&mut response).unwrap();
+        assert!(response.starts_with("HTTP/1.1 503"), "{response}");
+        response.contains("restore 1, which genesis.json lacks")
+    });
+    state.lock().unwrap().header.epoch = epoch;
+    wait_until(|| fixture.get_path("/ready").status == 200);
 }

@@ -242,7 +242,9 @@ fn drill_copies_a_running_network_under_another_id_and_leaves_it_alone() {
     drill.settle_transfer(0, 1);
     drill.assert_each_request_is_paid_once();
     let proof = drill.client.prove(drill.requests.last().unwrap().request.key).wait().unwrap();
-    assert!(proof.certificate().verify(production.client.network(), &mut rand::rng()).is_err());
+    let error = proof.certificate().verify(production.client.network(), &mut rand::rng()).unwrap_err();
+    let message = error.to_string();
+    assert!(message.contains("another network") && !message.contains("install"), "{message}");
     drill.wait_until_archived();
 
     production.settle_transfer(2, 3);
