@@ -40,3 +40,9 @@ Those are three alternating runs each on a shared machine, and only the old buil
   needed no total. That paid 40.00 for `a,Smith,John,40.00,30.00` under `to,name,gross,amount,note`, and a wrong payment costs more than an option. The figures above are from before that change.
 - A currency sign is a Unicode currency symbol, an ISO 4217 code or a listed abbreviation. Accepting any shared affix would read `5k`, `5 M€` and `50p` as 5, 5 and 50.
 - A payout with a sign needs `--decimals`. The default of 0 would pay `$25.00` as 25 minor units.
+
+## Three more forms
+
+A tester's 57 rows found three forms that were paid without a total: a header and rows that all end with a delimiter (`a,300,1001,` under `to,name,amount,invoice,`), a decimal comma before an exponent (`a,1,5e6`),
+and a space after a thousands separator (`a,1, 250`). Delimiters that also end the header are now dropped before the row is examined, which also removed a special case from the count of excess cells.
+The generated rows now have such endings too. `a;Main St;12;300` under `to;address;amount;note` still pays 12: it has the shape of every correct row with a name and an invoice number, so only a total can tell.

@@ -111,16 +111,22 @@ def test_statement_of_a_seller_has_the_reason_of_each_failure(localnet: Localnet
 
 def test_buyer_learns_the_seats_before_their_delivery(localnet: Localnet) -> None:
     ledger, [seller, *buyers] = localnet.ledger, localnet.open_wallets(33, 100)
-    event = mojave.EventId(seller.account, 1)
-    localnet.settle_operations(seller, [mojave.IssueTickets(1, mojave.SeatRange(1, 31, mojave.TicketTerms(1, 0, 1)))])
-    orders = [ledger.sign(buyer, mojave.Purchase(seller.account, event, mojave.AnySeats(1), 1)) for buyer in buyers]
-    results = ledger.submit_batch(orders, wait_for="allocated")
-    assert [result.code for result in results if not isinstance(result, mojave.Outcome)] == ["seat_unavailable"]
-    # About half of the buyers are on the other shard.
-    assert any(isinstance(result, mojave.Outcome) and result.status == "saved" for result in results)
-    for result, final in zip(results, ledger.submit_batch(orders), strict=True):
-        if isinstance(result, mojave.Outcome):
-            assert (final.status, len(final.seats), final.seats) == ("settled", 1, result.seats)
+
+    def sell_event(number):
+        """Returns whether some buyer was answered before the delivery. About half are on the other shard."""
+        seats = mojave.SeatRange(1, 31, mojave.TicketTerms(1, 0, 1))
+        localnet.settle_operations(seller, [mojave.IssueTickets(number, seats)])
+        purchase = mojave.Purchase(seller.account, mojave.EventId(seller.account, number), mojave.AnySeats(1), 1)
+        orders = [ledger.sign(buyer, purchase) for buyer in buyers]
+        results = ledger.submit_batch(orders, wait_for="allocated")
+        assert [result.code for result in results if not isinstance(result, mojave.Outcome)] == ["seat_unavailable"]
+        for result, final in zip(results, ledger.submit_batch(orders), strict=True):
+            if isinstance(result, mojave.Outcome):
+                assert (final.status, len(final.seats), final.seats) == ("settled", 1, result.seats)
+        return any(isinstance(result, mojave.Outcome) and result.status == "saved" for result in results)
+
+    # A gateway answers with the final outcome if that reaches it first, as it can for all orders of one block.
+    assert any(map(sell_event, range(1, 21)))
 
 
 def test_batch_read_equals_single_reads(localnet: Localnet) -> None:

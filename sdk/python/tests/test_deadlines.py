@@ -233,6 +233,40 @@ def test_fork_during_name_resolution_inherits_no_lock(gateway: Any, monkeypatch:
     connection.result(HANG_TIMEOUT_S).close()
 
 
+def test_thread_of_a_lookup_does_not_exit(gateway, monkeypatch):
+    """An exiting thread takes a lock of the C library's resolver, which a concurrent fork would inherit."""
+
+    def record_thread(*arguments):
+        thread_ids.append(threading.get_ident())
+        return getaddrinfo(*arguments)
+
+    thread_ids, getaddrinfo = [], socket.getaddrinfo
+    monkeypatch.setattr(socket, "getaddrinfo", record_thread)
+    for _ in range(20):
+        mojave.Ledger(gateway.url.replace("127.0.0.1", "localhost"), NETWORK).close()
+    assert len(thread_ids) == 20 and set(thread_ids) <= sys._current_frames().keys()
+    assert len(set(thread_ids)) < 20
+
+
+def test_greenlets_of_the_application_see_no_running_loop(gateway):
+    """Django refuses database queries on a thread with a running loop."""
+    program = """
+from gevent import monkey; monkey.patch_all()
+import asyncio, sys, gevent
+import mojave_ledger as mojave
+
+calls = [gevent.spawn(lambda: mojave.Ledger(*sys.argv[1:3]).get_account(sys.argv[3]).id) for _ in range(5)]
+while not all(call.ready() for call in calls):
+    gevent.sleep(0)
+    assert asyncio._get_running_loop() is None
+print(*{call.get() for call in calls})
+"""
+    gateway.script = [answer_read]
+    command = [sys.executable, "-c", program, gateway.url.replace("127.0.0.1", "localhost"), NETWORK.id, OTHER]
+    environment = {**os.environ, "PYTHONPATH": str(Path(mojave.__file__).parents[1])}
+    assert subprocess.check_output(command, text=True, env=environment, timeout=HANG_TIMEOUT_S).strip() == OTHER
+
+
 def test_child_with_the_process_id_of_an_ancestor_works(gateway: Any, ledger: mojave.Ledger) -> None:
     def submit_under_parent_id() -> None:
         os.getpid = lambda: parent_id

@@ -14,6 +14,12 @@ fn is_digit(character: char) -> bool {
     character.is_ascii_digit()
 }
 
+/// Returns the mantissa of a number such as `1,5e6`.
+fn strip_exponent(number: &str) -> Option<&str> {
+    let (mantissa, exponent) = number.split_once(['e', 'E'])?;
+    exponent.parse::<i16>().is_ok().then_some(mantissa)
+}
+
 /// Returns the number in a text such as `-5`, `EUR 1,250.00` or `500 pesos`, but not in a date, a rate or a code.
 fn extract_number(text: &str) -> Option<&str> {
     let (start, end) = (text.find(is_digit)?, text.rfind(is_digit)? + 1);
@@ -21,7 +27,8 @@ fn extract_number(text: &str) -> Option<&str> {
     let is_amount = (prefix.is_empty() || is_currency(prefix))
         && (!suffix.starts_with(char::is_alphabetic) || suffix.len() > 1)
         && !suffix.contains(['%', '"']);
-    Some(&text[start..end]).filter(|number| is_amount && extract_digits(number).is_some())
+    let number = &text[start..end];
+    (is_amount && extract_digits(strip_exponent(number).unwrap_or(number)).is_some()).then_some(number)
 }
 
 /// Returns whether `cells`, with the commas between them, may be an amount with `decimals` decimal places.
@@ -39,11 +46,11 @@ fn may_be_amount(cells: &[Cell], decimals: usize) -> bool {
     let has_decimal_comma = decimals > 0
         && last_group.trim_end_matches('0').len() <= decimals.max(2)
         && last_group.len() <= decimals.max(MAX_PADDED_DIGITS);
-    has_thousands || has_decimal_comma
+    has_thousands || has_decimal_comma || strip_exponent(last_group).is_some()
 }
 
 struct Cell<'a> {
-    /// It keeps its white space.
+    /// It keeps the space after its delimiter only if every cell has one, since that space then ends a number.
     text: &'a str,
     /// Whether an unquoted comma between two digits precedes it.
     may_continue_number: bool,
@@ -75,7 +82,8 @@ fn list_cells<'a>(record: &'a Record, range: std::ops::Range<usize>, delimiter: 
     let mut cells: Vec<Cell> = Vec::with_capacity(range.len());
     for index in range {
         let text = unquoted[index].unwrap_or_else(|| record.get_cell(index));
-        let mut cell = Cell { text, may_continue_number: false, min_column: 0 };
+        let unpadded = if is_padded { text } else { text.trim_start() };
+        let mut cell = Cell { text: unpadded, may_continue_number: false, min_column: 0 };
         if let Some(previous) = cells.last() {
             let is_unquoted = unquoted[index - 1].and(unquoted[index]).is_some();
             let (left, right) = (previous.text, text.trim_start());
@@ -104,15 +112,17 @@ pub fn find_second_reading(table: &Table, record: &Record, decimals: u8) -> Opti
     let start =
         account_indexes.iter().filter(|index| **index < amount_index).max().map_or(0, |index| index + 1);
     let next_account = account_indexes.iter().copied().filter(|index| *index > amount_index).min();
-    let end = next_account.unwrap_or(usize::MAX).min(record.count_cells());
+    // Delimiters that also end the header do not mark an empty value.
+    let unnamed_count = table.header.count_cells() - table.header.count_used_cells();
+    let cell_count = record.count_cells().saturating_sub(unnamed_count).max(record.count_used_cells());
+    let end = next_account.unwrap_or(usize::MAX).min(cell_count);
     if end <= start + 1 {
         return None;
     }
     let cells = list_cells(record, start..end, table.delimiter);
     let column_end = next_account.unwrap_or_else(|| table.header.count_used_cells());
     // Each cell without a named column shows that some delimiter may be inside a value.
-    let excess_count = (end.min(record.count_used_cells()).saturating_sub(column_end))
-        .max(end.saturating_sub(table.header.count_cells()));
+    let excess_count = end.saturating_sub(column_end);
     let last_column = cells[end.min(column_end) - start - 1].min_column;
     let fits_before = |first: &usize| {
         first.checked_sub(1).is_none_or(|index| cells[index].min_column < amount_index - start + excess_count)

@@ -214,7 +214,7 @@ fn row_with_two_readings_is_refused_whatever_the_other_rows_are() {
 }
 
 /// Each case is a header, a row, its amount under RFC 4180 and its second reading.
-const AMBIGUOUS_ROWS: [(&str, &str, &str, &str); 32] = [
+const AMBIGUOUS_ROWS: [(&str, &str, &str, &str); 37] = [
     ("to,name,gross,amount,note", "a,Smith,John,40,30.00", "40", "30.00"),
     ("to;name;gross;amount;note", "a;Acme Inc.;Zürich;40;30", "40", "30"),
     ("to,address,gross,amount,note", "a,12,High St,40,30.00", "40", "30.00"),
@@ -245,6 +245,11 @@ const AMBIGUOUS_ROWS: [(&str, &str, &str, &str); 32] = [
     ("to,gross,amount,invoice,name", "a,900,1001,Smith, John", "1001", "900"),
     ("to,gross,amount,invoices", "a,900.00,1041,1042", "1041", "900.00"),
     ("to;amount;", "a;2;500", "2", "500"),
+    ("to,name,amount,invoice,", "a,300,1001,", "1001", "300"),
+    ("to;name;amount;invoice;;;", "a;300;1001;;;", "1001", "300"),
+    ("to,amount,note", "a,1,5e6", "1", "1,5e6"),
+    ("to,amount,note", "a,1,23457E+11", "1", "1,23457E+11"),
+    ("to,amount,note", "a,1, 250", "1", "1,250"),
     ("\"to\",\"amount\",\"\"", "\"a\",\"2\",\"500\"", "2", "500"),
     ("to\tgross\tamount\tnote\t", "a\t1\t250\t900\trent", "250", "900"),
 ];
@@ -284,6 +289,7 @@ fn total_does_not_excuse_an_invalid_row() {
 fn rows_with_one_reading_need_no_total() {
     let files = [
         "to;amount;\na;2;checked",
+        "to;gross;amount;note;\na;3;2;;",
         ",to,amount\n0,a,2",
         "to;gross;amount;note\na;3;2;rent;",
         "to; name; amount; invoice\na; Smith; 2; 1001",
@@ -338,7 +344,8 @@ fn generated_row_is_refused_or_has_the_intended_amount() {
         }
         let (header, mut row): (Vec<_>, Vec<_>) = cells.into_iter().unzip();
         row.retain(|cell| !cell.is_empty() || rng.random());
-        let text = format!("{}\n{}", header.join(","), row.join(","));
+        let terminator = *["", "", ",", ",,"].choose(&mut rng).unwrap();
+        let text = format!("{}{terminator}\n{}{terminator}", header.join(","), row.join(","));
         // The command refuses any other recipient.
         if let Some(rows) = parse_payouts(text.as_bytes()).ok().filter(|rows| rows[0].0 == "a") {
             assert_eq!(rows[0].1, expected, "{text}");

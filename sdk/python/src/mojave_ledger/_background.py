@@ -13,7 +13,7 @@ import threading
 import time
 from collections import deque
 from collections.abc import Callable, Coroutine
-from typing import Any, Generic, TypeVar
+from typing import Any, Generic, TypeVar, cast
 
 T = TypeVar("T")
 ProcessKey = tuple[int, int]
@@ -40,12 +40,29 @@ def get_process_key() -> ProcessKey:
     return os.getpid(), _fork_depth
 
 
+def _create_selector() -> selectors.BaseSelector:
+    # Unlike epoll, poll has no state in the kernel, which a forked process would share and could change.
+    selector: Any = getattr(selectors, "PollSelector", selectors.SelectSelector)()
+    select = selector.select
+
+    def select_outside_loop(timeout: float | None = None) -> Any:
+        """Under gevent, the application's greenlets run on this thread meanwhile, and must not see a running loop."""
+        loop = asyncio._get_running_loop()
+        asyncio._set_running_loop(None)
+        try:
+            return select(timeout)
+        finally:
+            asyncio._set_running_loop(loop)
+
+    selector.select = select_outside_loop
+    return cast(selectors.BaseSelector, selector)
+
+
 def get_loop() -> asyncio.AbstractEventLoop:
     """It takes no lock, since another thread could hold that at a fork."""
     process_key = get_process_key()
     if process_key not in _loops_by_process:
-        # Unlike epoll, poll has no state in the kernel, which a forked process would share and could change.
-        loop = asyncio.SelectorEventLoop(getattr(selectors, "PollSelector", selectors.SelectSelector)())
+        loop = asyncio.SelectorEventLoop(_create_selector())
         # The thread starts first, so that an interrupt cannot publish a loop that never runs.
         threading.Thread(target=_run_loop, args=[loop], name="mojave-ledger", daemon=True).start()
         if _loops_by_process.setdefault(process_key, loop) is not loop:

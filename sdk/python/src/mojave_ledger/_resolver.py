@@ -3,14 +3,20 @@
 asyncio resolves names in a `ThreadPoolExecutor`, which refuses all work once the main thread has returned.
 """
 
+import _thread
 import asyncio
 import concurrent.futures
 import os
+import queue
 import socket
 import threading
 from typing import Any
 
 from aiohttp.abc import AbstractResolver, ResolveResult
+
+from ._background import ProcessKey, get_process_key
+
+_Lookup = tuple[concurrent.futures.Future[Any], str, int, int]
 
 
 class _Lookups:
@@ -52,16 +58,35 @@ if hasattr(os, "register_at_fork"):
         before=_lookups.pause_lookups, after_in_parent=_lookups.resume_lookups, after_in_child=_lookups.reset_state
     )
 
+_idle_workers_by_process: dict[ProcessKey, list[queue.SimpleQueue[_Lookup]]] = {}
+
+
+def _run_worker(lookups: queue.SimpleQueue[_Lookup], idle_workers: list[queue.SimpleQueue[_Lookup]]) -> None:
+    """It never returns: an exiting thread takes the C resolver's lock, and a fork cannot wait for that."""
+    while True:
+        _lookups.run_lookup(*lookups.get())
+        idle_workers.append(lookups)
+
+
+def _start_lookup(lookup: _Lookup) -> None:
+    idle_workers = _idle_workers_by_process.setdefault(get_process_key(), [])
+    try:
+        lookups = idle_workers.pop()
+    except IndexError:
+        lookups = queue.SimpleQueue()
+        # `Thread.start` blocks, which under gevent would run other greenlets inside the event loop.
+        _thread.start_new_thread(_run_worker, (lookups, idle_workers))
+    lookups.put(lookup)
+
 
 class Resolver(AbstractResolver):
-    """Runs each lookup on a thread of its own. The connector caches the results."""
+    """Runs each lookup on an idle or a new thread. The connector caches the results."""
 
     async def resolve(
         self, host: str, port: int = 0, family: socket.AddressFamily = socket.AF_INET
     ) -> list[ResolveResult]:
         future: concurrent.futures.Future[Any] = concurrent.futures.Future()
-        arguments = future, host, port, family
-        threading.Thread(target=_lookups.run_lookup, args=arguments, name="mojave-resolver", daemon=True).start()
+        _start_lookup((future, host, port, family))
         return [
             ResolveResult(
                 hostname=host,
