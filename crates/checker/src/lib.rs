@@ -21,6 +21,7 @@ mod order_rates;
 mod ownership;
 mod passes;
 mod porcupine;
+mod proposals;
 mod receipts;
 mod replay;
 mod report;

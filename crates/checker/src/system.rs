@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mojave_types::{
-    CONTROL_SHARD, Epoch, EventId, Network, ProtocolConfig, ShardEvent, ShardId, SystemConfig,
+    CONTROL_SHARD, Epoch, EventId, Governance, Network, ProtocolConfig, ShardEvent, ShardId, SignedProposal,
+    SystemConfig,
 };
 
 use crate::logs::{BlockIndex, Logs, Position};
@@ -12,6 +13,8 @@ use crate::report::{Findings, ViolationKind};
 pub struct SystemLog {
     /// The configuration of genesis and of each epoch that changed it.
     configs: BTreeMap<Epoch, SystemConfig>,
+    /// The governance of genesis and of each epoch with a proposal, and that proposal.
+    governances: BTreeMap<Epoch, (Governance, Option<SignedProposal>)>,
     /// The first position at which each shard knows of each cancellation.
     cancellations: BTreeMap<(ShardId, EventId), Position>,
     /// The events for which any shard has ever received an order rate.
@@ -25,12 +28,17 @@ impl SystemLog {
             SystemConfig { protocol_version: network.genesis.protocol_version, ..SystemConfig::default() };
         let mut system = Self {
             configs: [(Epoch(0), config)].into(),
+            governances: [(Epoch(0), (Governance::for_genesis(&network.genesis), None))].into(),
             cancellations: BTreeMap::new(),
             limited_events: BTreeSet::new(),
         };
         // The control shard's chain is the first.
         for pair in logs.chains.iter().flat_map(|chain| chain.windows(2)) {
-            if let Err(message) = system.add_block(logs, logs.get_header(pair[0]).epoch, pair[1]) {
+            let parent_epoch = logs.get_header(pair[0]).epoch;
+            let result = system.add_block(logs, parent_epoch, pair[1]);
+            if let Err(message) =
+                result.and_then(|()| system.add_proposal(network, logs, parent_epoch, pair[1]))
+            {
                 findings.add(
                     ViolationKind::InvalidConfiguration,
                     format!("{}: {message}", logs.get_block(pair[1]).describe()),
@@ -71,6 +79,37 @@ impl SystemLog {
             return Err(format!("it changes the configuration to {configs:?}, expected {expected:?}"));
         }
         Ok(())
+    }
+
+    fn add_proposal(
+        &mut self,
+        network: &Network,
+        logs: &Logs,
+        parent_epoch: Epoch,
+        block: BlockIndex,
+    ) -> Result<(), String> {
+        let header = logs.get_header(block);
+        let proposals = logs.get_block(block).events.iter().filter_map(|event| match event {
+            ShardEvent::ProposalApplied(signed) => Some(&**signed),
+            _ => None,
+        });
+        let (proposals, is_first) = (Vec::from_iter(proposals), header.epoch != parent_epoch);
+        if let Some(&signed) = proposals.first().filter(|_| is_first && header.shard == CONTROL_SHARD) {
+            let mut governance = self.get_governance(parent_epoch).clone();
+            crate::proposals::verify_authority(network, &governance, header.ledger_time_ms, signed)?;
+            governance.apply_proposal(&signed.proposal);
+            self.governances.insert(header.epoch, (governance, Some(signed.clone())));
+        }
+        let expected =
+            self.governances.get(&header.epoch).and_then(|(_, signed)| signed.as_ref()).filter(|_| is_first);
+        if proposals != expected.as_slice() {
+            return Err(format!("it applies the proposals {proposals:?}, expected {expected:?}"));
+        }
+        Ok(())
+    }
+
+    pub fn get_governance(&self, epoch: Epoch) -> &Governance {
+        &self.governances.range(..=epoch).next_back().expect("genesis has a governance").1.0
     }
 
     pub fn get_config(&self, epoch: Epoch) -> &SystemConfig {

@@ -130,9 +130,9 @@ impl ControlState {
         ledger_time_ms: u64,
         effects: &mut Vec<ControlEffect>,
     ) {
-        let is_from_operator = signed.public_key == network.genesis.operator_key;
+        let is_from_operator = network.settings.is_operator_key(&signed.public_key);
         let digest = signed.plan.compute_digest();
-        let is_from_planner = signed.public_key == network.genesis.planner_key
+        let is_from_planner = signed.public_key == network.settings.planner_key
             && !self.system.ignores_plans_of(&signed.public_key);
         if !(is_from_operator || is_from_planner) || self.verdicts.contains(&digest, is_from_operator) {
             return;
@@ -293,6 +293,17 @@ impl ControlState {
             self.ownership.epoch += 1;
             effects.push(ControlEffect::Switch { epoch: self.ownership.epoch, moves, config });
         }
+    }
+
+    /// Starts an epoch without moves, and returns it.
+    pub fn start_epoch(&mut self) -> Epoch {
+        self.ownership.epoch += 1;
+        self.ownership.epoch
+    }
+
+    pub fn set_parameters(&mut self, parameters: &mojave_types::Parameters) {
+        self.cooldown_ms = parameters.move_cooldown_ms;
+        self.report_interval_ms = parameters.load_report_interval_ms;
     }
 
     fn reports_demand(&self) -> bool {

@@ -79,6 +79,7 @@ impl PrefetchPlan {
                 }
                 Item::Bundle(bundle) => visit_addressees(channels, bundle, &mut add_account),
                 Item::Prove { .. }
+                | Item::Proposal(_)
                 | Item::Plan(_)
                 | Item::Attestation(_)
                 | Item::Witness(_)
@@ -102,6 +103,7 @@ impl PrefetchPlan {
                     continue;
                 }
                 Item::Bundle(_)
+                | Item::Proposal(_)
                 | Item::Plan(_)
                 | Item::Attestation(_)
                 | Item::Tick

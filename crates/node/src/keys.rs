@@ -55,6 +55,11 @@ impl KeyFile {
     }
 }
 
+/// Loads the signing key from a validator's key file, which needs no coin share yet.
+pub fn load_validator_secret_key(path: &Path) -> Result<SecretKey> {
+    Ok(KeyFile::load(path)?.get_secret_key())
+}
+
 impl ValidatorKeys {
     /// Writes the keys with mode 0600, marked as test keys. Only the ceremony makes keys for a real network.
     pub fn save(&self, path: impl AsRef<Path>) -> Result<()> {

@@ -16,7 +16,7 @@ pub use exit_code::{HALT_EXIT_CODE, choose_exit_code};
 pub use fault::FaultCommand;
 pub use files::{load_network, save_genesis};
 pub use interrupt::Interrupt;
-pub use keys::ValidatorKeys;
+pub use keys::{ValidatorKeys, load_validator_secret_key};
 pub use markers::Marker;
 pub use mojave_byzantine::Behavior;
 pub use mojave_validator::Tuning;

@@ -53,6 +53,7 @@ fn find_step(message: ChannelMessage) -> Option<Counter> {
         | ChannelMessage::DeltaCongestion { .. }
         | ChannelMessage::TimeProbe { .. }
         | ChannelMessage::TimeSample { .. }
+        | ChannelMessage::ProposalEpoch(_)
         | ChannelMessage::CancellationConfirmed => None,
     }
 }

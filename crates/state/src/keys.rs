@@ -298,6 +298,10 @@ impl RowKey {
         Self::for_table(Partition::SHARD, EXPIRY_TICKS_TABLE)
     }
 
+    pub fn for_governance() -> Self {
+        Self::for_system_state().append(b"governance")
+    }
+
     pub fn for_order_rates() -> Self {
         Self::for_table(Partition::SHARD, ORDER_RATES_TABLE)
     }

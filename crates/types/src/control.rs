@@ -249,6 +249,8 @@ pub enum ShardEvent {
     OrderRateReceived { rate: crate::OrderRate, entry_index: u32 },
     /// From this block on, the timer of the shard's order rates is `lead_ms` ahead of ledger time.
     TimerLeadChanged { lead_ms: u64 },
+    /// On every shard, in its first block of the proposal's epoch.
+    ProposalApplied(Box<crate::SignedProposal>),
 }
 
 /// Release 0.1.0 identified the chunk list of an exported bucket by it. Later releases attest to zeros.

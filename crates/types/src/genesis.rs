@@ -1,5 +1,7 @@
 //! The genesis document, which fixes the committees, the parameters and the initial state.
 
+use std::sync::{Arc, RwLock};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, Domain, PublicKey};
 use serde::{Deserialize, Serialize};
@@ -8,8 +10,8 @@ use crate::committee::{CommitteeIdentity, derive_identities};
 use crate::parameters::Strictness;
 use crate::restore::compute_generation_id;
 use crate::{
-    AccountId, Amount, BUCKET_COUNT, CommitteeSize, DOCUMENT_VERSION, MAX_COMMITTEE_SIZE, Parameters,
-    Population, ProtocolVersion, Restore, Settings, ShardId, ValidatorId, hash_value,
+    AccountId, Amount, BUCKET_COUNT, CommitteeSize, DOCUMENT_VERSION, Governance, MAX_COMMITTEE_SIZE,
+    Parameters, Population, ProtocolVersion, Restore, Settings, ShardId, ValidatorId, hash_value,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -67,6 +69,11 @@ pub struct Genesis {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub restores: Vec<Restore>,
+    /// `mojave proposal install` sets it, for programs that must know the applied proposals before they connect. It is not
+    /// part of the network id.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub governance: Option<Governance>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -196,7 +203,11 @@ impl Genesis {
 #[derive(Clone, Debug)]
 pub struct Network {
     pub genesis: Genesis,
-    /// Use these instead of the fields of `genesis`, which a proposal does not change.
+    /// That of genesis.json. An executor has its own `Network`, with the governance of its newest block.
+    pub governance: Arc<Governance>,
+    /// The newest one that this process has seen. Clones share it.
+    pub(crate) known_governance: Arc<RwLock<Arc<Governance>>>,
+    /// Those of `governance`. Use them instead of the fields of `genesis`, which a proposal does not change.
     pub settings: Settings,
     /// The hash of genesis. Every signature covers it.
     pub id: Digest,
@@ -205,6 +216,7 @@ pub struct Network {
     /// Indexed by shard and then by generation.
     pub(crate) identities: Vec<Vec<CommitteeIdentity>>,
     pub plan_domain: Domain,
+    pub proposal_domain: Domain,
     /// That of an `UncertifiedSignature`, which therefore counts in no certificate.
     pub uncertified_block_domain: Domain,
     /// That of a prepare signature, which counts only in a `PreparedCertificate`.
@@ -233,14 +245,19 @@ impl Network {
         let identities = shards.map(|shard| derive_identities(&genesis, id, shard)).collect();
         let has_manifest = genesis.restores.last().is_some_and(|restore| !restore.manifest.is_empty());
         let restore_id = if has_manifest { compute_generation_id(id, &genesis.restores) } else { id };
+        let governance =
+            Arc::new(genesis.governance.clone().unwrap_or_else(|| Governance::for_genesis(&genesis)));
         Ok(Self {
-            settings: Settings::for_genesis(&genesis),
+            settings: governance.settings.clone(),
+            known_governance: Arc::new(RwLock::new(governance.clone())),
+            governance,
             genesis,
             id,
             committee_size,
             request_domain: Domain::new("mojave/request", &id),
             identities,
             plan_domain: Domain::new("mojave/plan", &id),
+            proposal_domain: crate::proposal::create_proposal_domain(&id),
             uncertified_block_domain: Domain::new("mojave/uncertified", &restore_id),
             prepare_domain: Domain::new("mojave/prepare", &restore_id),
         })

@@ -26,6 +26,8 @@ pub enum Item {
     Witness(Box<RecordWitness>),
     /// The refusals and reads that the author of the vertex has counted.
     Demand(Box<DemandReport>),
+    /// Only the control shard executes it.
+    Proposal(Box<crate::SignedProposal>),
 }
 
 impl Item {
@@ -34,7 +36,7 @@ impl Item {
     pub fn get_min_version(&self) -> ProtocolVersion {
         match self {
             Self::Witness(_) | Self::Attestation(Attestation::Sealed { .. }) => ProtocolVersion::V2,
-            Self::Demand(_) => ProtocolVersion::V5,
+            Self::Demand(_) | Self::Proposal(_) => ProtocolVersion::V5,
             Self::Attestation(
                 Attestation::Checkpoint(_)
                 | Attestation::StagedWithRoot { .. }

@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::PublicKey;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::{AccountId, Genesis, Parameters};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub struct Settings {
     pub parameters: Parameters,
     /// Each of them alone signs plans and credentials.
@@ -36,6 +38,14 @@ impl Settings {
 
     pub fn is_operator_key(&self, key: &PublicKey) -> bool {
         self.operator_keys.contains(key)
+    }
+
+    /// Iterates over the keys that may have issued a valid credential for `client_key`.
+    pub fn list_issuers(&self, client_key: PublicKey) -> impl Iterator<Item = &PublicKey> {
+        let former_keys = self.former_operator_keys.iter().filter_map(move |(issuer, client_keys)| {
+            client_keys.as_ref().is_none_or(|keys| keys.contains(&client_key)).then_some(issuer)
+        });
+        self.operator_keys.iter().chain(former_keys)
     }
 
     /// Returns whether `key` is an operator's or the planner's, which sign plans and connect without a credential.

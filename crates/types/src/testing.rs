@@ -48,6 +48,7 @@ pub fn build_genesis(shard_count: u16, committee_size: u8) -> Genesis {
         accounts: vec![registrar],
         population: None,
         restores: Vec::new(),
+        governance: None,
     }
 }
 

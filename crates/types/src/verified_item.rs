@@ -41,7 +41,7 @@ pub(crate) fn attach_digest(item: Item) -> VerifiedItem {
 /// Returns `None` if `item` has a signature or a proof, and so needs an [`ItemVerifier`].
 pub fn accept_unsigned(item: Item) -> Option<VerifiedItem> {
     match item {
-        Item::Request(_) | Item::Plan(_) | Item::Bundle(_) => None,
+        Item::Request(_) | Item::Plan(_) | Item::Proposal(_) | Item::Bundle(_) => None,
         Item::Prove { .. }
         | Item::Attestation(_)
         | Item::Tick
@@ -105,6 +105,14 @@ impl<'a> ItemVerifier<'a> {
                     signatures.push(&token.public_key, &network.request_domain, digest, &token.signature);
                 }
                 signed.request.operation.is_well_formed()
+            }
+            Item::Proposal(signed) => {
+                let digest = signed.proposal.compute_digest();
+                let is_small = crate::encode(signed).len() <= crate::MAX_PROPOSAL_BYTES;
+                for approval in signed.approvals.iter().filter(|_| is_small) {
+                    signatures.push(&approval.key, &network.proposal_domain, digest, &approval.signature);
+                }
+                is_small
             }
             Item::Plan(signed) => {
                 let digest = signed.plan.compute_digest();

@@ -181,6 +181,8 @@ pub struct ProtocolConfig {
     pub has_checkpoints: bool,
     /// Whether events have order rates, and a granted hold sends a `SeatGrant` to the buyer.
     pub has_order_rates: bool,
+    /// Whether proposals change the role keys, the parameters, the addresses and the shards.
+    pub has_proposals: bool,
 }
 
 /// Indexed by version, from 1. The entry of a released version never changes.
@@ -238,6 +240,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     merges_seat_ranges: false,
     serializes_recalls: false,
     has_checkpoints: false,
+    has_proposals: false,
     has_order_rates: false,
 };
 
@@ -293,6 +296,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     merges_seat_ranges: false,
     serializes_recalls: false,
     has_checkpoints: false,
+    has_proposals: false,
     has_order_rates: false,
 };
 
@@ -347,6 +351,7 @@ const PROTOCOL_5: ProtocolConfig = ProtocolConfig {
     serializes_recalls: true,
     has_checkpoints: true,
     has_order_rates: true,
+    has_proposals: true,
     reports_demand: true,
     ..PROTOCOL_4
 };

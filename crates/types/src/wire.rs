@@ -68,6 +68,8 @@ pub enum ClientMessage {
     RequestTick {
         min_time_ms: u64,
     },
+    /// Orders a proposal that the control shard would apply. It has no reply. Send it only from protocol 5.
+    SubmitProposal(Box<crate::SignedProposal>),
 }
 
 /// The first wire version in which clients and peers report their clocks.

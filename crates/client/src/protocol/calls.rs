@@ -117,9 +117,8 @@ impl ClientCore {
 
     /// Sends `plan` until the control state shows its verdict.
     pub fn submit_plan(&mut self, plan: SignedPlan, now: Micros) -> Result<CallId, ClientError> {
-        let genesis = &self.context.network.genesis;
-        require([genesis.planner_key, genesis.operator_key].contains(&plan.public_key), || {
-            format!("key {} is neither operator_key nor planner_key in genesis", plan.public_key)
+        require(self.context.network.get_known_governance().settings.is_role_key(&plan.public_key), || {
+            format!("key {} is neither operator_key nor planner_key", plan.public_key)
         })?;
         let size = encode(&plan).len();
         require(size < MAX_CLIENT_FRAME_BYTES, || {

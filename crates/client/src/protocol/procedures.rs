@@ -131,7 +131,8 @@ impl Procedure {
             (Self::Plan { signed, .. }, answer) => {
                 let verdicts = if let Answer::Control(view) = answer { view.verdicts } else { Vec::new() };
                 let digest = signed.plan.compute_digest();
-                let is_from_operator = signed.public_key == context.network.genesis.operator_key;
+                let is_from_operator =
+                    context.network.get_known_governance().settings.is_operator_key(&signed.public_key);
                 let mut verdicts =
                     verdicts.into_iter().filter(|verdict| verdict.is_from_operator == is_from_operator);
                 match verdicts.find(|verdict| verdict.digest == digest) {

@@ -48,6 +48,7 @@ impl Keys {
             accounts: vec![GenesisAccount { id, key, recovery_key: None, balance: 0 }],
             population: None,
             restores: Vec::new(),
+            governance: None,
         };
         Self { network: Arc::new(Network::new(genesis).unwrap()), secret_keys, coin_secrets }
     }

@@ -30,6 +30,7 @@ impl ControlState {
             | ShardEvent::BucketStaged { .. }
             | ShardEvent::OrderRateReceived { .. }
             | ShardEvent::TimerLeadChanged { .. }
+            | ShardEvent::ProposalApplied(_)
             | ShardEvent::EventCancelled { .. } => {}
         }
     }

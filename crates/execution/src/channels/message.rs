@@ -142,6 +142,8 @@ pub enum Message {
     Demand(DemandReport),
     /// From the shard of the event's issuer to every other.
     OrderRate(OrderRate),
+    /// Replaces `Epoch` for the epoch of a proposal, which has no moves.
+    ProposalEpoch(Box<mojave_types::SignedProposal>),
 }
 
 impl Message {

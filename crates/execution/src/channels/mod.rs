@@ -22,7 +22,7 @@ pub struct Channels {
     shard: ShardId,
     /// The epoch of the messages being sent.
     epoch: Epoch,
-    max_backlog_bytes: u64,
+    pub max_backlog_bytes: u64,
     /// That of the active protocol version.
     pub segment_limit_bytes: usize,
     /// Indexed by shard.

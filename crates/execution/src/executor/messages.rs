@@ -121,9 +121,13 @@ impl Executor {
                 self.create_hop_executor().accept_receipt(receipt, Some(&request));
             }
             Message::Outcome { key, record } => self.create_hop_executor().route_outcome(key, record),
-            Message::Epoch { .. } | Message::ConfiguredEpoch { .. } if epoch <= self.block.header.epoch => {}
-            Message::Epoch { moves } => self.start_epoch(epoch, moves, None)?,
-            Message::ConfiguredEpoch { moves, config } => self.start_epoch(epoch, moves, Some(config))?,
+            Message::Epoch { .. } | Message::ConfiguredEpoch { .. } | Message::ProposalEpoch(_)
+                if epoch <= self.block.header.epoch => {}
+            Message::Epoch { moves } => self.start_epoch(epoch, moves, None, None)?,
+            Message::ProposalEpoch(signed) => self.start_epoch(epoch, Vec::new(), None, Some(&signed))?,
+            Message::ConfiguredEpoch { moves, config } => {
+                self.start_epoch(epoch, moves, Some(config), None)?
+            }
             Message::SupportedVersions(versions) => {
                 self.update_control(|control, _| control.system.apply_version_report(sender, versions));
             }
@@ -208,21 +212,23 @@ impl Executor {
     }
 
     /// Ends the current block and starts the first one of `epoch`. That boundary is the cut of `moves`, and
-    /// `config` applies from it on.
-    fn start_epoch(
+    /// `config` applies from it on. An epoch with a `proposal` has neither.
+    pub(super) fn start_epoch(
         &mut self,
         epoch: Epoch,
         moves: Vec<(MoveId, BucketMove)>,
         config: Option<SystemConfig>,
+        proposal: Option<&mojave_types::SignedProposal>,
     ) -> Result<(), ExecutionError> {
         self.finish_block();
         let Self { state, channels, block, .. } = self;
         block.header.epoch = epoch;
         let ownership = Arc::make_mut(&mut self.ownership);
         ownership.epoch = epoch;
-        let marker = match config.clone() {
-            Some(config) => Message::ConfiguredEpoch { moves: moves.clone(), config },
-            None => Message::Epoch { moves: moves.clone() },
+        let marker = match (proposal, config.clone()) {
+            (Some(signed), _) => Message::ProposalEpoch(Box::new(signed.clone())),
+            (None, Some(config)) => Message::ConfiguredEpoch { moves: moves.clone(), config },
+            (None, None) => Message::Epoch { moves: moves.clone() },
         };
         channels.start_epoch(state, epoch, &marker);
         for &(id, route) in &moves {
@@ -245,6 +251,9 @@ impl Executor {
         if let Some(config) = config {
             block.events.push(ShardEvent::SystemConfigChanged(config.clone()));
             self.system_config = config;
+        }
+        if let Some(signed) = proposal {
+            self.apply_proposal(signed);
         }
         self.select_protocol()?;
         self.advance_order_rates();
@@ -296,7 +305,7 @@ impl Executor {
                 channels.send_message(state, route.source, Message::Abort { id, route });
                 channels.send_message(state, route.destination, Message::Abort { id, route });
             }
-            ControlEffect::Switch { epoch, moves, config } => self.start_epoch(epoch, moves, config)?,
+            ControlEffect::Switch { epoch, moves, config } => self.start_epoch(epoch, moves, config, None)?,
             ControlEffect::Event(event) => self.block.events.push(event),
         }
         Ok(())

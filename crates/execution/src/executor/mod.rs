@@ -5,6 +5,7 @@ mod generation;
 mod interface;
 mod messages;
 mod orders;
+mod proposals;
 mod snapshots;
 
 use std::collections::BTreeSet;
@@ -94,6 +95,7 @@ pub struct Executor {
 impl Executor {
     /// Resumes from the snapshot in `store`, or from genesis if it has only the rows of `genesis::plan_rows`.
     pub fn open(network: Arc<Network>, shard: ShardId, store: SharedReader, config: CacheConfig) -> Self {
+        let network = proposals::load_network(&network, &*store);
         let (row, buckets) = ShardRow::load(&network, shard, &*store);
         let ShardRow { header, position, ownership, mut control, channels, mut source, destination, load } =
             row;
@@ -319,6 +321,7 @@ impl Executor {
                     self.state.witnesses.ordered.insert((witness.bucket, witness.key), record);
                 }
             }
+            Item::Proposal(signed) => self.execute_proposal(signed)?,
             Item::Tick => {}
             Item::Demand(report) => self.demand_reports.apply_report(author, report, self.get_timer_ms()),
             Item::SupportedVersion(version) => self.version_reports.apply_report(author, *version),

@@ -53,6 +53,7 @@ impl Replay {
             | ShardEvent::BucketStaged { .. }
             | ShardEvent::OrderRateReceived { .. }
             | ShardEvent::TimerLeadChanged { .. }
+            | ShardEvent::ProposalApplied(_)
             | ShardEvent::SystemConfigChanged(_) => true,
         }
     }

@@ -191,6 +191,7 @@ impl Replay {
             | ShardEvent::BucketStaged { .. }
             | ShardEvent::OrderRateReceived { .. }
             | ShardEvent::TimerLeadChanged { .. }
+            | ShardEvent::ProposalApplied(_)
             | ShardEvent::EventCancelled { .. } => {}
         }
     }

@@ -161,6 +161,7 @@ impl HostsFile {
             accounts: self.accounts.clone(),
             population: self.population.clone(),
             restores: Vec::new(),
+            governance: None,
         })
     }
 }

@@ -148,6 +148,7 @@ impl Chain {
             | ShardEvent::BucketStaged { .. }
             | ShardEvent::OrderRateReceived { .. }
             | ShardEvent::TimerLeadChanged { .. }
+            | ShardEvent::ProposalApplied(_)
             | ShardEvent::EventCancelled { .. } => {}
         }
     }

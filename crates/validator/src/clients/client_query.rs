@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use mojave_execution::StoreReads;
-use mojave_types::{ClientId, FairClass, Height, Query, RequestKey, SignedPlan};
+use mojave_types::{ClientId, FairClass, Height, Item, Query, RequestKey};
 
 use super::watches::Watch;
 
@@ -58,7 +58,8 @@ pub(crate) enum ClientQuery {
     },
     Backlog,
     Volumes,
-    Plan(Box<SignedPlan>),
+    /// A plan or a proposal, whose signatures are not verified yet.
+    ControlItem(Box<Item>),
     /// A watch or a read, with the rows that a job has read for it.
     Resumed(Box<Self>, StoreReads),
 }
@@ -89,7 +90,7 @@ impl ClientQuery {
             }
             Self::Resumed(query, reads) => query.get_weight() + reads.get_size_bytes() / ROW_BYTES_PER_WEIGHT,
             Self::Blocks { .. } => SCAN_WEIGHT,
-            Self::Plan(plan) => MESSAGE_WEIGHT + borsh::object_length(plan).unwrap_or(0),
+            Self::ControlItem(item) => MESSAGE_WEIGHT + borsh::object_length(item).unwrap_or(0),
             Self::Status { .. } | Self::Backlog | Self::Volumes => MESSAGE_WEIGHT,
         }
     }
@@ -107,7 +108,9 @@ impl ClientQuery {
             Self::ReadFrom { id, height, .. } => Some((QueryId::ReadFrom(id), height)),
             Self::Blocks { id, height } => Some((QueryId::Blocks(height, id), height)),
             Self::Resumed(ref query, _) => query.get_precondition(),
-            Self::Watch(..) | Self::Status { .. } | Self::Backlog | Self::Volumes | Self::Plan(_) => None,
+            Self::Watch(..) | Self::Status { .. } | Self::Backlog | Self::Volumes | Self::ControlItem(_) => {
+                None
+            }
         }
     }
 }

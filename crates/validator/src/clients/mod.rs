@@ -83,7 +83,7 @@ fn refuse_query(client: ClientId, query: ClientQuery, outbox: &mut Outbox) {
         | ClientQuery::Status { .. }
         | ClientQuery::Backlog
         | ClientQuery::Volumes
-        | ClientQuery::Plan(_) => {}
+        | ClientQuery::ControlItem(_) => {}
     }
 }
 
@@ -153,8 +153,11 @@ impl ClientService {
             }
             ClientMessage::SubmitPlan(plan) => {
                 if self.is_authorized(&plan) {
-                    self.queries.push(client, ClientQuery::Plan(plan), now);
+                    self.queries.push(client, ClientQuery::ControlItem(Box::new(Item::Plan(plan))), now);
                 }
+            }
+            ClientMessage::SubmitProposal(signed) => {
+                self.queries.push(client, ClientQuery::ControlItem(Box::new(Item::Proposal(signed))), now);
             }
             ClientMessage::Archive(ArchiveRequest::GetPages { root, key }) => {
                 read_pages(client, root, key, context)
@@ -200,9 +203,8 @@ impl ClientService {
     }
 
     fn is_authorized(&self, signed: &SignedPlan) -> bool {
-        let network = &self.config.network;
         self.config.id.shard == CONTROL_SHARD
-            && [network.genesis.planner_key, network.genesis.operator_key].contains(&signed.public_key)
+            && self.config.network.get_known_governance().settings.is_role_key(&signed.public_key)
     }
 
     /// Sends the entries of a newly certified block, and the refusals of its execution, to those who watch them.
@@ -363,9 +365,13 @@ impl ClientService {
             ClientQuery::Volumes => {
                 Some(ServerMessage::Archive(ArchiveReply::Volumes(context.volumes.list_roots())))
             }
-            ClientQuery::Plan(ref plan) => {
-                *work += cost::SINGLE_SIGNATURE + cost::estimate_message(plan);
-                let items = vec![Item::Plan(plan.clone())];
+            ClientQuery::ControlItem(ref item) => {
+                *work += cost::SINGLE_SIGNATURE + cost::estimate_message(item);
+                if let Item::Proposal(signed) = &**item {
+                    *work += cost::SINGLE_SIGNATURE * signed.approvals.len() as Cost;
+                    context.executor.accepts_proposal(signed).then_some(())?;
+                }
+                let items = vec![Item::clone(item)];
                 let results = self.config.get_item_verifier().verify_each(items, &mut self.rng);
                 results.flatten().for_each(|item| context.mempool.protocol_queue.push_plan(item));
                 None

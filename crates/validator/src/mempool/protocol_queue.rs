@@ -19,8 +19,8 @@ type ProofSubject = (RequestKey, AccountId);
 pub(crate) struct ProtocolQueue {
     /// Attestations, ticks, and bundles that did not fit the last proposal.
     items: VecDeque<VerifiedItem>,
-    /// Each with its signer, and its number and expiry.
-    plans: Vec<(PublicKey, (u64, u64), VerifiedItem)>,
+    /// Each with its signer if it has only one, and its number and expiry.
+    plans: Vec<(Option<PublicKey>, (u64, u64), VerifiedItem)>,
     proofs: FairQueue<ClientId, ProofSubject>,
     /// The jobs in `proofs` per key. A key that a block has answered is absent, so its jobs are skipped.
     proof_counts: BTreeMap<RequestKey, usize>,
@@ -63,10 +63,15 @@ impl ProtocolQueue {
         }
     }
 
-    /// Queues an `Item::Plan`. A full queue keeps the newest plan numbers, which replays do not have.
+    /// Queues a plan or a proposal. A full queue keeps the newest numbers, which replays do not have.
     pub fn push_plan(&mut self, item: VerifiedItem) {
-        let Item::Plan(signed) = item.item() else { return };
-        let (key, rank) = (signed.public_key, (signed.plan.number, signed.plan.expires_at_ms));
+        let (key, rank) = if let Item::Plan(signed) = item.item() {
+            (Some(signed.public_key), (signed.plan.number, signed.plan.expires_at_ms))
+        } else if let Item::Proposal(signed) = item.item() {
+            (signed.proposal.find_announcer(), (signed.proposal.number, signed.proposal.expires_at_ms))
+        } else {
+            return;
+        };
         if !self.plans.iter().any(|(.., queued)| queued.item() == item.item()) {
             self.plans.push((key, rank, item));
         }

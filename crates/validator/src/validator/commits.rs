@@ -144,6 +144,7 @@ impl Validator {
         }
         if self.system_config.0 != executor.get_header().epoch {
             self.system_config = (executor.get_header().epoch, executor.get_system_config().clone());
+            self.config.network.observe_governance(executor.get_governance());
         }
         self.relay.follow_execution(executor, &mut self.outbox, now);
         self.mempool.follow_execution(executor, now);

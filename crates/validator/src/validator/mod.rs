@@ -104,6 +104,7 @@ impl Validator {
             seed: rng.random(),
         };
         let mut pipeline = Pipeline::open(config.clone(), store.clone(), archive, &mut rng);
+        config.network.observe_governance(pipeline.executor().get_governance());
         let position = pipeline.executor().get_position();
         let sync = SyncService::open(sync_config, store, position, now);
         let mut consensus = Consensus::open(consensus_config, position, condition, &mut *log, now);
@@ -254,7 +255,12 @@ impl Validator {
             ClientMessage::ReportClock { time_ms } => self.consensus.observe_client_clock(*time_ms, now),
             // The connection may have another key than the plan. A revocation of the operator's key has no effect.
             ClientMessage::SubmitPlan(signed)
-                if signed.public_key != self.config.network.genesis.operator_key
+                if !self
+                    .config
+                    .network
+                    .get_known_governance()
+                    .settings
+                    .is_operator_key(&signed.public_key)
                     && self.get_system_config().1.revoked_credentials.contains_key(&signed.public_key) =>
             {
                 return;

@@ -1,0 +1,76 @@
+//! Decides proposals on the control shard, and applies them on every shard.
+
+use std::sync::Arc;
+
+use mojave_state::keys::RowKey;
+use mojave_types::storage::StateReader;
+use mojave_types::{Governance, GovernanceView, Network, ShardEvent, SignedProposal};
+
+use super::Executor;
+use crate::block::ExecutionError;
+use crate::system_row::{load_optional_row, write_optional_row};
+
+impl Executor {
+    /// Returns the result of the proposals up to the newest block.
+    pub fn get_governance(&self) -> &Arc<Governance> {
+        &self.network.governance
+    }
+
+    /// Returns the network with the settings and the shards of the newest block.
+    pub fn get_network(&self) -> &Arc<Network> {
+        &self.network
+    }
+
+    /// Returns whether this is the control shard, and it would apply `signed` if its signatures are valid.
+    pub fn accepts_proposal(&self, signed: &SignedProposal) -> bool {
+        self.control.is_some()
+            && self.protocol.has_proposals
+            && build_governance_view(&self.network, self.block.header.ledger_time_ms)
+                .check_proposal(&self.network, signed)
+                .is_ok()
+    }
+
+    /// An accepted proposal starts an epoch of its own. Any other changes nothing.
+    pub(super) fn execute_proposal(&mut self, signed: &SignedProposal) -> Result<(), ExecutionError> {
+        if self.accepts_proposal(signed)
+            && let Some(control) = &mut self.control
+        {
+            let epoch = Arc::make_mut(control).start_epoch();
+            self.start_epoch(epoch, Vec::new(), None, Some(signed))?;
+        }
+        self.deliver_local_messages()
+    }
+
+    /// Adds the governance to the snapshot being taken, unless it is that of genesis.
+    pub(super) fn write_governance_row(&mut self) {
+        let governance = Some(&*self.network.governance).filter(|governance| governance.get_version() > 0);
+        write_optional_row(&mut self.state, RowKey::for_governance(), &governance);
+    }
+
+    /// Runs on every shard, at the start of the proposal's epoch.
+    pub(super) fn apply_proposal(&mut self, signed: &SignedProposal) {
+        let mut governance = Governance::clone(&self.network.governance);
+        governance.apply_proposal(&signed.proposal);
+        self.network = Arc::new(self.network.with_governance(governance));
+        let parameters = &self.network.settings.parameters;
+        self.channels.max_backlog_bytes = parameters.max_channel_backlog_bytes;
+        if let Some(control) = &mut self.control {
+            Arc::make_mut(control).set_parameters(parameters);
+        }
+        self.block.events.push(ShardEvent::ProposalApplied(Box::new(signed.clone())));
+    }
+}
+
+/// Returns `network` under the governance of the snapshot in `store`, whatever genesis.json has installed.
+pub(super) fn load_network(network: &Network, store: &dyn StateReader) -> Arc<Network> {
+    let stored: Option<Governance> = load_optional_row(store, RowKey::for_governance());
+    Arc::new(network.with_governance(stored.unwrap_or_else(|| Governance::for_genesis(&network.genesis))))
+}
+
+pub(crate) fn build_governance_view(network: &Network, ledger_time_ms: u64) -> GovernanceView {
+    GovernanceView {
+        ledger_time_ms,
+        governance: Governance::clone(&network.governance),
+        committees: network.genesis.committees.clone(),
+    }
+}

@@ -1,0 +1,134 @@
+//! The result of all applied proposals, which every shard replicates.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, PoisonError};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_crypto::{Digest, PublicKey};
+use serde::{Deserialize, Serialize};
+
+use crate::{Change, Genesis, Network, Proposal, Settings};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AnnouncedAddress {
+    pub address: String,
+    /// The number of the validator's next announcement.
+    pub next_number: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Governance {
+    pub settings: Settings,
+    /// The digests of the applied proposals, indexed by number. Announcements are not included.
+    pub applied_digests: Vec<Digest>,
+    /// Indexed by the validator's key.
+    pub addresses: BTreeMap<PublicKey, AnnouncedAddress>,
+}
+
+impl Network {
+    /// Returns this network under `governance`.
+    pub fn with_governance(&self, governance: Governance) -> Self {
+        Self { settings: governance.settings.clone(), governance: Arc::new(governance), ..self.clone() }
+    }
+
+    /// Returns the newest governance that this process has seen. It differs between validators, so execution must not use it.
+    pub fn get_known_governance(&self) -> Arc<Governance> {
+        self.known_governance.read().unwrap_or_else(PoisonError::into_inner).clone()
+    }
+
+    /// Takes note of a `governance` that the ledger has decided. Returns whether it is newer than the known one.
+    pub fn observe_governance(&self, governance: &Arc<Governance>) -> bool {
+        let mut known = self.known_governance.write().unwrap_or_else(PoisonError::into_inner);
+        let is_newer = governance.get_version() > known.get_version();
+        if is_newer {
+            *known = governance.clone();
+        }
+        is_newer
+    }
+
+    /// Returns the last address that the validator has announced, as far as this process knows, or else that of genesis.
+    pub fn find_address(&self, id: crate::ValidatorId) -> Option<String> {
+        let info = self.get_validator(id)?;
+        let governance = self.get_known_governance();
+        Some(
+            governance
+                .addresses
+                .get(&info.public_key)
+                .map_or(&info.address, |announced| &announced.address)
+                .clone(),
+        )
+    }
+}
+
+impl Governance {
+    pub fn for_genesis(genesis: &Genesis) -> Self {
+        Self {
+            settings: Settings::for_genesis(genesis),
+            applied_digests: Vec::new(),
+            addresses: BTreeMap::new(),
+        }
+    }
+
+    /// Returns a number that grows with each proposal and announcement, so that the newer of two states is known.
+    pub fn get_version(&self) -> u64 {
+        let announcement_count: u64 = self.addresses.values().map(|announced| announced.next_number).sum();
+        self.applied_digests.len() as u64 + announcement_count
+    }
+
+    /// Returns the number of the next announcement of `announcer`, or without one that of the next proposal.
+    pub fn get_next_number(&self, announcer: Option<PublicKey>) -> u64 {
+        match announcer {
+            Some(key) => self.addresses.get(&key).map_or(0, |announced| announced.next_number),
+            None => self.applied_digests.len() as u64,
+        }
+    }
+
+    /// Returns whether `proposal` was applied. Of the announcements, only each validator's last one is known.
+    pub fn has_applied(&self, proposal: &Proposal) -> bool {
+        match &proposal.changes[..] {
+            [Change::SetAddress { validator_key, address }] => {
+                self.addresses.get(validator_key).is_some_and(|announced| {
+                    announced.next_number.checked_sub(1) == Some(proposal.number)
+                        && announced.address == *address
+                })
+            }
+            _ => {
+                let digest = self.applied_digests.get(proposal.number as usize);
+                digest == Some(&proposal.compute_digest())
+            }
+        }
+    }
+
+    /// Applies a proposal that has passed `GovernanceView::check_proposal`.
+    pub fn apply_proposal(&mut self, proposal: &Proposal) {
+        proposal.changes.iter().for_each(|change| self.apply_change(proposal, change));
+        if proposal.find_announcer().is_none() {
+            self.applied_digests.push(proposal.compute_digest());
+        }
+    }
+
+    pub(crate) fn apply_change(&mut self, proposal: &Proposal, change: &Change) {
+        let settings = &mut self.settings;
+        match change {
+            Change::SetOperatorKeys { keys, threshold } => {
+                let previous_keys = std::mem::replace(&mut settings.operator_keys, keys.clone());
+                let removed_keys = previous_keys.into_iter().filter(|key| !keys.contains(key));
+                settings.former_operator_keys.extend(removed_keys.map(|key| (key, None)));
+                settings.operator_threshold = *threshold;
+            }
+            Change::LimitCredentials { issuer, client_keys } => {
+                settings.former_operator_keys.insert(*issuer, Some(client_keys.clone()));
+            }
+            Change::SetPlannerKey(key) => settings.planner_key = *key,
+            Change::SetRegistrar(account) => settings.registrar = *account,
+            Change::SetParameters(parameters) => settings.parameters = parameters.clone(),
+            Change::SetAddress { validator_key, address } => {
+                let announced =
+                    AnnouncedAddress { address: address.clone(), next_number: proposal.number + 1 };
+                self.addresses.insert(*validator_key, announced);
+            }
+        }
+    }
+}

@@ -1,0 +1,262 @@
+//! The deterministic check of a proposal. The control shard and the submitter both run it, so a refusal stores nothing.
+
+use std::collections::BTreeSet;
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_crypto::PublicKey;
+use serde::{Deserialize, Serialize};
+
+use crate::parameters::Strictness;
+use crate::{
+    CONTROL_SHARD, Change, Committee, Governance, MAX_PROPOSAL_BYTES, Network, Proposal, ShardId,
+    SignedProposal, encode,
+};
+
+pub const MAX_OPERATOR_KEYS: usize = 32;
+pub const MAX_ADDRESS_BYTES: usize = 261;
+/// Each announcement starts an epoch. A validator may have made this many, and one more per interval since genesis.
+const INITIAL_ANNOUNCEMENT_COUNT: u64 = 16;
+const ANNOUNCEMENT_INTERVAL_MS: u64 = 24 * 3_600_000;
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum ProposalRejection {
+    #[error("the proposal is for another network")]
+    WrongNetwork,
+    #[error(
+        "the proposal has number {actual}, but the next number is {expected}; create and approve it again"
+    )]
+    WrongNumber { actual: u64, expected: u64 },
+    #[error("the proposal expired at {expires_at_ms} ms, and ledger time is {ledger_time_ms} ms")]
+    Expired { expires_at_ms: u64, ledger_time_ms: u64 },
+    #[error("{0}")]
+    Invalid(String),
+    #[error("the proposal needs {required_count} approvals by {approvers}, and has {actual_count}")]
+    MissingApprovals { approvers: Approvers, required_count: usize, actual_count: usize },
+}
+
+pub(crate) fn require(condition: bool, describe: impl FnOnce() -> String) -> Result<(), ProposalRejection> {
+    if condition { Ok(()) } else { Err(ProposalRejection::Invalid(describe())) }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Approvers {
+    Operators,
+    Committee(ShardId),
+    /// The keys that the proposal introduces or announces. Their approvals prove that someone holds them.
+    NamedKeys,
+}
+
+impl fmt::Display for Approvers {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Operators => formatter.write_str("operator keys"),
+            Self::Committee(shard) => write!(formatter, "validators of shard {shard}"),
+            Self::NamedKeys => formatter.write_str("the keys that it names"),
+        }
+    }
+}
+
+/// At least `required_count` of `keys` must approve.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Requirement {
+    pub approvers: Approvers,
+    pub keys: Vec<PublicKey>,
+    pub required_count: usize,
+}
+
+impl Requirement {
+    pub fn count_approvals(&self, signed: &SignedProposal) -> usize {
+        self.keys.iter().filter(|key| signed.is_approved_by(key)).count()
+    }
+}
+
+/// Everything on which the check depends, at one height of the control shard.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct GovernanceView {
+    pub ledger_time_ms: u64,
+    pub governance: Governance,
+    /// Indexed by shard.
+    pub committees: Vec<Committee>,
+}
+
+pub fn is_valid_address(address: &str) -> bool {
+    let is_host_byte = |byte: u8| byte.is_ascii_alphanumeric() || b".-_:[]".contains(&byte);
+    address.len() <= MAX_ADDRESS_BYTES
+        && address.rsplit_once(':').is_some_and(|(host, port)| {
+            !host.is_empty()
+                && host.bytes().all(is_host_byte)
+                && port.parse::<u16>().is_ok_and(|port| port > 0)
+        })
+}
+
+impl GovernanceView {
+    pub fn is_validator_key(&self, key: &PublicKey) -> bool {
+        self.committees.iter().flat_map(|committee| &committee.validators).any(|info| info.public_key == *key)
+    }
+
+    /// Returns the approvals that `proposal` needs. Whatever can move money or lock out the operators needs a quorum of
+    /// a committee too, so the operator keys alone have no power over money.
+    pub fn list_requirements(&self, network: &Network, proposal: &Proposal) -> Vec<Requirement> {
+        let settings = &self.governance.settings;
+        let (mut shards, mut named_keys) = (BTreeSet::new(), BTreeSet::new());
+        for change in &proposal.changes {
+            match change {
+                Change::SetOperatorKeys { keys, .. } => {
+                    shards.insert(CONTROL_SHARD);
+                    named_keys.extend(keys.iter().filter(|key| !settings.is_operator_key(key)));
+                }
+                Change::SetRegistrar(_) | Change::SetParameters(_) => _ = shards.insert(CONTROL_SHARD),
+                Change::SetPlannerKey(_) | Change::LimitCredentials { .. } => {}
+                Change::SetAddress { validator_key, .. } => _ = named_keys.insert(*validator_key),
+            }
+        }
+        let operators = proposal.find_announcer().is_none().then(|| Requirement {
+            approvers: Approvers::Operators,
+            keys: settings.operator_keys.clone(),
+            required_count: settings.operator_threshold.into(),
+        });
+        let committees = shards.into_iter().filter_map(|shard| {
+            Some(Requirement {
+                approvers: Approvers::Committee(shard),
+                keys: self
+                    .committees
+                    .get(shard.index())?
+                    .validators
+                    .iter()
+                    .map(|info| info.public_key)
+                    .collect(),
+                required_count: network.committee_size.quorum(),
+            })
+        });
+        let named = (!named_keys.is_empty()).then(|| Requirement {
+            approvers: Approvers::NamedKeys,
+            required_count: named_keys.len(),
+            keys: named_keys.into_iter().collect(),
+        });
+        operators.into_iter().chain(committees).chain(named).collect()
+    }
+
+    /// Returns whether the control shard applies `signed`, whose signatures the caller has verified or will verify.
+    pub fn check_proposal(
+        &self,
+        network: &Network,
+        signed: &SignedProposal,
+    ) -> Result<(), ProposalRejection> {
+        let size = encode(signed).len();
+        require(size <= MAX_PROPOSAL_BYTES, || {
+            format!("a proposal with its approvals must be at most {MAX_PROPOSAL_BYTES} bytes, got {size}")
+        })?;
+        self.check_contents(network, &signed.proposal)?;
+        for requirement in self.list_requirements(network, &signed.proposal) {
+            let Requirement { approvers, required_count, .. } = requirement;
+            let actual_count = requirement.count_approvals(signed);
+            if actual_count < required_count {
+                return Err(ProposalRejection::MissingApprovals { approvers, required_count, actual_count });
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks everything but the approvals.
+    pub fn check_contents(&self, network: &Network, proposal: &Proposal) -> Result<(), ProposalRejection> {
+        let (expected, ledger_time_ms) =
+            (self.governance.get_next_number(proposal.find_announcer()), self.ledger_time_ms);
+        if proposal.network_id != network.id {
+            return Err(ProposalRejection::WrongNetwork);
+        } else if proposal.number != expected {
+            return Err(ProposalRejection::WrongNumber { actual: proposal.number, expected });
+        } else if proposal.expires_at_ms < ledger_time_ms {
+            return Err(ProposalRejection::Expired { expires_at_ms: proposal.expires_at_ms, ledger_time_ms });
+        }
+        require(!proposal.changes.is_empty(), || "a proposal must have at least one change".to_owned())?;
+        let mut view = self.clone();
+        for change in &proposal.changes {
+            view.check_change(network, proposal, change)?;
+            view.governance.apply_change(proposal, change);
+        }
+        Ok(())
+    }
+
+    /// A key has one role, and a replaced operator key never returns.
+    fn check_new_key(&self, role: &str, key: &PublicKey) -> Result<(), ProposalRejection> {
+        let settings = &self.governance.settings;
+        require(key.is_registrable(), || format!("{role} {key} is invalid"))?;
+        let is_used = settings.is_role_key(key)
+            || settings.former_operator_keys.contains_key(key)
+            || self.is_validator_key(key);
+        require(!is_used, || {
+            format!("{role} {key} is or was the key of an operator, the planner or a validator")
+        })
+    }
+
+    fn check_change(
+        &self,
+        network: &Network,
+        proposal: &Proposal,
+        change: &Change,
+    ) -> Result<(), ProposalRejection> {
+        let settings = &self.governance.settings;
+        match change {
+            Change::SetOperatorKeys { keys, threshold } => {
+                let key_count = keys.len();
+                require((1..=MAX_OPERATOR_KEYS).contains(&key_count), || {
+                    format!("there must be 1 to {MAX_OPERATOR_KEYS} operator keys, got {key_count}")
+                })?;
+                require(BTreeSet::from_iter(keys).len() == key_count, || {
+                    "an operator key is repeated".to_owned()
+                })?;
+                require((1..=key_count).contains(&usize::from(*threshold)), || {
+                    format!(
+                        "the threshold must be 1 to {key_count}, the number of operator keys, got {threshold}"
+                    )
+                })?;
+                let mut new_keys = keys.iter().filter(|key| !settings.is_operator_key(key));
+                new_keys.try_for_each(|key| self.check_new_key("operator key", key))
+            }
+            Change::LimitCredentials { issuer, .. } => {
+                require(settings.former_operator_keys.contains_key(issuer), || {
+                    format!("issuer {issuer} is not a former operator key")
+                })
+            }
+            Change::SetPlannerKey(key) => self.check_new_key("planner key", key),
+            Change::SetRegistrar(_) => Ok(()),
+            Change::SetParameters(parameters) => {
+                let strictness = if network.genesis.is_test_network {
+                    Strictness::Simulated
+                } else {
+                    Strictness::Practical
+                };
+                parameters.validate(strictness).map_err(ProposalRejection::Invalid)?;
+                let (current_ms, proposed_ms) =
+                    (settings.parameters.record_retention_ms, parameters.record_retention_ms);
+                require(proposed_ms == current_ms, || {
+                    format!(
+                        "record_retention_ms must stay {current_ms}, since stored records depend on it, got {proposed_ms}"
+                    )
+                })
+            }
+            Change::SetAddress { validator_key, address } => {
+                require(proposal.find_announcer().is_some(), || {
+                    "an address must be the only change of its proposal".to_owned()
+                })?;
+                require(self.is_validator_key(validator_key), || {
+                    format!("key {validator_key} belongs to no validator")
+                })?;
+                require(is_valid_address(address), || {
+                    format!(
+                        "the address must be host:port of at most {MAX_ADDRESS_BYTES} bytes, got {address:?}"
+                    )
+                })?;
+                let age_ms = self.ledger_time_ms.saturating_sub(network.genesis.created_at_ms);
+                let max_count = INITIAL_ANNOUNCEMENT_COUNT + age_ms / ANNOUNCEMENT_INTERVAL_MS;
+                require(proposal.number < max_count, || {
+                    format!(
+                        "the validator has used its {max_count} announcements, and gets one more each day"
+                    )
+                })
+            }
+        }
+    }
+}
