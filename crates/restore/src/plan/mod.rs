@@ -316,13 +316,13 @@ pub fn restore_network(
     })?;
     let Some(plan) = plan else { return Ok(report) };
     let mut failures = hosts.install_plan(&plan, credential, progress)?;
+    // The operator has consented to the missing hosts, which are at most f per committee, but to no failure.
+    report.is_restored = failures.is_empty();
     failures.extend(
         own.validators()
             .filter(|id| !hosts.summaries.contains_key(id))
             .map(|id| (id, "its host is missing".to_owned())),
     );
-    report.is_restored =
-        own.shards().all(|shard| failures.keys().filter(|id| id.shard == shard).count() <= max_faulty);
     report.unrestored_validators = failures.into_iter().map(|(id, cause)| (id.to_string(), cause)).collect();
     Ok(report)
 }

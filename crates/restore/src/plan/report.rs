@@ -40,7 +40,7 @@ pub struct PlannedShard {
 
 #[derive(Debug, Default, Serialize)]
 pub struct PlanReport {
-    /// False after a dry run, and if it would have discarded too many blocks.
+    /// False after a dry run, if it would have discarded too many blocks, and if a host that took part has failed.
     pub is_restored: bool,
     /// The number of this restore, from 1.
     pub generation: usize,

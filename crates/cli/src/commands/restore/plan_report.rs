@@ -95,7 +95,9 @@ pub fn require_restored(report: &PlanReport) -> Result<()> {
     );
     ensure!(
         report.is_restored,
-        "a committee has fewer than 2f+1 restored validators; run `mojave restore` on all hosts again, and then the plan with this genesis.json"
+        "the validators {} are not restored; remove the cause, run `mojave restore` on all hosts again, and then the plan with this \
+         genesis.json",
+        Vec::from_iter(report.unrestored_validators.keys().map(String::as_str)).join(", ")
     );
     Ok(())
 }

@@ -160,6 +160,33 @@ fn one_survivor_suffices_for_an_archive_without_the_first_blocks() {
 }
 
 #[test]
+fn plan_fails_if_one_host_fails_and_succeeds_when_repeated() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_for_execution("");
+    fixture.settle_transfer(0, 1);
+    fixture.stop_archived_network();
+    // The host cannot stage its new data directory at the path of a file.
+    let staging_path = fixture.get_path("h4/validators/0-3/data.partial");
+    fs::write(&staging_path, "").unwrap();
+    let start_host = |host| fixture.start_command(&format!("restore {ARCHIVE_OPTION} --directory h{host}"));
+    let hosts = [1, 2, 3, 4].map(start_host);
+    let plan = fixture.start_command(&format!("restore plan {ARCHIVE_OPTION} --directory h1"));
+    let Output { status, stdout, stderr } = plan.wait_with_output().unwrap();
+    assert_eq!(
+        hosts.map(|host| host.wait_with_output().unwrap().status.success()),
+        [true, true, true, false]
+    );
+    let text = String::from_utf8([stdout, stderr].concat()).unwrap();
+    assert!(!status.success() && !text.contains("Restored."), "{text}");
+    assert!(text.contains("Validator 0-3 is not restored") && text.contains("on all hosts again"), "{text}");
+
+    fs::remove_file(staging_path).unwrap();
+    assert_eq!(fixture.restore_network(&[1, 2, 3, 4], "")["is_restored"], true);
+    fixture.start_restored_network();
+    fixture.assert_each_request_is_paid_once();
+}
+
+#[test]
 fn rollback_needs_consent_and_the_operators_key() {
     let _lock = lock_machine();
     let mut fixture = Fixture::create_for_execution("");
