@@ -29,6 +29,10 @@ A bucket that is being staged at the activation has no root. The first checkpoin
 - **A validator that could not get one batch never synced**, since its peers had a later snapshot but no later checkpoint. A peer that is asked for an offer now orders `CheckpointNeeded`.
   A faulty validator can thus cause one checkpoint per snapshot. It could already have each snapshot scanned.
 - **A validator that gets no batch at all stays behind by the commit with the attestations,** which follow the checkpoint. Its requests made an idle shard order 10 blocks in 10 minutes. It catches up with its first batches.
+- **One missing batch was enough for that, if it was a tick.** All ticks have the same bytes. The validator attested to the checkpoint that it had just installed, whose state lists it as pending. That commit took
+  the snapshot that was due, so the next request for a checkpoint had to wait an interval for a tick, and other validators' ticks followed that checkpoint. The cycle repeated for ever. A validator no longer
+  attests to a checkpoint whose proof it has. Peers also ordered a checkpoint only if they had a later snapshot, which an idle shard may never take; a later block now suffices.
+  `validator_that_never_gets_some_batches_of_an_idle_shard_catches_up` covers both. A validator that gets no batch at all is cut off, and counts as one of the f.
 - **A minimum of 16 rounds** made an almost idle shard order 24 blocks in a minute, where a test allows 20. It is now 48, which consensus keeps in any case.
 
 - **A block waited only for the batches of its own commit.** On seed 354, a validator signed block 19 while its durable log led to block 15. A batch can be fetched after a later commit is predicted or decided,

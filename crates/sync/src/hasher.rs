@@ -73,7 +73,9 @@ impl Hasher {
     pub fn poll(&mut self, catalog: &Catalog, is_queue_busy: bool, now: Micros, outbox: &mut Outbox) {
         self.scans.retain(|height, _| catalog.snapshots.contains_key(height));
         let status = &catalog.roots.status;
-        let attested_height = status.pending_height.filter(|_| status.needs_attestation);
+        // The state of an installed checkpoint lists that as pending, although its proof came with it.
+        let attested_height = (status.pending_height)
+            .filter(|height| status.needs_attestation && catalog.roots.find_root(*height).is_none());
         if let Some(snapshot) = attested_height.and_then(|height| catalog.snapshots.get(&height)) {
             let (header, config) = (&snapshot.record.certificate.header, &self.config);
             let (size, backup_delay) = (config.network.committee_size, config.get_backup_export_delay());

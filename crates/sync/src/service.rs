@@ -293,6 +293,11 @@ impl SyncService {
             Message::GetOffer { .. } | Message::GetManifest { .. } | Message::GetChunk { .. } => {
                 // The peer may need the snapshot that this validator delays as a backup exporter.
                 self.flusher.start_delayed_flush(&mut self.outbox);
+                if let Message::GetOffer { above, .. } = message
+                    && above < self.executed_height
+                {
+                    self.server.request_checkpoint(above, &self.catalog, &mut self.outbox);
+                }
                 self.server.handle_request(from, message, &self.catalog, now, &mut self.outbox)
             }
             Message::GetPage { .. } | Message::RenewLease { .. } | Message::EndLease => {

@@ -174,6 +174,39 @@ fn validator_that_never_gets_one_batch_has_its_peers_take_a_checkpoint() -> Test
     script.finish()
 }
 
+/// In an idle shard, no snapshot follows the missing batch unless the validator's peers order one. The later batches are the
+/// requests for checkpoints and their attestations.
+#[test]
+fn validator_that_never_gets_some_batches_of_an_idle_shard_catches_up() -> TestResult {
+    for snapshot_interval_entries in [1, 1_000_000] {
+        for missing_count in 1..=4 {
+            let mut scenario = Scenario::create_quiet(1, 4);
+            scenario.parameters.snapshot_interval_entries = snapshot_interval_entries;
+            let mut script = Script::start(scenario)?;
+            let (laggard, mut missing_digests) = (get_validator_id(0, 3), Vec::new());
+            script.set_filter(move |_, to, message| match message {
+                PeerMessage::Consensus(Message::Batch(batch) | Message::FetchedBatch { batch, .. }) => {
+                    if missing_digests.len() < missing_count && !missing_digests.contains(&batch.digest()) {
+                        missing_digests.push(batch.digest());
+                    }
+                    to != laggard || !missing_digests.contains(&batch.digest())
+                }
+                _ => true,
+            });
+            let request = script.sign_transfer(0, 1, 1);
+            script.send_raw(0, get_validator_id(0, 0), &ClientMessage::Submit(request));
+            script.run_for(600 * SECOND)?;
+            let height = script.get_height(ShardId(0));
+            script.run_for(600 * SECOND)?;
+            let case = format!("{missing_count} batches, snapshot interval {snapshot_interval_entries}");
+            assert_eq!(script.get_height(ShardId(0)), height, "the shard is not idle: {case}");
+            assert_eq!(script.get_status(3).map(|status| status.certified_height), Some(height), "{case}");
+            script.finish()?;
+        }
+    }
+    Ok(())
+}
+
 /// Only the commit with the attestations of the checkpoint is left to replay, once a batch arrives.
 #[test]
 fn validator_that_gets_no_batch_installs_a_checkpoint_with_every_request() -> TestResult {

@@ -49,7 +49,7 @@ pub struct Server {
     /// The newest request of each peer that waits for `hasher`.
     page_requests: BTreeMap<ValidatorId, PageRequest>,
     /// The flushed height at the last `Attestation::CheckpointNeeded`.
-    checkpoint_request_height: Height,
+    checkpoint_request_height: Option<Height>,
     scanner: Scanner,
     relay: Relay,
     uploader: Uploader,
@@ -64,7 +64,7 @@ impl Server {
             archiver_reads: ArchiverReads::default(),
             hasher: Hasher::new(config.clone()),
             page_requests: BTreeMap::new(),
-            checkpoint_request_height: Height(0),
+            checkpoint_request_height: None,
             scanner: Scanner::default(),
             relay: Relay::default(),
             uploader: Uploader::new(config.tuning.clone()),
@@ -116,6 +116,18 @@ impl Server {
         catalog.release_log(leased_bytes, tuning, now, outbox);
     }
 
+    /// Orders a checkpoint for a peer that is stalled at `above`, unless a later one is certified or pending. It does so once
+    /// per snapshot. An idle shard would otherwise take none, and the peer would never pass a batch that it cannot get.
+    pub fn request_checkpoint(&mut self, above: Height, catalog: &Catalog, outbox: &mut Outbox) {
+        let (status, flushed_height) = (&catalog.roots.status, catalog.get_flushed_height());
+        if status.pending_height.is_none()
+            && status.certified_height.is_some_and(|height| height <= above)
+            && self.checkpoint_request_height.replace(flushed_height) != Some(flushed_height)
+        {
+            outbox.push(Output::Attest(Attestation::CheckpointNeeded { above }));
+        }
+    }
+
     /// Handles a request. Only members of this validator's committee send those about snapshots.
     pub fn handle_request(
         &mut self,
@@ -129,14 +141,6 @@ impl Server {
             Message::GetOffer { search_id, base, above, min_height } => {
                 let reply = self.lease_offer(from, (search_id, min_height), (base, above), catalog, now);
                 outbox.send(from, reply);
-                let (status, flushed_height) = (&catalog.roots.status, catalog.get_flushed_height());
-                if status.pending_height.is_none()
-                    && status.certified_height.is_some_and(|height| height <= above)
-                    && flushed_height > above.max(self.checkpoint_request_height)
-                {
-                    self.checkpoint_request_height = flushed_height;
-                    outbox.push(Output::Attest(Attestation::CheckpointNeeded { above }));
-                }
             }
             Message::GetPage { subject, manifest_root, page_index } => {
                 if let Subject::Snapshot(id) = subject {
