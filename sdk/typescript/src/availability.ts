@@ -1,9 +1,8 @@
 /** The states of an event's seats, from a gateway's cache. */
 
-import { setTimeout as sleep } from "node:timers/promises";
 import { LedgerError } from "./errors.js";
 import type { TicketTerms } from "./operations.js";
-import { RetryTimer, TRANSIENT_CODES } from "./retry.js";
+import { RetryTimer, sleep, TRANSIENT_CODES } from "./retry.js";
 import { convertError, type ErrorJson, type Transport } from "./transport.js";
 
 /** Indexed by a seat's two bits. */

@@ -5,10 +5,10 @@
  * only with the square root of the ledger's latency (journal/sdk-batching.md).
  */
 
-import { performance } from "node:perf_hooks";
 import { LedgerError, UnresolvedError } from "./errors.js";
 import type { Network } from "./network.js";
 import { MAX_SIGNED_REQUEST_BYTES } from "./operations.js";
+import { createUtilizationMeter, scheduleTask } from "./platform.js";
 import { computeResponseTimeoutMs, ResendBudget } from "./retry.js";
 import type { ResultJson, Submission, SubmitResult } from "./submission.js";
 import type { Transport } from "./transport.js";
@@ -56,7 +56,7 @@ export class Batcher {
   readonly #budget = new ResendBudget();
   #queue: Submission[] = [];
   #flushedAt = 0;
-  #loopTimesAtFlush = performance.eventLoopUtilization();
+  readonly #measureUtilization = createUtilizationMeter();
   #utilization = 0;
   #openCallCount = 0;
   #unansweredCount = 0;
@@ -71,13 +71,12 @@ export class Batcher {
     const intervalMs = this.#openCallCount * INTERVAL_PER_OPEN_CALL_MS + this.#utilization * BUSY_INTERVAL_MS;
     const delayMs = this.#flushedAt + intervalMs - performance.now();
     if (this.#unansweredCount > 0 && delayMs > 0) setTimeout(() => this.#flushQueue(), delayMs);
-    else setImmediate(() => this.#flushQueue());
+    else scheduleTask(() => this.#flushQueue());
   }
 
   #flushQueue(): void {
     this.#flushedAt = performance.now();
-    this.#utilization = performance.eventLoopUtilization(this.#loopTimesAtFlush).utilization || 0;
-    this.#loopTimesAtFlush = performance.eventLoopUtilization();
+    this.#utilization = this.#measureUtilization();
     this.#unansweredCount += this.#queue.length;
     const groups = new Map<string | Submission, Submission[]>();
     for (const submission of this.#queue.splice(0)) {

@@ -1,6 +1,6 @@
 /** Separates a gateway's URL from its secrets. No error message here contains an argument's value. */
 
-import { unescape as decodePercentEscapes } from "node:querystring";
+import { decodePercentEscapes } from "./platform.js";
 
 const URL_PATTERN = /^(https?:\/\/)(?:([^/?#]*)@)?((?:\[[\w:.%]+\]|[^\s/?#@:[\]]+)(?::\d{1,5})?(?:\/[^\s?#@]*)?)$/i;
 const HEADER_NAME_PATTERN = /^[\w!#$%&'*+.^`|~-]+$/;

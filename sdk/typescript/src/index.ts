@@ -1,5 +1,6 @@
 /** Signs requests for a mojave ledger, resends them safely and verifies their certificates. */
 
+export { type AsyncKey, type AsyncSigner, WebCryptoKey } from "./async-keys.js";
 export type { Availability, RangeAvailability, SeatCounts, SeatState } from "./availability.js";
 export { getSeatState, listSeatsInState } from "./availability.js";
 export * from "./errors.js";

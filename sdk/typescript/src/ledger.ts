@@ -1,15 +1,28 @@
 /** The client of one gateway. */
 
+import type { AsyncSigner } from "./async-keys.js";
 import { type Availability, type AvailabilityJson, convertAvailability, followAvailability } from "./availability.js";
 import { Batcher, MAX_BATCH_SIZE } from "./batcher.js";
-import { requireKnownKeys } from "./codec.js";
+import { encodeValue, requireKnownKeys } from "./codec.js";
 import { type HeaderValues, parseEndpoint } from "./endpoint.js";
 import { LedgerError, RejectedError, TicketRedeemedError } from "./errors.js";
 import { IdClock } from "./id-clock.js";
 import { iterateItems, type Page } from "./items.js";
 import { computeNetworkId, Network, splitProof } from "./network.js";
-import type { AccountId, Amount, Digest, EventId, Operation, OrderLimits, RequestId, TicketId } from "./operations.js";
-import { decodeToken, signPermit } from "./scan-tokens.js";
+import type {
+  AccountId,
+  Amount,
+  Digest,
+  EventId,
+  Operation,
+  OrderLimits,
+  Request,
+  RequestId,
+  ScanPermit,
+  TicketId,
+} from "./operations.js";
+import { getDefaultToken } from "./platform.js";
+import { decodeToken, signPermit, signPermitAsync } from "./scan-tokens.js";
 import { createRequestId, SignedRequest, type Signer } from "./signing.js";
 import { Submission, type SubmitResult, type WaitFor } from "./submission.js";
 import { type Query, Transport } from "./transport.js";
@@ -29,6 +42,7 @@ import type {
   SeatStatus,
   Ticket,
 } from "./views.js";
+import * as wire from "./wire.js";
 
 const MAX_ACCOUNTS_PER_READ = 200;
 const MAX_CONCURRENT_BATCHES = 8;
@@ -123,7 +137,7 @@ export class Ledger {
    */
   static async connect(url: string, network: Network | Digest, options: ConnectOptions = {}): Promise<Ledger> {
     requireKnownKeys(options, ["timeoutMs", "token", "headers"], "option");
-    const { timeoutMs = 60_000, token = process.env.MOJAVE_GATEWAY_TOKEN ?? "", headers = {} } = options;
+    const { timeoutMs = 60_000, token = getDefaultToken(), headers = {} } = options;
     if (typeof timeoutMs !== "number" || !(timeoutMs > 0)) {
       throw new RangeError(`timeoutMs must be a positive number, got ${timeoutMs}`);
     }
@@ -148,17 +162,33 @@ export class Ledger {
     }
   }
 
+  #createRequest(sender: AccountId, operation: Operation, options: SignOptions): Request {
+    requireKnownKeys(options, ["expiresAtMs", "requestId"], "option");
+    const { expiresAtMs, requestId = createRequestId(this.#idClock.getTimeMs(sender)) } = options;
+    return { sender, request_id: requestId, expires_at_ms: expiresAtMs, operation };
+  }
+
+  /** It relies on the types that encoding has checked. */
+  #checkRequest({ operation, request_id }: Request): void {
+    const reason =
+      describeMalformedOperation(operation, this.network.id) ?? describeUnusableId(request_id, this.network);
+    if (reason) throw new RangeError(reason);
+  }
+
   /** Signs under a new id, unless one is given. It makes no network call. Invalid input throws `RangeError`. */
   sign(signer: Signer, operation: Operation, options: SignOptions = {}): SignedRequest {
-    requireKnownKeys(options, ["expiresAtMs", "requestId"], "option");
-    const { expiresAtMs, requestId = createRequestId(this.#idClock.getTimeMs(signer.account)) } = options;
-    const request = { sender: signer.account, request_id: requestId, expires_at_ms: expiresAtMs, operation };
-    // Encoding checks the types that the other checks rely on.
+    const request = this.#createRequest(signer.account, operation, options);
     const signed = SignedRequest.sign(this.network.id, signer.key, request);
-    const reason =
-      describeMalformedOperation(operation, this.network.id) ?? describeUnusableId(requestId, this.network);
-    if (reason) throw new RangeError(reason);
+    this.#checkRequest(request);
     return signed;
+  }
+
+  /** As `sign`, for a key in WebCrypto or a key management service. Invalid input never reaches the key. */
+  async signAsync(signer: AsyncSigner, operation: Operation, options: SignOptions = {}): Promise<SignedRequest> {
+    const request = this.#createRequest(signer.account, operation, options);
+    encodeValue(wire.request, request);
+    this.#checkRequest(request);
+    return SignedRequest.signAsync(this.network.id, signer.key, request);
   }
 
   #resolveRequest(request: SignedRequest, waitFor: WaitFor): Promise<SubmitResult> {
@@ -196,21 +226,33 @@ export class Ledger {
     return results;
   }
 
+  #createPermit(holder: AccountId, ticket: TicketId, scanner: AccountId, options: TokenOptions): ScanPermit {
+    requireKnownKeys(options, ["lifetimeMs"], "option");
+    return { holder, ticket, scanner, expires_at_ms: this.#idClock.getTimeMs(holder) + (options.lifetimeMs ?? 60_000) };
+  }
+
   /** Returns the text with which the account `scanner` can redeem `ticket`. It makes no network call. */
   createScanToken(holder: Signer, ticket: TicketId, scanner: AccountId, options: TokenOptions = {}): string {
-    requireKnownKeys(options, ["lifetimeMs"], "option");
-    const expires_at_ms = this.#idClock.getTimeMs(holder.account) + (options.lifetimeMs ?? 60_000);
-    return signPermit(this.network.id, holder.key, { holder: holder.account, ticket, scanner, expires_at_ms });
+    return signPermit(this.network.id, holder.key, this.#createPermit(holder.account, ticket, scanner, options));
+  }
+
+  async createScanTokenAsync(
+    holder: AsyncSigner,
+    ticket: TicketId,
+    scanner: AccountId,
+    options: TokenOptions = {},
+  ): Promise<string> {
+    return signPermitAsync(this.network.id, holder.key, this.#createPermit(holder.account, ticket, scanner, options));
   }
 
   /**
    * Redeems the ticket of a holder's `token`, or throws as `submit` does.
    * A second scan throws `TicketRedeemedError`. A token that is forged or not for `event` throws `RangeError`.
    */
-  async scanTicket(scanner: Signer, event: EventId, token: string, gate: number): Promise<Outcome> {
+  async scanTicket(scanner: AsyncSigner, event: EventId, token: string, gate: number): Promise<Outcome> {
     const decoded = decodeToken(token, event);
     try {
-      return await this.submit(this.sign(scanner, { type: "scan_ticket", token: decoded, gate }));
+      return await this.submit(await this.signAsync(scanner, { type: "scan_ticket", token: decoded, gate }));
     } catch (error) {
       if (!(error instanceof RejectedError && error.code === "ticket_redeemed")) throw error;
       const ticket = await this.getTicket(decoded.permit.holder, decoded.permit.ticket).catch(() => null);

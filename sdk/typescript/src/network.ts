@@ -1,11 +1,11 @@
 /** A pinned network, and the verification of outcomes against its committees. */
 
-import { readFileSync } from "node:fs";
 import { decodeValue, encodeValue, Reader, viewBytes } from "./codec.js";
 import { Committees, describeUnknownGeneration, getKeptHash } from "./committees.js";
 import { buildSignedMessage, hashChildren, hashTagged, verifySignature } from "./crypto.js";
 import { LedgerError } from "./errors.js";
 import type { AccountId, Digest } from "./operations.js";
+import { readTextFile } from "./platform.js";
 import { getGeneration, parseCuts, type RestoreDocument, Restores } from "./restores.js";
 import type { Outcome } from "./views.js";
 import * as wire from "./wire.js";
@@ -87,9 +87,14 @@ export class Network {
 
   /** Reads a genesis.json. */
   static load(path: string): Network {
+    return Network.parse(readTextFile(path));
+  }
+
+  /** Reads the text of a `genesis.json`. */
+  static parse(json: string): Network {
     // `JSON.parse` would round 64-bit integers, so each number outside a string is wrapped first.
     const wrapInteger = (token: string): string => (token.startsWith('"') ? token : `{"integer":"${token}"}`);
-    const text = readFileSync(path, "utf8").replace(/"(?:[^"\\]|\\.)*"|\d+/g, wrapInteger);
+    const text = json.replace(/"(?:[^"\\]|\\.)*"|\d+/g, wrapInteger);
     const genesis = JSON.parse(text, (_, value) => (value?.integer ? BigInt(value.integer) : value));
     if (genesis.format_version !== 1n) throw new RangeError(`format_version must be 1, got ${genesis.format_version}`);
     const network = new Network(encodeValue(wire.genesis, { protocol_version: 1, ...genesis }));

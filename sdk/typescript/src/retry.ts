@@ -70,3 +70,7 @@ export class RetryTimer {
     return delayMs;
   }
 }
+
+export function sleep(delayMs: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, delayMs));
+}

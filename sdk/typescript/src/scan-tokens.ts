@@ -1,5 +1,6 @@
 /** The token that a ticket's holder shows at the gate, as hexadecimal text. */
 
+import { type AsyncKey, requestSignature } from "./async-keys.js";
 import { decodeValue, encodeValue } from "./codec.js";
 import { buildSignedMessage, hashTagged, verifySignature } from "./crypto.js";
 import type { Digest, EventId, ScanPermit, ScanToken } from "./operations.js";
@@ -11,9 +12,17 @@ function buildMessage(networkId: Digest, permit: ScanPermit): ReturnType<typeof 
   return buildSignedMessage("mojave/request", networkId, digest);
 }
 
+function encodeToken(permit: ScanPermit, key: AsyncKey, signature: Uint8Array): string {
+  const token = { permit, public_key: key.publicKey, signature: Buffer.from(signature).toString("hex") };
+  return encodeValue(wire.scanToken, token).toString("hex");
+}
+
 export function signPermit(networkId: Digest, key: SecretKey, permit: ScanPermit): string {
-  const signature = Buffer.from(key.signMessage(buildMessage(networkId, permit))).toString("hex");
-  return Buffer.from(encodeValue(wire.scanToken, { permit, public_key: key.publicKey, signature })).toString("hex");
+  return encodeToken(permit, key, key.signMessage(buildMessage(networkId, permit)));
+}
+
+export async function signPermitAsync(networkId: Digest, key: AsyncKey, permit: ScanPermit): Promise<string> {
+  return encodeToken(permit, key, await requestSignature(key, buildMessage(networkId, permit)));
 }
 
 export function verifyToken(networkId: Digest, token: ScanToken): boolean {

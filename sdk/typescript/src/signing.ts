@@ -1,42 +1,46 @@
 /** Ids, keys and signed requests. */
 
-import { createPrivateKey, createPublicKey, type KeyObject, randomBytes, randomUUID, sign } from "node:crypto";
-import { readFileSync } from "node:fs";
+import { type AsyncKey, requestSignature } from "./async-keys.js";
 import { decodeValue, encodeValue, viewBytes } from "./codec.js";
 import { buildSignedMessage, hashTagged, verifySignature } from "./crypto.js";
 import type { AccountId, Digest, PublicKey, Request, RequestId } from "./operations.js";
+import { createRandomUuid, deriveKeyPair, type KeyPair, readTextFile } from "./platform.js";
 import * as wire from "./wire.js";
 
-/** The DER encoding of an Ed25519 private key up to its seed (RFC 8410). */
-const PKCS8_PREFIX = Buffer.from("302e020100300506032b657004220420", "hex");
 const PUBLIC_KEY_AND_SIGNATURE_BYTES = 96;
 
+function createRandomBytes(length: number): Buffer {
+  return crypto.getRandomValues(Buffer.alloc(length));
+}
+
 export function createAccountId(): AccountId {
-  return randomBytes(16).toString("hex");
+  return createRandomBytes(16).toString("hex");
 }
 
 /** Returns a UUIDv7 of `timeMs`. A UUIDv4 has the same variant and random bits. */
 export function createRequestId(timeMs: number = Date.now()): RequestId {
-  return `${timeMs.toString(16).padStart(12, "0")}7${randomUUID().replaceAll("-", "").slice(13)}`;
+  return `${timeMs.toString(16).padStart(12, "0")}7${createRandomUuid().replaceAll("-", "").slice(13)}`;
 }
 
 /** An Ed25519 key. Without a 32-byte `seed`, it is random. */
 export class SecretKey {
   readonly publicKey: PublicKey;
-  readonly #key: KeyObject;
+  readonly #seed: Uint8Array;
+  readonly #keyPair: KeyPair;
 
-  constructor(seed: Uint8Array = randomBytes(32)) {
+  constructor(seed: Uint8Array = createRandomBytes(32)) {
     if (seed.length !== 32) throw new RangeError(`seed must have 32 bytes, got ${seed.length}`);
-    this.#key = createPrivateKey({ key: Buffer.concat([PKCS8_PREFIX, seed]), format: "der", type: "pkcs8" });
-    this.publicKey = createPublicKey(this.#key).export({ format: "der", type: "spki" }).subarray(-32).toString("hex");
+    this.#seed = Uint8Array.from(seed);
+    this.#keyPair = deriveKeyPair(this.#seed);
+    this.publicKey = this.#keyPair.publicKey;
   }
 
   exportSeed(): Uint8Array {
-    return this.#key.export({ format: "der", type: "pkcs8" }).subarray(-32);
+    return Buffer.from(this.#seed);
   }
 
   signMessage(message: Uint8Array): Uint8Array {
-    return sign(null, message, this.#key);
+    return this.#keyPair.signMessage(message);
   }
 }
 
@@ -53,7 +57,7 @@ export function createSigner(): Signer {
 
 /** Reads a key file that the `mojave` command wrote. */
 export function loadSigner(path: string): Signer {
-  const document = JSON.parse(readFileSync(path, "utf8"));
+  const document = JSON.parse(readTextFile(path));
   if (document.format_version !== 1 || !document.account) {
     throw new RangeError(`${path} must be a key file of format_version 1 with an account`);
   }
@@ -75,8 +79,12 @@ export class SignedRequest {
 
   static sign(networkId: Digest, key: SecretKey, request: Request): SignedRequest {
     const body = encodeValue(wire.request, request);
-    const signature = key.signMessage(buildSignedMessage("mojave/request", networkId, hashBody(body)));
-    return new SignedRequest(Buffer.concat([body, Buffer.from(key.publicKey, "hex"), signature]));
+    return attachSignature(body, key, key.signMessage(buildRequestMessage(networkId, body)));
+  }
+
+  static async signAsync(networkId: Digest, key: AsyncKey, request: Request): Promise<SignedRequest> {
+    const body = encodeValue(wire.request, request);
+    return attachSignature(body, key, await requestSignature(key, buildRequestMessage(networkId, body)));
   }
 
   decodeBody(): Request {
@@ -97,4 +105,12 @@ export class SignedRequest {
 
 function hashBody(body: Uint8Array): Digest {
   return hashTagged("mojave/request:", body);
+}
+
+function buildRequestMessage(networkId: Digest, body: Uint8Array): Uint8Array {
+  return buildSignedMessage("mojave/request", networkId, hashBody(body));
+}
+
+function attachSignature(body: Uint8Array, key: AsyncKey, signature: Uint8Array): SignedRequest {
+  return new SignedRequest(Buffer.concat([body, Buffer.from(key.publicKey, "hex"), signature]));
 }

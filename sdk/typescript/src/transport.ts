@@ -1,12 +1,11 @@
 /** HTTP calls to a gateway, and the check that each response belongs to its call. */
 
-import { setTimeout as sleep } from "node:timers/promises";
 import type { Endpoint } from "./endpoint.js";
 import { LedgerError } from "./errors.js";
 import type { LedgerLead } from "./id-clock.js";
 import type { Digest } from "./operations.js";
 import type { RestoreDocument } from "./restores.js";
-import { computeResponseTimeoutMs, RetryTimer, TRANSIENT_CODES } from "./retry.js";
+import { computeResponseTimeoutMs, RetryTimer, sleep, TRANSIENT_CODES } from "./retry.js";
 
 const AMOUNT_FIELDS = new Set([
   "balance",

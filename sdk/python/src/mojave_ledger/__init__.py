@@ -2,6 +2,7 @@
 
 from ._submission import SubmitResult, WaitFor
 from ._wire import RejectCode
+from .async_keys import AsyncSigner
 from .async_ledger import AsyncLedger
 from .availability import Availability, RangeAvailability, SeatCounts, SeatState
 from .errors import LedgerError, RejectedError, TicketRedeemedError, UnresolvedError
@@ -88,6 +89,7 @@ __all__ = [
     "Amount",
     "AnySeats",
     "AsyncLedger",
+    "AsyncSigner",
     "Availability",
     "Buyer",
     "CancelEvent",

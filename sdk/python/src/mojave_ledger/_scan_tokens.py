@@ -4,6 +4,7 @@ import hashlib
 
 from ._codec import decode_value, encode_value
 from ._ed25519 import verify_signature
+from .async_keys import AsyncSigner
 from .operations import Digest, EventId, ScanPermit, ScanToken
 from .signing import SecretKey, build_signed_message
 
@@ -15,6 +16,11 @@ def _build_message(network_id: Digest, permit: ScanPermit) -> bytes:
 
 def sign_permit(network_id: Digest, key: SecretKey, permit: ScanPermit) -> ScanToken:
     return ScanToken(permit, key.public_key, key.sign_message(_build_message(network_id, permit)).hex())
+
+
+async def sign_permit_async(network_id: Digest, holder: AsyncSigner, permit: ScanPermit) -> ScanToken:
+    signature = await holder.request_signature(_build_message(network_id, permit))
+    return ScanToken(permit, holder.public_key, signature.hex())
 
 
 def verify_token(network_id: Digest, token: ScanToken) -> bool:

@@ -20,6 +20,7 @@ from ._retry import compute_call_timeout_s
 from ._scan_tokens import decode_token
 from ._submission import Submission, SubmitResult, WaitFor, require_wait_for
 from ._transport import Transport
+from .async_keys import AsyncSigner
 from .availability import Availability, convert_availability
 from .errors import LedgerError, RejectedError, TicketRedeemedError
 from .network import Network, compute_network_id, split_proof
@@ -192,14 +193,16 @@ class AsyncLedger(BaseLedger):
             await self._update_id_clock()
         return results
 
-    async def scan_ticket(self, scanner: Signer, event: EventId, token: str, gate: int) -> Outcome:
+    async def scan_ticket(self, scanner: Signer | AsyncSigner, event: EventId, token: str, gate: int) -> Outcome:
         """Redeems the ticket of a holder's `token`, or raises as `submit` does.
 
         A second scan raises `TicketRedeemedError`. A token that is forged or not for `event` raises `ValueError`.
         """
         decoded = decode_token(token, event)
+        scan = ScanTicket(decoded, gate)
+        request = self.sign(scanner, scan) if isinstance(scanner, Signer) else await self.sign_async(scanner, scan)
         try:
-            return await self.submit(self.sign(scanner, ScanTicket(decoded, gate)))
+            return await self.submit(request)
         except RejectedError as error:
             if error.code != "ticket_redeemed":
                 raise

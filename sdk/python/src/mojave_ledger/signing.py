@@ -14,6 +14,7 @@ from nacl.bindings import crypto_sign, crypto_sign_seed_keypair
 from ._codec import decode_value, encode_value
 from ._ed25519 import verify_signature
 from ._wire import SignedRequest as Envelope
+from .async_keys import AsyncSigner
 from .operations import AccountId, Digest, PublicKey, Request, RequestId
 
 _PUBLIC_KEY_AND_SIGNATURE_BYTES = 96
@@ -96,6 +97,12 @@ class SignedRequest:
         body = encode_value(request)
         signature = key.sign_message(build_signed_message(b"mojave/request", network_id, _hash_body(body)))
         return cls(body + bytes.fromhex(key.public_key) + signature)
+
+    @classmethod
+    async def sign_async(cls, network_id: Digest, signer: AsyncSigner, request: Request) -> Self:
+        body = encode_value(request)
+        message = build_signed_message(b"mojave/request", network_id, _hash_body(body))
+        return cls(body + bytes.fromhex(signer.public_key) + await signer.request_signature(message))
 
     @property
     def sender(self) -> AccountId:

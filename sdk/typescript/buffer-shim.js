@@ -1,0 +1,2 @@
+// The browser build takes the global `Buffer` from this module.
+export { Buffer } from "buffer/index.js";
