@@ -103,7 +103,7 @@ impl FaultyClient {
     }
 
     fn sign_request(&mut self, operation: Operation, now: Micros) -> SignedRequest {
-        let request = Request { key: self.draw_key(now), expires_at_ms: None, operation };
+        let request = Request { key: self.draw_key(now), expires_at_ms: None, reference: None, operation };
         let signed = request.sign(&self.network, &self.secret_key);
         self.kept_requests.extend((self.kept_requests.len() < MAX_KEPT_REQUESTS).then(|| signed.clone()));
         signed

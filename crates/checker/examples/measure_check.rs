@@ -35,7 +35,12 @@ fn create_transfer(network: &Network, population: &Population, number: u64) -> (
         population.get_wallet_id((rng.random::<f64>().powf(2.5) * f64::from(population.wallet_count)) as u32)
     });
     let key = RequestKey { account, id: RequestId::new(0, number.into()) };
-    let request = Request { key, expires_at_ms: None, operation: Operation::Transfer { to, amount: 1 } };
+    let request = Request {
+        key,
+        expires_at_ms: None,
+        reference: None,
+        operation: Operation::Transfer { to, amount: 1 },
+    };
     (request.sign(network, &population.derive_secret_key(account)), to)
 }
 
@@ -130,7 +135,17 @@ fn write_input(
             let RequestTag { key, digest } = history.record_request(round, &signed);
             let step = Step::Request { expires_at_ms: None, operation: signed.request.operation };
             let (account, status, seats) = (key.account, Status::Saved, Vec::new());
-            let debit = Entry { key, digest, account, step, status, balance_change: -1, balance: 0, seats };
+            let debit = Entry {
+                key,
+                digest,
+                account,
+                reference: None,
+                step,
+                status,
+                balance_change: -1,
+                balance: 0,
+                seats,
+            };
             let step = Step::Receipt(ReceiptBody::Credit { amount: 1 });
             let credit =
                 Entry { account: to, step, status: Status::Settled, balance_change: 1, ..debit.clone() };

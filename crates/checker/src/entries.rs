@@ -41,8 +41,12 @@ fn parse_entries(
 fn classify_step(entry: &Entry) -> StepKind {
     match &entry.step {
         Step::Request { expires_at_ms, operation } => {
-            let request =
-                Request { key: entry.key, expires_at_ms: *expires_at_ms, operation: operation.clone() };
+            let request = Request {
+                key: entry.key,
+                expires_at_ms: *expires_at_ms,
+                reference: entry.reference,
+                operation: operation.clone(),
+            };
             let is_own_digest = request.compute_digest() == entry.digest;
             StepKind::Request { short_digest: is_own_digest.then(|| shorten_digest(&entry.digest)) }
         }

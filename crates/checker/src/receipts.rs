@@ -1,8 +1,8 @@
 //! Matches each receipt that the model emitted with the one entry that applied it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_crypto::{Digest, hash_parts};
-use mojave_types::{AccountId, ReceiptBody, RequestKey, encode};
+use mojave_crypto::hash_parts;
+use mojave_types::{AccountId, Entry, ReceiptBody, encode};
 
 use crate::Context;
 use crate::logs::Position;
@@ -26,8 +26,9 @@ pub struct HopEnd {
     pub position: Position,
 }
 
-pub fn hash_receipt(receipt: (&RequestKey, &Digest, &AccountId, &ReceiptBody)) -> SortKey {
-    let hash = hash_parts(&[&encode(&receipt)]);
+/// `entry` emits or applies the receipt, which thus has its key, digest and reference.
+pub fn hash_receipt(entry: &Entry, account: &AccountId, body: &ReceiptBody) -> SortKey {
+    let hash = hash_parts(&[&encode(&(entry.key, entry.digest, entry.reference, account, body))]);
     create_hash_key(u128::from_le_bytes(hash.0.as_chunks().0[0]))
 }
 

@@ -190,6 +190,9 @@ impl Replay<'_, '_> {
             Step::Request { .. } => self.execute_request(position, entry),
             Step::Receipt(body) => self.apply_receipt(position, entry, body),
         };
+        if let (Step::Receipt(_), Status::Rejected(_)) = (&entry.step, effect.status) {
+            self.bucket.claims.remove_claim(entry.key, entry.reference);
+        }
         let change = self.bucket.get_total().wrapping_sub(previous_total);
         let changes = self.books.get_changes(position.block);
         changes.held.add(change);
@@ -207,8 +210,7 @@ impl Replay<'_, '_> {
             let is_local = self.get_activity(*account, position.block) == Activity::Active
                 && !matches!(body, ReceiptBody::Cancellation { .. });
             let role = HopRole::Emitted { ordinal, is_local };
-            self.hop_ends
-                .push(hash_receipt((&entry.key, &entry.digest, account, body)), &HopEnd { role, position });
+            self.hop_ends.push(hash_receipt(entry, account, body), &HopEnd { role, position });
         }
         self.records.write(self.context, position.block, entry, neighbors);
     }
@@ -257,6 +259,7 @@ impl Replay<'_, '_> {
         }
         if let Some(order) = operation.get_primary_order()
             && is_permitted != Some(false)
+            && self.bucket.claims.check_reference(entry.account, entry.reference, operation).is_ok()
             && self.context.system.limited_events.contains(&order.event)
             && self.apply_hop(position, |bucket, conditions| {
                 bucket.needs_slot(entry.account, &order, conditions)
@@ -276,12 +279,18 @@ impl Replay<'_, '_> {
             }
         }
         self.apply_hop(position, |bucket, conditions| {
-            bucket.execute_operation(entry.key, operation, is_permitted.unwrap_or(true), conditions)
+            bucket.execute_operation(
+                entry.key,
+                entry.reference,
+                operation,
+                is_permitted.unwrap_or(true),
+                conditions,
+            )
         })
     }
 
     fn apply_receipt(&mut self, position: Position, entry: &Entry, body: &ReceiptBody) -> Effect {
-        let receipt_hash = hash_receipt((&entry.key, &entry.digest, &entry.account, body));
+        let receipt_hash = hash_receipt(entry, &entry.account, body);
         self.hop_ends.push(receipt_hash, &HopEnd { role: HopRole::Applied, position });
         // Channels are not modelled, so the order's own return is the only evidence of congestion.
         if matches!(body, ReceiptBody::Order { .. }) && self.is_congested {
@@ -322,7 +331,7 @@ impl Replay<'_, '_> {
             self.records.complete_record(self.context.logs.get_header(hop_position.block).height, entry);
         }
         let candidates = self.records.list_candidates(entry.key, self.get_watermarks(position.block));
-        let is_valid = (entry.balance_change, entry.balance) == (0, 0)
+        let is_valid = (entry.balance_change, entry.balance, entry.reference) == (0, 0, None)
             && candidates.iter().flatten().flatten().any(|record| {
                 (record.digest, record.status, &record.seats) == (entry.digest, entry.status, &entry.seats)
             });

@@ -130,7 +130,7 @@ impl Client {
     /// Signs `operation` under a new id, without an expiry. To retry, submit the result again; never sign again.
     pub fn sign(&self, account: AccountId, secret_key: &SecretKey, operation: Operation) -> SignedRequest {
         let key = RequestKey { account, id: self.create_sender_request_id(account) };
-        Request { key, expires_at_ms: None, operation }.sign(&self.network, secret_key)
+        Request { key, expires_at_ms: None, reference: None, operation }.sign(&self.network, secret_key)
     }
 
     fn create_guard(&self) -> Arc<CallGuard> {

@@ -70,7 +70,8 @@ impl Traffic {
 
     fn build_item(&mut self, time_ms: u64, account: AccountId, operation: Operation) -> VerifiedItem {
         let id = RequestId::new(time_ms - self.rng.random_range(100..250), self.rng.random());
-        let request = Request { key: RequestKey { account, id }, expires_at_ms: None, operation };
+        let request =
+            Request { key: RequestKey { account, id }, expires_at_ms: None, reference: None, operation };
         let signed = SignedRequest { request, public_key: KEY, signature: Signature([0; 64]) };
         assume_verified(Item::Request(signed))
     }

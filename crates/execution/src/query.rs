@@ -98,6 +98,7 @@ fn count_other_rows(answer: &Answer) -> usize {
         | Answer::UnsoldSeats(_)
         | Answer::PayoutBatch { .. }
         | Answer::Sale(_)
+        | Answer::ReferenceClaim(_)
         | Answer::OrderLimits(_)
         | Answer::Buyer(_)
         | Answer::Reserves(_)
@@ -301,6 +302,9 @@ impl VersionHistory {
                 Answer::PayoutBatch { batch, pages }
             }
             Query::Sale(event) => Answer::Sale(read_sale(reader, event)),
+            Query::ReferenceClaim { sender, id, code } => {
+                Answer::ReferenceClaim(mojave_ledger::read_reference_claim(reader, sender, id, code))
+            }
             Query::OrderLimits(event) => Answer::OrderLimits(read_order_limits(reader, event)),
             Query::Buyer { event, account } => {
                 let time_ms = get_time_ms(reader, event.issuer);

@@ -99,7 +99,8 @@ mod tests {
         let sign_request = |is_valid: &bool| {
             let key =
                 RequestKey { account: network.genesis.registrar, id: RequestId::new(0, rand::random()) };
-            let request = Request { key, expires_at_ms: None, operation: Operation::FreezeAccount };
+            let request =
+                Request { key, expires_at_ms: None, reference: None, operation: Operation::FreezeAccount };
             let mut signed = request.sign(&network, &derive_key("registrar"));
             signed.request.expires_at_ms = (!is_valid).then_some(1);
             signed

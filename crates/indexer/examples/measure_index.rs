@@ -48,7 +48,17 @@ fn generate_entries(shard: u64, height: Height, is_credit: bool) -> impl Iterato
             (key.account, Step::Request { expires_at_ms: None, operation }, Status::Saved, -100)
         };
         let digest = hash_parts(&[&key.id.0]);
-        Entry { key, digest, account, step, status, balance_change, balance: number, seats: Vec::new() }
+        Entry {
+            key,
+            digest,
+            account,
+            reference: None,
+            step,
+            status,
+            balance_change,
+            balance: number,
+            seats: Vec::new(),
+        }
     })
 }
 

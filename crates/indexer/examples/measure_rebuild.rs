@@ -31,7 +31,17 @@ fn build_entry(number: u64, is_credit: bool) -> Entry {
         false => (from, Step::Request { expires_at_ms: None, operation }, Status::Saved, -100),
     };
     let digest = hash_parts(&[&key.id.0]);
-    Entry { key, digest, account, step, status, balance_change, balance: number, seats: Vec::new() }
+    Entry {
+        key,
+        digest,
+        account,
+        reference: None,
+        step,
+        status,
+        balance_change,
+        balance: number,
+        seats: Vec::new(),
+    }
 }
 
 fn archive_shard(archive: &Archive, network: &Network, shard: ShardId, transfer_count: u64) {

@@ -10,6 +10,7 @@ use crate::events::{cancel_event, issue_tickets};
 use crate::managed_sale::ManagedSale;
 use crate::payouts::claim_slot;
 use crate::quotas::apply_within_quota;
+use crate::references::claim_reference;
 use crate::refunds::{release_escrow, start_recall};
 use crate::requests::Sender;
 use crate::reserves::hold_funds;
@@ -39,11 +40,14 @@ pub fn apply_request<S: LedgerState>(
     sender: &Sender<S::AccountHandle>,
 ) -> RequestEffects {
     let (request, account) = (&signed.request, (sender.id, sender.account.balance));
-    let result = sender.check_permission(signed).and_then(|()| {
-        apply_within_quota(state, environment, account, &request.operation, |state| {
+    let result = sender.check_request(state, signed).and_then(|()| {
+        apply_within_quota(state, environment, account, request, |state| {
             apply_operation(state, environment, sender, request)
         })
     });
+    if result.is_ok() {
+        claim_reference(state, request);
+    }
     let (status, receipt) = match result {
         Ok(Some(receipt)) if receipt.body.is_outside_route() => (Status::Settled, Some(receipt)),
         Ok(Some(receipt)) => (Status::Saved, Some(receipt)),

@@ -4,9 +4,10 @@
 //! purchase (`journal/state-quotas.md`).
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_types::{AccountId, Amount, MAX_SEATS_PER_ISSUE, Operation, RejectCode};
+use mojave_types::{AccountId, Amount, MAX_SEATS_PER_ISSUE, Operation, RejectCode, Request};
 
 use crate::payouts::is_page_stored;
+use crate::references::get_unique_reference;
 use crate::rows::SaleKey;
 use crate::state::LedgerState;
 use crate::step::{Environment, require};
@@ -79,17 +80,18 @@ fn count_state_units(
     }
 }
 
-/// Runs `apply` if `operation` is within the quota of `account`, which has `balance`, and charges it if that succeeds.
+/// Runs `apply` if `request` is within the quota of `account`, which has `balance`, and charges it if that succeeds.
 #[inline]
 pub fn apply_within_quota<S: LedgerState, T>(
     state: &mut S,
     environment: &Environment<'_>,
     (account, balance): (AccountId, Amount),
-    operation: &Operation,
+    request: &Request,
     apply: impl FnOnce(&mut S) -> Result<T, RejectCode>,
 ) -> Result<T, RejectCode> {
     let unit_count = if environment.protocol.has_state_quotas {
-        count_state_units(state, environment, account, operation)
+        count_state_units(state, environment, account, &request.operation)
+            + u64::from(get_unique_reference(request).is_some())
     } else {
         0
     };

@@ -6,6 +6,7 @@ use crate::managed_sale::{ManagedSale, list_numbers};
 use crate::orders::{Order, Sale, check_seller, fill_order};
 use crate::payouts::free_slot;
 use crate::quotas::charge_received_ticket;
+use crate::references::free_reference;
 use crate::refunds::{accept_refund_claim, finish_recall, restore_escrow, take_recalled_ticket};
 use crate::reserves::capture_funds;
 use crate::rows::TicketRow;
@@ -49,6 +50,20 @@ impl ReceiptEffects {
 /// Applies `receipt`, which never fails. `handle` is the addressee's account if it exists.
 #[inline]
 pub fn apply_receipt<S: LedgerState>(
+    state: &mut S,
+    environment: &Environment<'_>,
+    receipt: &Receipt,
+    handle: Option<S::AccountHandle>,
+) -> ReceiptEffects {
+    let effects = apply_body(state, environment, receipt, handle);
+    if matches!(effects.status, Status::Rejected(_)) {
+        free_reference(state, receipt);
+    }
+    effects
+}
+
+#[inline]
+fn apply_body<S: LedgerState>(
     state: &mut S,
     environment: &Environment<'_>,
     receipt: &Receipt,

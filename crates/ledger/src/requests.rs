@@ -2,6 +2,7 @@
 
 use mojave_types::{Account, AccountId, Amount, Operation, Refusal, RejectCode, SignedRequest};
 
+use crate::references::check_reference;
 use crate::reserves::load_available_funds;
 use crate::state::LedgerState;
 use crate::step::{Environment, require};
@@ -108,7 +109,20 @@ impl<Handle> Sender<Handle> {
         signed: &SignedRequest,
         max_total: Amount,
     ) -> bool {
-        self.check_permission(signed).and_then(|()| self.check_funds(state, environment, max_total)).is_ok()
+        self.check_request(state, signed)
+            .and_then(|()| self.check_funds(state, environment, max_total))
+            .is_ok()
+    }
+
+    /// Runs the checks that precede the quota and those of the operation.
+    #[inline]
+    pub(crate) fn check_request(
+        &self,
+        state: &mut impl LedgerState,
+        signed: &SignedRequest,
+    ) -> Result<(), RejectCode> {
+        self.check_permission(signed)?;
+        check_reference(state, &signed.request)
     }
 
     #[inline]

@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::{
-    AccountId, Amount, EventId, FlagPair, RequestId, SaleRules, SeatRange, SeatSpan, Ticket, TicketId,
-    TicketState, TicketTerms,
+    AccountId, Amount, EventId, FlagPair, ReferenceId, RequestId, SaleRules, SeatRange, SeatSpan, Ticket,
+    TicketId, TicketState, TicketTerms,
 };
 
 pub const SEATS_PER_PAGE: u32 = 512;
@@ -138,6 +138,8 @@ pub enum SaleKey {
     /// The holds that the account was granted under `max_holds_per_account`.
     HoldCount(EventId, AccountId),
     SeatGrants(AccountId, EventId),
+    /// It has the sender, and the id and the code of a unique reference.
+    ReferenceClaim(AccountId, ReferenceId, u16),
 }
 
 impl SaleKey {
@@ -147,6 +149,7 @@ impl SaleKey {
             Self::Reserves(account)
             | Self::DailyUsage(account)
             | Self::RecalledSeat(account, _)
+            | Self::ReferenceClaim(account, ..)
             | Self::SeatGrants(account, _) => account,
             Self::Sale(event)
             | Self::EscrowAdvance(event)

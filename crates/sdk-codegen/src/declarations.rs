@@ -13,6 +13,8 @@ use crate::schema::{Definition, Field, Schema, Shape, Type, Variant};
 const INTEGER_TYPES: [&str; 5] = ["u8", "u16", "u32", "u64", "i64"];
 /// The SDKs show the fields of these types in the struct that contains them.
 const FLATTENED_TYPES: [&str; 1] = ["RequestKey"];
+/// Their encoding is written by hand. It is the derived one, except that `reference` is a [`Type::TaggedOption`].
+const TYPES_WITH_REFERENCE: [&str; 2] = ["Request", "Entry"];
 /// The struct or variant, the field's name or index in Rust, and its name in the SDKs.
 const FIELD_NAMES: [(&str, &str, &str); 5] = [
     ("SeatChoice::Held", "0", "numbers"),
@@ -137,7 +139,9 @@ impl SchemaBuilder<'_> {
             let is_derived = join_arguments(attributes, "derive").contains("BorshSerialize")
                 && join_arguments(attributes, "borsh").is_empty();
             ensure!(
-                is_derived || matches!(declaration, Declaration::Alias(_)),
+                is_derived
+                    || TYPES_WITH_REFERENCE.contains(&name)
+                    || matches!(declaration, Declaration::Alias(_)),
                 "{name} must derive BorshSerialize without options"
             );
             let shape = self.convert_shape(name, declaration).with_context(|| format!("in {name}"))?;
@@ -210,7 +214,13 @@ impl SchemaBuilder<'_> {
                 None => format!("value_{index}"),
             };
             let documentation = join_documentation(&field.attrs);
-            converted.push(Field { name, documentation, value_type: self.convert_type(&field.ty)? });
+            let value_type = match self.convert_type(&field.ty)? {
+                Type::Option(inner) if name == "reference" && TYPES_WITH_REFERENCE.contains(&owner) => {
+                    Type::TaggedOption(inner)
+                }
+                value_type => value_type,
+            };
+            converted.push(Field { name, documentation, value_type });
         }
         Ok(converted)
     }

@@ -30,6 +30,7 @@ const CONSTANTS: &[&str] = &[
     "MAX_ACCOUNTS_PER_ADMISSION",
     "MAX_ROWS_PER_UPDATE",
     "MAX_SIGNED_REQUEST_BYTES",
+    "REFERENCE_TAG",
 ];
 
 pub struct GeneratedFile {

@@ -4,10 +4,10 @@ use crate::schema::{Definition, Field, Schema, Shape, Type};
 
 const OPERATIONS_PREAMBLE: &str = r#""""What a request can do. Field and union order define the signed bytes (docs/wire-format.md)."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Annotated, Literal
 
-from ._codec import build_hex_codec, build_integer_codec
+from ._codec import build_hex_codec, build_integer_codec, build_tagged_option_codec
 
 U8 = Annotated[int, build_integer_codec(1)]
 U16 = Annotated[int, build_integer_codec(2)]
@@ -17,10 +17,10 @@ I64 = Annotated[int, build_integer_codec(8, signed=True)]"#;
 
 const WIRE_PREAMBLE: &str = r#""""The layout of genesis, certificates and entries (docs/wire-format.md)."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Annotated, Literal
 
-from ._codec import build_hex_codec
+from ._codec import build_hex_codec, build_tagged_option_codec
 from .operations import *"#;
 
 /// The fields that a constructor may omit besides options, and their defaults.
@@ -41,6 +41,12 @@ fn render_type(value_type: &Type) -> String {
         Type::String => "str".to_owned(),
         Type::Bytes(length) => format!("Annotated[str, build_hex_codec({length})]"),
         Type::Option(inner) => format!("{} | None", render_type(inner)),
+        Type::TaggedOption(inner) => {
+            format!(
+                "Annotated[{0} | None, build_tagged_option_codec(REFERENCE_TAG, {0})]",
+                render_type(inner)
+            )
+        }
         Type::List(item) => format!("list[{}]", render_type(item)),
         Type::Named(name) => name.clone(),
     }
@@ -62,7 +68,9 @@ fn render_class(name: &str, documentation: &str, fields: &[Field]) -> String {
     for (index, field) in fields.iter().enumerate() {
         body += &format!("\n    {}: {}", field.name, render_type(&field.value_type));
         // Python allows no field without a default after one with a default.
-        if let Some(defaults) = fields[index..].iter().map(find_default).collect::<Option<Vec<_>>>() {
+        if matches!(field.value_type, Type::TaggedOption(_)) {
+            body += " = field(default=None, kw_only=True)";
+        } else if let Some(defaults) = fields[index..].iter().map(find_default).collect::<Option<Vec<_>>>() {
             body += &format!(" = {}", defaults[0]);
         }
         body += &render_docstring(&field.documentation, "    ");

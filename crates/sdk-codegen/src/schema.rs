@@ -47,6 +47,8 @@ pub enum Type {
     /// A fixed number of bytes, which the SDKs represent in hexadecimal.
     Bytes(u64),
     Option(Box<Type>),
+    /// An option that takes no byte if it is absent, and otherwise starts with `REFERENCE_TAG`.
+    TaggedOption(Box<Type>),
     List(Box<Type>),
     Named(String),
 }

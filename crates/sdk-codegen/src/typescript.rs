@@ -10,7 +10,7 @@ const OPERATIONS_PREAMBLE: &str =
 const WIRE_PREAMBLE: &str = r#"/** The layout of requests, genesis, certificates and entries (docs/wire-format.md). */
 
 import * as codec from "./codec.js";
-import type * as operations from "./operations.js";"#;
+import * as operations from "./operations.js";"#;
 
 /// A public time is a `number`, like `Date.now()`. An internal one may be hashed again, so it stays a `bigint`.
 fn is_time(field: &Field) -> bool {
@@ -23,7 +23,7 @@ fn render_type(value_type: &Type, is_time: bool) -> String {
         Type::Integer(_) => "number".to_owned(),
         Type::Bool => "boolean".to_owned(),
         Type::String | Type::Bytes(_) => "string".to_owned(),
-        Type::Option(inner) => format!("{} | null", render_type(inner, is_time)),
+        Type::Option(inner) | Type::TaggedOption(inner) => format!("{} | null", render_type(inner, is_time)),
         Type::List(item) => format!("Array<{}>", render_type(item, is_time)),
         Type::Named(name) => name.clone(),
     }
@@ -34,7 +34,7 @@ fn render_comment(documentation: &str, indent: &str) -> String {
 }
 
 fn render_property(field: &Field) -> String {
-    let marker = if matches!(field.value_type, Type::Option(_)) { "?" } else { "" };
+    let marker = if matches!(field.value_type, Type::Option(_) | Type::TaggedOption(_)) { "?" } else { "" };
     format!("{}{marker}: {}", field.name, render_type(&field.value_type, is_time(field)))
 }
 
@@ -78,6 +78,9 @@ fn render_codec(value_type: &Type, is_time: bool) -> String {
         Type::String => "codec.utf8String".to_owned(),
         Type::Bytes(length) => format!("codec.defineHex({length})"),
         Type::Option(inner) => format!("codec.defineOption({})", render_codec(inner, is_time)),
+        Type::TaggedOption(inner) => {
+            format!("codec.defineTaggedOption(operations.REFERENCE_TAG, {})", render_codec(inner, is_time))
+        }
         Type::List(item) => format!("codec.defineList({})", render_codec(item, is_time)),
         Type::Named(name) => name.to_lower_camel_case(),
     }

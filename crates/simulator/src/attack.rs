@@ -158,7 +158,7 @@ impl Attack<'_> {
         let id = RequestId::new(cluster.agenda.now / 1000, cluster.rng.random());
         let key = RequestKey { account: get_account_id(shard.index()), id };
         let operation = Operation::Transfer { to: get_account_id(recipient_shard), amount: 0 };
-        Request { key, expires_at_ms: None, operation }
+        Request { key, expires_at_ms: None, reference: None, operation }
             .sign(&cluster.network, &self.secret_keys[shard.index()])
     }
 

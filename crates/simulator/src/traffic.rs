@@ -6,7 +6,8 @@ use mojave_crypto::SecretKey;
 use mojave_types::testing::{SaleScene, SaleTraffic, derive_key};
 use mojave_types::{
     AccountId, Entry, EventId, Micros, Network, Operation, PayoutBatchId, PayoutSlot, ProtocolVersion, Query,
-    Request, RequestId, RequestKey, SeatChoice, SeatRange, SignedRequest, Status, TicketId, TicketTerms,
+    Reference, ReferenceId, Request, RequestId, RequestKey, SeatChoice, SeatRange, SignedRequest, Status,
+    TicketId, TicketTerms,
 };
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -46,6 +47,16 @@ fn derive_payout_slot(seed: u64) -> PayoutSlot {
         base_checksum: seed / 16 % 3,
         payment_hash: 1,
     }
+}
+
+/// Gives three in eight requests one of a few references, most of them unique, so that they conflict.
+fn derive_reference(network: &Network, seed: u8) -> Option<Reference> {
+    let reference = Reference {
+        id: ReferenceId([seed / 8 % 2; 16]),
+        code: (seed / 16 % 2).into(),
+        is_unique: !seed.is_multiple_of(8),
+    };
+    (network.genesis.protocol_version >= ProtocolVersion::V5 && seed % 8 < 3).then_some(reference)
 }
 
 impl Traffic {
@@ -281,7 +292,18 @@ impl Traffic {
             }
             _ => {}
         }
-        let mut signed = Request { key, expires_at_ms, operation }.sign(network, &secret_key);
+        // The sale's setup and the rare operations would seldom pass a claimed reference.
+        let reference = derive_reference(network, key.id.0[15]).map(|reference| Reference {
+            is_unique: reference.is_unique && operation.get_counterparty().is_some(),
+            ..reference
+        });
+        if let (Some(Reference { is_unique: true, code, .. }), Operation::Transfer { to, amount }) =
+            (reference, &mut operation)
+        {
+            // Equal operations recur, and one recipient does not exist at first.
+            (*to, *amount) = (get_account_id(ACCOUNT_COUNT - usize::from(code)), 100);
+        }
+        let mut signed = Request { key, expires_at_ms, reference, operation }.sign(network, &secret_key);
         if kind == 31 {
             // The mutating client changes at most 8 adjacent bytes, so it cannot restore both. The history lacks its
             // frames, and the checker would report a restored request as unsigned.
@@ -301,6 +323,10 @@ impl Traffic {
             0 => Query::Ticket { holder: get_account_id(holder), ticket },
             1 => Query::Event(ticket.event),
             2 => Query::Tickets { holder: get_account_id(holder), after: None, limit: 100 },
+            3 if network.genesis.protocol_version >= ProtocolVersion::V5 => {
+                let (id, code) = (ReferenceId([holder as u8 % 2; 16]), ticket.seat as u16 % 2);
+                Query::ReferenceClaim { sender: self.draw_recipient(), id, code }
+            }
             _ => Query::Account(self.draw_recipient()),
         }
     }

@@ -133,7 +133,7 @@ fn measure_executor_mib(version_bytes: usize) -> u64 {
         let build_transfer = |index| {
             let key = RequestKey { account: get_account_id(index), id: RequestId::new(timestamp_ms, 0) };
             let operation = Operation::Transfer { to: get_account_id(ROWS_PER_BLOCK + index), amount: 1 };
-            let request = Request { key, expires_at_ms: None, operation };
+            let request = Request { key, expires_at_ms: None, reference: None, operation };
             assume_verified(Item::Request(SignedRequest {
                 request,
                 public_key: KEY,

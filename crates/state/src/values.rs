@@ -67,7 +67,10 @@ impl TransferRecordValue {
     /// Returns `None` unless `record`, which has the digest of `request`, fits this encoding.
     #[inline]
     pub fn new(record: &Record, request: &Request) -> Option<Self> {
-        let &Request { expires_at_ms, operation: Operation::Transfer { to, amount }, .. } = request else {
+        let &Request {
+            expires_at_ms, reference: None, operation: Operation::Transfer { to, amount }, ..
+        } = request
+        else {
             return None;
         };
         let value =
@@ -100,7 +103,8 @@ impl TransferRecordValue {
         let (&Self { to, amount, expires_at_ms, height, .. }, (status, next_hop)) =
             (self, self.get_outcome());
         let digest =
-            Request { key, expires_at_ms, operation: Operation::Transfer { to, amount } }.compute_digest();
+            Request { key, expires_at_ms, reference: None, operation: Operation::Transfer { to, amount } }
+                .compute_digest();
         Record { digest, status, height, next_hop, seats: Vec::new() }
     }
 }
@@ -172,7 +176,7 @@ mod tests {
             let to = AccountId(rng.random());
             let operation = Operation::Transfer { to, amount: draw_integer(&mut rng) };
             let expires_at_ms = rng.random_bool(0.5).then(|| draw_integer(&mut rng));
-            let request = Request { key: KEY, expires_at_ms, operation };
+            let request = Request { key: KEY, expires_at_ms, reference: None, operation };
             let record = Record {
                 digest: request.compute_digest(),
                 status: statuses[rng.random_range(0..statuses.len())],

@@ -72,6 +72,7 @@ impl Shard {
                             key: request.key,
                             digest: request.compute_digest(),
                             account: request.key.account,
+                            reference: None,
                             step: Step::Request { expires_at_ms: None, operation: request.operation },
                             status: if is_local { Status::Settled } else { Status::Saved },
                             balance_change: 0,

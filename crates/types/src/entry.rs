@@ -7,9 +7,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, PublicKey};
 use serde::{Deserialize, Serialize};
 
+use crate::reference::{read_reference_and_tag, read_reference_and_variant, write_reference};
 use crate::{
-    AccountId, Amount, EventId, Operation, PayoutSlot, RequestId, RequestKey, SeatChoice, ShardId, TicketId,
-    TicketTerms, Value,
+    AccountId, Amount, EventId, Operation, PayoutSlot, Reference, RequestId, RequestKey, SeatChoice, ShardId,
+    TicketId, TicketTerms, Value,
 };
 
 /// Why a request was finally rejected. Every rejection is recorded and moves no value.
@@ -96,6 +97,10 @@ pub enum RejectCode {
     Oversubscribed,
     #[error("the account has been granted the event's max_holds_per_account")]
     HoldLimitExceeded,
+    #[error("an earlier request with this unique reference has applied the same operation")]
+    DuplicateReference,
+    #[error("an earlier request with this unique reference has applied another operation")]
+    ReferenceConflict,
 }
 
 /// The state of a request after one hop.
@@ -373,6 +378,9 @@ pub struct Receipt {
     pub key: RequestKey,
     pub digest: Digest,
     pub account: AccountId,
+    /// That of the request.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reference: Option<Reference>,
     pub body: ReceiptBody,
     /// The slot that the `Return` of a payout frees. Its `Credit` carries it too, and no entry shows it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -386,6 +394,7 @@ impl BorshSerialize for Receipt {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         BorshSerialize::serialize(&(&self.key, &self.digest, &self.account), writer)?;
+        write_reference(&self.reference, writer)?;
         if let Some(slot) = &self.payout_slot {
             BorshSerialize::serialize(&(PAYOUT_SLOT_TAG, slot), writer)?;
         }
@@ -396,14 +405,15 @@ impl BorshSerialize for Receipt {
 impl BorshDeserialize for Receipt {
     #[inline]
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (key, digest, account, tag) = BorshDeserialize::deserialize_reader(reader)?;
+        let (key, digest, account) = BorshDeserialize::deserialize_reader(reader)?;
+        let (reference, tag) = read_reference_and_tag(reader)?;
         let (payout_slot, body) = if tag == PAYOUT_SLOT_TAG {
             let (slot, body) = BorshDeserialize::deserialize_reader(reader)?;
             (Some(slot), body)
         } else {
             (None, ReceiptBody::deserialize_variant(reader, tag)?)
         };
-        Ok(Self { key, digest, account, body, payout_slot })
+        Ok(Self { key, digest, account, reference, body, payout_slot })
     }
 }
 
@@ -419,12 +429,15 @@ pub enum Step {
 }
 
 /// One step on one account. It is a leaf of the block's Merkle tree.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
     pub key: RequestKey,
     /// The body executed under `key`. A client that sent another body has an id conflict.
     pub digest: Digest,
     pub account: AccountId,
+    /// That of the request, on every hop. A replay has none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reference: Option<Reference>,
     pub step: Step,
     pub status: Status,
     /// The change of the balance of `account`.
@@ -434,4 +447,24 @@ pub struct Entry {
     /// The seats sold, in the seller's and the buyer's entry of a successful purchase and in its replays. Also the
     /// seats of a successful `SeatHold` or `Recall`, and from protocol 4 that of a free ticket's failed `RefundClaim`.
     pub seats: Vec<u32>,
+}
+
+impl BorshSerialize for Entry {
+    #[inline]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { key, digest, account, reference, step, status, balance_change, balance, seats } = self;
+        BorshSerialize::serialize(&(key, digest, account), writer)?;
+        write_reference(reference, writer)?;
+        BorshSerialize::serialize(&(step, status, balance_change, balance, seats), writer)
+    }
+}
+
+impl BorshDeserialize for Entry {
+    #[inline]
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (key, digest, account) = BorshDeserialize::deserialize_reader(reader)?;
+        let (reference, step) = read_reference_and_variant(reader)?;
+        let (status, balance_change, balance, seats) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { key, digest, account, reference, step, status, balance_change, balance, seats })
+    }
 }

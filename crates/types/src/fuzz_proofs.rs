@@ -29,7 +29,17 @@ fn build_entry(index: u8) -> Entry {
     let account = AccountId([index; 16]);
     let (key, digest) = (RequestKey { account, id: RequestId([0; 16]) }, Digest::default());
     let (step, status) = (Step::Replay, Status::Settled);
-    Entry { key, digest, account, step, status, balance_change: 0, balance: 0, seats: Vec::new() }
+    Entry {
+        key,
+        digest,
+        account,
+        reference: None,
+        step,
+        status,
+        balance_change: 0,
+        balance: 0,
+        seats: Vec::new(),
+    }
 }
 
 fn hash_entries(indexes: impl IntoIterator<Item = u8>) -> Vec<Digest> {

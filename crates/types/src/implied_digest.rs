@@ -24,7 +24,7 @@ impl Request {
         } else {
             return None;
         };
-        Some(Self { key, expires_at_ms, operation })
+        Some(Self { key, expires_at_ms, reference: None, operation })
     }
 }
 
@@ -43,12 +43,14 @@ pub fn toggle_digest_masks(block: &mut [u8]) {
     let mut latest_request = None;
     for _ in 0..entry_count {
         let mut remainder = &block[offset..];
-        let Ok(Entry { key, account, step, .. }) = Entry::deserialize(&mut remainder) else { return };
+        let Ok(Entry { key, account, reference, step, .. }) = Entry::deserialize(&mut remainder) else {
+            return;
+        };
         let end_offset = block.len() - remainder.len();
         let request = match step {
             Step::Request { expires_at_ms, operation } => {
                 latest_request = Some((key, expires_at_ms));
-                Some(Request { key, expires_at_ms, operation })
+                Some(Request { key, expires_at_ms, reference: None, operation })
             }
             Step::Receipt(body) => {
                 let expires_at_ms =
@@ -58,6 +60,7 @@ pub fn toggle_digest_masks(block: &mut [u8]) {
             Step::Replay => None,
         };
         if let Some(request) = request {
+            let request = Request { reference, ..request };
             let digest = &mut block[offset + size_of::<RequestKey>()..];
             digest.iter_mut().zip(request.compute_digest().0).for_each(|(byte, mask)| *byte ^= mask);
         }
@@ -79,7 +82,8 @@ mod tests {
         let key = RequestKey { account: AccountId([1; 16]), id: RequestId([number; 16]) };
         let (to, amount) = (AccountId([2; 16]), 5);
         let operation = Operation::Transfer { to, amount };
-        let digest = Request { key, expires_at_ms, operation: operation.clone() }.compute_digest();
+        let digest =
+            Request { key, expires_at_ms, reference: None, operation: operation.clone() }.compute_digest();
         let hops = [
             (key.account, Step::Request { expires_at_ms, operation }),
             (to, Step::Receipt(ReceiptBody::Credit { amount })),
@@ -88,6 +92,7 @@ mod tests {
             key,
             digest,
             account,
+            reference: None,
             step,
             status: Status::Saved,
             balance_change: 0,

@@ -42,7 +42,7 @@ impl Item {
                 | Attestation::StagedWithRoot { .. }
                 | Attestation::CheckpointNeeded { .. },
             ) => ProtocolVersion::V5,
-            Self::Request(signed) => signed.request.operation.get_min_version(),
+            Self::Request(signed) => signed.request.get_min_version(),
             Self::Prove { .. }
             | Self::Bundle(_)
             | Self::Plan(_)

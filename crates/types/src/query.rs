@@ -91,6 +91,12 @@ pub enum Query {
     },
     /// Send it only from protocol 5.
     OrderLimits(EventId),
+    /// The request of `sender` that has claimed a unique reference. Send it only from protocol 5.
+    ReferenceClaim {
+        sender: AccountId,
+        id: crate::ReferenceId,
+        code: u16,
+    },
 }
 
 impl Query {
@@ -114,6 +120,7 @@ impl Query {
             | Self::Ticket { .. }
             | Self::Header
             | Self::Sale(_)
+            | Self::ReferenceClaim { .. }
             | Self::OrderLimits(_) => 1,
             Self::Tickets { .. }
             | Self::Event(_)
@@ -138,6 +145,7 @@ impl Query {
             Self::Account(account)
             | Self::Reserves(account)
             | Self::Record { account, .. }
+            | Self::ReferenceClaim { sender: account, .. }
             | Self::PayoutBatch { payer: account, .. }
             | Self::Ticket { holder: account, .. }
             | Self::Tickets { holder: account, .. } => Some(account.bucket()),
@@ -299,6 +307,7 @@ pub enum Answer {
         /// The active buckets.
         buckets: Vec<(BucketId, Value)>,
     },
+    ReferenceClaim(Option<crate::RequestId>),
 }
 
 /// The progress of a shard's two channels with one peer.

@@ -1,12 +1,15 @@
 //! Signed client requests. `docs/requests.md` states what each operation does.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, PublicKey, SecretKey, Signature};
 use serde::{Deserialize, Serialize};
 
+use crate::reference::{read_reference_and_variant, write_reference};
 use crate::{
-    AccountId, Amount, EventId, Network, OrderLimits, PayoutSlot, RequestId, RequestKey, SaleRules,
-    ScanToken, SeatSpan, TicketId, hash_value,
+    AccountId, Amount, EventId, Network, OrderLimits, PayoutSlot, ProtocolVersion, Reference, RequestId,
+    RequestKey, SaleRules, ScanToken, SeatSpan, TicketId, hash_value,
 };
 
 /// The most seats in one purchase.
@@ -189,15 +192,42 @@ pub enum Operation {
 }
 
 /// The body of a request.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Request {
     pub key: RequestKey,
     /// A request first executed at a later ledger time is rejected as `expired`.
     pub expires_at_ms: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reference: Option<Reference>,
     pub operation: Operation,
 }
 
+impl BorshSerialize for Request {
+    #[inline]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        BorshSerialize::serialize(&(&self.key, self.expires_at_ms), writer)?;
+        write_reference(&self.reference, writer)?;
+        BorshSerialize::serialize(&self.operation, writer)
+    }
+}
+
+impl BorshDeserialize for Request {
+    #[inline]
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (key, expires_at_ms) = BorshDeserialize::deserialize_reader(reader)?;
+        let (reference, operation) = read_reference_and_variant(reader)?;
+        Ok(Self { key, expires_at_ms, reference, operation })
+    }
+}
+
 impl Request {
+    /// Returns the first protocol version that has the request's operation and fields.
+    #[inline]
+    pub fn get_min_version(&self) -> ProtocolVersion {
+        let reference_version = self.reference.map_or(ProtocolVersion::V1, |_| ProtocolVersion::V5);
+        self.operation.get_min_version().max(reference_version)
+    }
+
     /// Returns the hash that is signed, and that identifies the body in records and entries.
     pub fn compute_digest(&self) -> Digest {
         hash_value("mojave/request:", self)
@@ -209,8 +239,8 @@ impl Request {
     }
 }
 
-/// The size of the largest well-formed `SignedRequest`, which is a full `SetRows` with an expiry.
-pub const MAX_SIGNED_REQUEST_BYTES: usize = 662;
+/// The size of the largest well-formed `SignedRequest`, which is a full `SetRows` with an expiry and a reference.
+pub const MAX_SIGNED_REQUEST_BYTES: usize = 682;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct SignedRequest {

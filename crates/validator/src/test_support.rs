@@ -45,7 +45,7 @@ pub fn create_key(number: u64) -> RequestKey {
 
 pub fn sign_transfer(config: &Config, number: u64) -> SignedRequest {
     let operation = Operation::Transfer { to: AccountId([2; 16]), amount: 1 };
-    Request { key: create_key(number), expires_at_ms: None, operation }
+    Request { key: create_key(number), expires_at_ms: None, reference: None, operation }
         .sign(&config.network, &derive_key("registrar"))
 }
 

@@ -136,6 +136,22 @@ export function defineOption<T>(inner: Codec<T>): Codec<T | null | undefined> {
   };
 }
 
+/** An option that takes no byte if it is absent. The next field never starts with `tag`. */
+export function defineTaggedOption<T>(tag: number, inner: Codec<T>): Codec<T | null | undefined> {
+  return {
+    write(value, parts) {
+      if (value === null || value === undefined) return;
+      u8.write(tag, parts);
+      inner.write(value, parts);
+    },
+    read(reader) {
+      if (reader.data[reader.offset] !== tag) return undefined;
+      reader.consumeBytes(1);
+      return inner.read(reader);
+    },
+  };
+}
+
 export function defineList<T>(item: Codec<T>): Codec<T[]> {
   return {
     write(values, parts) {
@@ -179,7 +195,10 @@ export function defineStruct<F extends Fields>(fields: F, unencodedNames: string
     },
     read(reader) {
       const value: Record<string, unknown> = {};
-      for (const [name, codec] of entries) value[name] = codec.read(reader);
+      for (const [name, codec] of entries) {
+        const field = codec.read(reader);
+        if (field !== undefined) value[name] = field;
+      }
       return value as Struct<F>;
     },
   };

@@ -7,12 +7,25 @@ export const MAX_ACCOUNTS_PER_ADMISSION = 32;
 
 export const MAX_ROWS_PER_UPDATE = 256;
 
-export const MAX_SIGNED_REQUEST_BYTES = 662;
+export const MAX_SIGNED_REQUEST_BYTES = 682;
+
+export const REFERENCE_TAG = 254;
 
 export type AccountId = string; // 32 hexadecimal digits
 
 /** A UUIDv7. The ledger interprets only its first 48 bits, a time in milliseconds since the Unix epoch. */
 export type RequestId = string; // 32 hexadecimal digits
+
+export type ReferenceId = string; // 32 hexadecimal digits
+
+/** The sender's own name for a request. It is signed, and every hop shows it. */
+export interface Reference {
+  id: ReferenceId;
+  /** The sender's category, such as a top-up or a chargeback. */
+  code: number;
+  /** Whether at most one request of the sender ever succeeds with this `id` and `code`. */
+  is_unique: boolean;
+}
 
 export type PublicKey = string; // 64 hexadecimal digits
 
@@ -176,6 +189,7 @@ export interface Request {
   request_id: RequestId;
   /** A request first executed at a later ledger time is rejected as `expired`. */
   expires_at_ms?: number | null;
+  reference?: Reference | null;
   operation: Operation;
 }
 

@@ -2,11 +2,19 @@
 /** The layout of requests, genesis, certificates and entries (docs/wire-format.md). */
 
 import * as codec from "./codec.js";
-import type * as operations from "./operations.js";
+import * as operations from "./operations.js";
 
 export const accountId: codec.Codec<operations.AccountId> = codec.defineHex(16);
 
 export const requestId: codec.Codec<operations.RequestId> = codec.defineHex(16);
+
+export const referenceId: codec.Codec<operations.ReferenceId> = codec.defineHex(16);
+
+export const reference: codec.Codec<operations.Reference> = codec.defineStruct({
+  id: referenceId,
+  code: codec.u16,
+  is_unique: codec.flag,
+});
 
 export const publicKey: codec.Codec<operations.PublicKey> = codec.defineHex(32);
 
@@ -124,6 +132,7 @@ export const request: codec.Codec<operations.Request> = codec.defineStruct({
   sender: accountId,
   request_id: requestId,
   expires_at_ms: codec.defineOption(codec.milliseconds),
+  reference: codec.defineTaggedOption(operations.REFERENCE_TAG, reference),
   operation: operation,
 });
 
@@ -296,6 +305,8 @@ export const rejectCode = codec.defineEnum([
   "escrow_locked",
   "oversubscribed",
   "hold_limit_exceeded",
+  "duplicate_reference",
+  "reference_conflict",
 ]);
 export type RejectCode = codec.Decoded<typeof rejectCode>;
 
@@ -343,6 +354,7 @@ export const entry = codec.defineStruct({
   request_id: requestId,
   digest: digest,
   account: accountId,
+  reference: codec.defineTaggedOption(operations.REFERENCE_TAG, reference),
   step: step,
   status: status,
   balance_change: codec.i64,

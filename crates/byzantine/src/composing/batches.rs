@@ -49,7 +49,8 @@ impl BatchComposer {
     ) -> SignedRequest {
         while self.signed_pool.len() <= index {
             let key = draw_key(observations, context);
-            let request = Request { key, expires_at_ms: None, operation: Operation::FreezeAccount };
+            let request =
+                Request { key, expires_at_ms: None, reference: None, operation: Operation::FreezeAccount };
             self.signed_pool.push(request.sign(&context.network, &context.secret_key));
         }
         self.signed_pool[index].clone()

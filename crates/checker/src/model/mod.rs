@@ -12,6 +12,7 @@ mod queries;
 mod quotas;
 mod receipts;
 mod records;
+mod references;
 mod sales;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -103,6 +104,7 @@ pub struct Bucket<'a> {
     /// Per buyer and event, in the order in which they are dropped.
     grants: BTreeMap<(AccountId, EventId), Vec<HeldSeat>>,
     payouts: Payouts,
+    pub claims: references::Claims,
     total: Value,
 }
 
@@ -122,6 +124,7 @@ impl<'a> Bucket<'a> {
             funds_holds: BTreeMap::new(),
             grants: BTreeMap::new(),
             payouts: Payouts::default(),
+            claims: references::Claims::default(),
             total: genesis.compute_bucket_total(id),
         };
         for account in genesis.list_explicit_accounts(id) {

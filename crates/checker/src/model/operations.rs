@@ -3,8 +3,8 @@
 use mojave_crypto::PublicKey;
 use mojave_types::{
     AccountId, BASIS_POINTS, EventId, FundsHold, MAX_CANCELLATIONS_PER_DAY, MAX_SEATS_PER_ISSUE, Operation,
-    ReceiptBody, RejectCode, RequestKey, ScanPermit, Seat, SeatChoice, SeatRange, Ticket, TicketId,
-    TicketState,
+    ReceiptBody, Reference, RejectCode, RequestKey, ScanPermit, Seat, SeatChoice, SeatRange, Ticket,
+    TicketId, TicketState,
 };
 
 use super::{AccountState, Bucket, Conditions, Effect, require};
@@ -104,6 +104,7 @@ impl Bucket<'_> {
     pub fn execute_operation(
         &mut self,
         key: RequestKey,
+        reference: Option<Reference>,
         operation: &Operation,
         is_permitted: bool,
         conditions: &Conditions,
@@ -111,8 +112,11 @@ impl Bucket<'_> {
         require(is_key_operation(operation) || !self.is_frozen(key.account), RejectCode::AccountFrozen)
             .and(require(is_permitted, RejectCode::NotAuthorized))
             .and_then(|()| {
-                let usage = self.check_quota(key.account, operation, conditions)?;
+                self.claims.check_reference(key.account, reference, operation)?;
+                let is_unique = reference.is_some_and(|reference| reference.is_unique);
+                let usage = self.check_quota(key.account, operation, is_unique, conditions)?;
                 let effect = self.try_operation(key, operation, conditions)?;
+                self.claims.insert_claim(key, reference, operation);
                 self.usage.extend(usage.map(|usage| (key.account, usage)));
                 Ok(effect)
             })

@@ -52,6 +52,9 @@ pub fn answer_query(bucket: &mut Bucket, query: &Query, account_time_ms: u64) ->
             let sale = bucket.find_sale(event, account_time_ms).ok();
             Answer::Sale(sale.map(|(_, sale)| Sale { rules: sale.rules, escrow: sale.escrow }))
         }
+        Query::ReferenceClaim { sender, id, code } => {
+            Answer::ReferenceClaim(bucket.claims.find_request(sender, id, code))
+        }
         Query::OrderLimits(event) => {
             Answer::OrderLimits(bucket.find_sale(event, account_time_ms).ok().map(|(_, sale)| sale.limits))
         }

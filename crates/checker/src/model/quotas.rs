@@ -58,12 +58,13 @@ impl Bucket<'_> {
         &mut self,
         sender: AccountId,
         operation: &Operation,
+        has_unique_reference: bool,
         conditions: &Conditions,
     ) -> Result<Option<Usage>, RejectCode> {
-        let units = count_units(operation);
         let is_free_payout = conditions.protocol.charges_payout_pages
             && matches!(operation, Operation::Payout { slot, .. } if self.payouts.has_page(sender, slot));
-        if units == 0 || is_free_payout || !conditions.protocol.has_state_quotas {
+        let units = if is_free_payout { 0 } else { count_units(operation) } + u64::from(has_unique_reference);
+        if units == 0 || !conditions.protocol.has_state_quotas {
             return Ok(None);
         }
         let mut usage = self.get_usage(sender, conditions);

@@ -70,7 +70,17 @@ fn create_entry(
     balance_change: i64,
 ) -> Entry {
     let (key, digest) = (request.key, request.compute_digest());
-    Entry { key, digest, account, step, status, balance_change, balance: 0, seats: Vec::new() }
+    Entry {
+        key,
+        digest,
+        account,
+        reference: None,
+        step,
+        status,
+        balance_change,
+        balance: 0,
+        seats: Vec::new(),
+    }
 }
 
 pub fn create_request_entry(request: &Request, status: Status, balance_change: i64) -> Entry {
@@ -157,6 +167,7 @@ impl Script {
         Request {
             key: RequestKey { account, id: RequestId::new(now / 1000, 0) },
             expires_at_ms: None,
+            reference: None,
             operation,
         }
     }

@@ -51,8 +51,12 @@ impl SignerArguments {
             session.client.create_sender_request_id(account)
         });
         check_request_id(id, &session.client.network().genesis.parameters)?;
-        let request =
-            Request { key: RequestKey { account, id }, expires_at_ms: self.expires_at_ms, operation };
+        let request = Request {
+            key: RequestKey { account, id },
+            expires_at_ms: self.expires_at_ms,
+            reference: None,
+            operation,
+        };
         // It is printed first, so that it survives an interruption.
         writeln!(std::io::stderr(), "sending with --id {id}")
             .context("cannot print the request id, so nothing was sent")?;

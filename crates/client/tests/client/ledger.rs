@@ -42,6 +42,7 @@ pub fn build_entry(key: RequestKey, account: AccountId, step: Step) -> Entry {
         key,
         digest,
         account,
+        reference: None,
         step,
         status: Status::Saved,
         balance_change: 0,

@@ -143,7 +143,7 @@ impl World {
 
     pub fn sign(&mut self, account: AccountId, operation: Operation) -> SignedRequest {
         let key = RequestKey { account, id: self.core.create_request_id(self.now) };
-        let request = Request { key, expires_at_ms: None, operation };
+        let request = Request { key, expires_at_ms: None, reference: None, operation };
         request.sign(&self.network, &derive_key("sender"))
     }
 

@@ -131,7 +131,7 @@ impl Executor {
         let (key, bucket) = (signed.request.key, signed.request.key.account.bucket());
         self.check_route(bucket)?;
         // It would void the whole batch in which it is proposed, so execution cannot give it a final refusal.
-        if signed.request.operation.get_min_version() > self.protocol.version {
+        if signed.request.get_min_version() > self.protocol.version {
             let is_expired = self.protocol.has_final_expiry
                 && signed
                     .request

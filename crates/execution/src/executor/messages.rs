@@ -116,8 +116,14 @@ impl Executor {
                     let sequence = self.channels[sender].get_state(sender).received_count;
                     return Err(ExecutionError::UndecodableMessage { sender, sequence });
                 };
-                let receipt =
-                    Receipt { key, digest: request.compute_digest(), account, body, payout_slot: None };
+                let receipt = Receipt {
+                    key,
+                    digest: request.compute_digest(),
+                    account,
+                    reference: None,
+                    body,
+                    payout_slot: None,
+                };
                 self.create_hop_executor().accept_receipt(receipt, Some(&request));
             }
             Message::Outcome { key, record } => self.create_hop_executor().route_outcome(key, record),

@@ -41,10 +41,10 @@ impl HopExecutor<'_> {
     #[inline]
     pub fn execute_request(&mut self, signed: &SignedRequest, digest: Digest) -> Result<(), Refusal> {
         let request = &signed.request;
-        let (key, account) = (request.key, request.key.account);
+        let (key, account, reference) = (request.key, request.key.account, request.reference);
         let bucket = account.bucket();
         if !request.operation.is_well_formed()
-            || request.operation.get_min_version() > self.environment.protocol.version
+            || request.get_min_version() > self.environment.protocol.version
         {
             return Err(Refusal::Malformed);
         }
@@ -87,7 +87,17 @@ impl HopExecutor<'_> {
         let balance = self.change_balance(sender.handle, balance_change);
         let step =
             Step::Request { expires_at_ms: request.expires_at_ms, operation: request.operation.clone() };
-        let entry = Entry { key, digest, account, step, status, balance_change, balance, seats: Vec::new() };
+        let entry = Entry {
+            key,
+            digest,
+            account,
+            reference,
+            step,
+            status,
+            balance_change,
+            balance,
+            seats: Vec::new(),
+        };
         self.ledger.block.entries.push(&entry);
 
         if let (Operation::IssueTickets { range, .. }, Status::Settled) = (&request.operation, status) {
@@ -106,7 +116,7 @@ impl HopExecutor<'_> {
         let counterparty = receipt.as_ref().map(|receipt| receipt.account);
         if let Some(AddressedReceipt { account, body }) = receipt {
             let payout_slot = mojave_ledger::get_returnable_slot(&self.environment, &request.operation);
-            let receipt = Receipt { key, digest, account, body, payout_slot };
+            let receipt = Receipt { key, digest, account, reference, body, payout_slot };
             if let ReceiptBody::Cancellation { event } = receipt.body {
                 self.announce_cancellation(event, receipt);
             } else {
@@ -220,13 +230,22 @@ impl HopExecutor<'_> {
             self.records.record_hop(self.ledger.state, bucket, (&receipt, request), status, &seats);
         // Only the counterparty can be unknown, because accounts are never deleted. Its hop then returns the value.
         let balance = slot.map_or(0, |slot| self.change_balance(slot, balance_change));
-        let Receipt { key, digest, account, body, payout_slot } = receipt;
-        let entry =
-            Entry { key, digest, account, step: Step::Receipt(body), status, balance_change, balance, seats };
+        let Receipt { key, digest, account, reference, body, payout_slot } = receipt;
+        let entry = Entry {
+            key,
+            digest,
+            account,
+            reference,
+            step: Step::Receipt(body),
+            status,
+            balance_change,
+            balance,
+            seats,
+        };
         self.ledger.block.entries.push(&entry);
         for AddressedReceipt { account, body } in receipts {
             self.route_receipt(
-                Receipt { key, digest, account, body, payout_slot: payout_slot.clone() },
+                Receipt { key, digest, account, reference, body, payout_slot: payout_slot.clone() },
                 None,
             );
         }

@@ -61,7 +61,17 @@ pub struct RecordKeeper {
 /// Returns the entry that proves `record` again.
 pub fn build_replay_entry(key: RequestKey, account: AccountId, record: Record) -> Entry {
     let Record { digest, status, seats, .. } = record;
-    Entry { key, digest, account, step: Step::Replay, status, balance_change: 0, balance: 0, seats }
+    Entry {
+        key,
+        digest,
+        account,
+        reference: None,
+        step: Step::Replay,
+        status,
+        balance_change: 0,
+        balance: 0,
+        seats,
+    }
 }
 
 /// With `request`, whose digest is that of `record`, the row may be more compact.

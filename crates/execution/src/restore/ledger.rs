@@ -136,8 +136,12 @@ impl ReplayedLedger {
             // A rejection changes only the record, and may follow from the signer, which is not in the entry.
             Step::Request { .. } if matches!(entry.status, Status::Rejected(_)) => return Ok(Vec::new()),
             Step::Request { expires_at_ms, operation } => {
-                let request =
-                    Request { key: entry.key, expires_at_ms: *expires_at_ms, operation: operation.clone() };
+                let request = Request {
+                    key: entry.key,
+                    expires_at_ms: *expires_at_ms,
+                    reference: None,
+                    operation: operation.clone(),
+                };
                 let slot = self.load_account(entry.account).ok_or("has an unknown sender")?;
                 let payout_slot = mojave_ledger::get_returnable_slot(environment, operation);
                 (Some(slot), self.apply_request(environment, request, slot)?, payout_slot)
@@ -168,6 +172,7 @@ impl ReplayedLedger {
             key: entry.key,
             digest: entry.digest,
             account,
+            reference: None,
             body,
             payout_slot: payout_slot.clone(),
         };

@@ -27,7 +27,7 @@ fn build_order(seat_count: u8) -> Operation {
 
 fn build_request(account: u32, operation: Operation) -> SignedRequest {
     let key = RequestKey { account: AccountId(u128::from(account).to_be_bytes()), id: RequestId([0; 16]) };
-    let request = Request { key, expires_at_ms: None, operation };
+    let request = Request { key, expires_at_ms: None, reference: None, operation };
     SignedRequest { request, public_key: PublicKey([0; 32]), signature: Signature([0; 64]) }
 }
 

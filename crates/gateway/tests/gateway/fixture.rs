@@ -106,7 +106,7 @@ impl Fixture {
 
     pub fn sign_operation(&self, account: AccountId, operation: Operation) -> String {
         let key = RequestKey { account, id: RequestId::new(0, rand::random()) };
-        let request = Request { key, expires_at_ms: None, operation };
+        let request = Request { key, expires_at_ms: None, reference: None, operation };
         const_hex::encode(encode(&request.sign(&self.network, &derive_key("registrar"))))
     }
 }

@@ -123,7 +123,8 @@ fn full_batch_of_the_largest_requests_is_admitted() {
     let account = fixture.network.genesis.registrar;
     let sign_operation = |operation| {
         let key = RequestKey { account, id: RequestId::new(0, rand::random()) };
-        let request = Request { key, expires_at_ms: Some(u64::MAX), operation };
+        let reference = Some(mojave_types::Reference { id: Default::default(), code: 0, is_unique: true });
+        let request = Request { key, expires_at_ms: Some(u64::MAX), reference, operation };
         encode(&request.sign(&fixture.network, &derive_key("registrar")))
     };
     let accounts = vec![account; MAX_ACCOUNTS_PER_ADMISSION];

@@ -62,6 +62,7 @@ impl ShardState {
             key: request.key,
             digest: request.compute_digest(),
             account: request.key.account,
+            reference: None,
             step: Step::Request { expires_at_ms: request.expires_at_ms, operation: request.operation },
             status: Status::Saved,
             balance_change: 0,

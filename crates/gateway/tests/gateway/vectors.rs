@@ -120,6 +120,7 @@ fn list_requests() -> Vec<Request> {
     let build_request = |(operation, index): (Operation, u128)| Request {
         key: RequestKey { account: SENDER, id: RequestId::new(1_800_000_000_000, index) },
         expires_at_ms: (index % 2 == 1).then_some(1_800_000_060_000),
+        reference: None,
         operation,
     };
     operations.into_iter().zip(0..).map(build_request).collect()
@@ -131,6 +132,7 @@ fn list_entries(requests: &[Request]) -> Vec<Entry> {
         key: request.key,
         digest: request.compute_digest(),
         account: SENDER,
+        reference: None,
         step,
         status,
         balance_change: -(AMOUNT as i64),

@@ -75,6 +75,7 @@ pub fn build_entry(request_number: u64, account: u64, step: Step, status: Status
         key: RequestKey { account: build_account(0), id: RequestId::new(request_number, 0) },
         digest: Default::default(),
         account: build_account(account),
+        reference: None,
         step,
         status,
         balance_change: 0,

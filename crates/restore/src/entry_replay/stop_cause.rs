@@ -59,12 +59,14 @@ mod tests {
         let (account, digest) = (AccountId([1; 16]), Default::default());
         let key = RequestKey { id: RequestId([2; 16]), account };
         let create_return = |code| ReceiptBody::Return { amount: 5, code };
-        let create_receipt = |body| Receipt { key, digest, account, body, payout_slot: None };
+        let create_receipt =
+            |body| Receipt { key, digest, account, reference: None, body, payout_slot: None };
         let step = Step::Receipt(create_return(RejectCode::EventCancelled));
         let entry = Entry {
             key,
             digest,
             account,
+            reference: None,
             step,
             status: Status::Saved,
             balance_change: 5,

@@ -71,7 +71,12 @@ impl Load {
         let to = if is_hot { get_account_id(HOT_SHARD.index()) } else { wallet };
         let started_at = self.world.get_time();
         let key = RequestKey { account, id: RequestId::new(started_at / 1000, self.payments.len() as u128) };
-        let request = Request { key, expires_at_ms: None, operation: Operation::Transfer { to, amount: 0 } };
+        let request = Request {
+            key,
+            expires_at_ms: None,
+            reference: None,
+            operation: Operation::Transfer { to, amount: 0 },
+        };
         self.world.submit(request.sign(self.world.get_network(), &self.wallet_key));
         self.payments.push(Payment { key, is_hot, started_at });
     }

@@ -77,7 +77,12 @@ impl Sale {
     }
 
     fn build_request(&self, account: AccountId, operation: Operation) -> Request {
-        Request { key: RequestKey { account, ..self.script.create_key(0) }, expires_at_ms: None, operation }
+        Request {
+            key: RequestKey { account, ..self.script.create_key(0) },
+            expires_at_ms: None,
+            reference: None,
+            operation,
+        }
     }
 
     fn sign_request(&self, wallet: usize, operation: Operation) -> SignedRequest {

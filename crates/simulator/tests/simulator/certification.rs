@@ -130,8 +130,17 @@ fn client_memory_is_bounded_by_replies_with_long_descendant_chains() -> TestResu
     let (key, digest) = (request.request.key, request.request.compute_digest());
     client.submit(request, now).map_err(|error| error.to_string())?;
     let (account, step, status) = (key.account, Step::Replay, Status::Saved);
-    let entry =
-        Entry { key, digest, account, step, status, balance_change: 0, balance: 0, seats: Vec::new() };
+    let entry = Entry {
+        key,
+        digest,
+        account,
+        reference: None,
+        step,
+        status,
+        balance_change: 0,
+        balance: 0,
+        seats: Vec::new(),
+    };
     for index in 0..300 {
         let (header, descendants) = (headers[index].clone(), headers[index + 1..].to_vec());
         let certificate = Certificate { header, descendants, ..newest.clone() };

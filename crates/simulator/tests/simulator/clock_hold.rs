@@ -13,7 +13,7 @@ use crate::support::{SECOND, Script, TestResult, get_validator_id};
 fn sign_expiring_transfer(script: &Script, lifetime_ms: u64) -> SignedRequest {
     let operation = Operation::Transfer { to: get_account_id(5), amount: 7 };
     let expires_at_ms = Some(script.get_time() / 1000 + lifetime_ms);
-    let request = Request { key: script.create_key(0), expires_at_ms, operation };
+    let request = Request { key: script.create_key(0), expires_at_ms, reference: None, operation };
     request.sign(script.get_network(), &derive_key(&get_key_name(0, 0)))
 }
 

@@ -20,7 +20,8 @@ fn request_is_rejected_an_hour_after_its_expiry_on_an_idle_shard() -> TestResult
     script.transfer(0, 5, 1)?;
     let expires_at_ms = script.get_time() / 1000 + 1000;
     let operation = Operation::Transfer { to: get_account_id(5), amount: 7 };
-    let request = Request { key: script.create_key(0), expires_at_ms: Some(expires_at_ms), operation };
+    let request =
+        Request { key: script.create_key(0), expires_at_ms: Some(expires_at_ms), reference: None, operation };
     let signed = request.sign(script.get_network(), &derive_key(&get_key_name(0, 0)));
     script.run_for(3600 * SECOND)?;
 
@@ -162,7 +163,7 @@ fn network_that_was_stopped_for_hours_resumes_at_once_and_rejects_what_expired_m
     script.transfer(0, 1, 1)?;
     let operation = Operation::Transfer { to: get_account_id(1), amount: 7 };
     let expires_at_ms = Some(script.get_time() / 1000 + 600_000);
-    let request = Request { key: script.create_key(0), expires_at_ms, operation };
+    let request = Request { key: script.create_key(0), expires_at_ms, reference: None, operation };
     let expired = request.sign(script.get_network(), &derive_key(&get_key_name(0, 0)));
     (0..8).try_for_each(|node| script.inject_fault(Fault::SetStopped(node, true)))?;
     script.run_for(5 * 3600 * SECOND)?;

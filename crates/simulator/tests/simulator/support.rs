@@ -79,7 +79,8 @@ impl Script {
     }
 
     pub fn sign(&self, sender: usize, operation: Operation) -> SignedRequest {
-        let request = Request { key: self.create_key(sender), expires_at_ms: None, operation };
+        let request =
+            Request { key: self.create_key(sender), expires_at_ms: None, reference: None, operation };
         request.sign(self.get_network(), &derive_key(&get_key_name(sender, 0)))
     }
 

@@ -71,6 +71,7 @@ mod tests {
                 key,
                 digest,
                 account,
+                reference: None,
                 step: Step::Replay,
                 status,
                 balance_change: 0,

@@ -139,7 +139,8 @@ mod tests {
 
     fn build_request(account: u128, key_byte: u8) -> SignedRequest {
         let key = RequestKey { account: AccountId(account.to_be_bytes()), id: RequestId([0; 16]) };
-        let request = Request { key, expires_at_ms: None, operation: Operation::FreezeAccount };
+        let request =
+            Request { key, expires_at_ms: None, reference: None, operation: Operation::FreezeAccount };
         SignedRequest { request, public_key: PublicKey([key_byte; 32]), signature: Signature([0; 64]) }
     }
 

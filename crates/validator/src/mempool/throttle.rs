@@ -138,7 +138,8 @@ mod tests {
         throttle.protected_until = Micros::MAX;
         let build_request = |account_byte| {
             let key = RequestKey { account: AccountId([account_byte; 16]), id: RequestId([0; 16]) };
-            let request = Request { key, expires_at_ms: None, operation: Operation::FreezeAccount };
+            let request =
+                Request { key, expires_at_ms: None, reference: None, operation: Operation::FreezeAccount };
             SignedRequest { request, public_key: PublicKey([0; 32]), signature: Signature([0; 64]) }
         };
         let (sender, wasteful_clients) = (ClientId(0), (1..128).map(ClientId));

@@ -16,7 +16,8 @@ fn set_available_mib(committee: &mut Committee, index: usize, available_mib: u64
 fn sign_request(committee: &Committee) -> SignedRequest {
     let key = RequestKey { account: ACCOUNT, id: RequestId::new(committee.now / 1000, 0) };
     let operation = Operation::Transfer { to: AccountId([2; 16]), amount: 1 };
-    Request { key, expires_at_ms: None, operation }.sign(&committee.network, &derive_key("registrar"))
+    Request { key, expires_at_ms: None, reference: None, operation }
+        .sign(&committee.network, &derive_key("registrar"))
 }
 
 /// Returns whether validator 0 proves an outcome, or else refuses the request with a retry hint.

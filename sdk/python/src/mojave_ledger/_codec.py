@@ -93,6 +93,26 @@ def _build_option_codec(inner: Codec) -> Codec:
     )
 
 
+def build_tagged_option_codec(tag: int, struct: type) -> Codec:
+    """An option that takes no byte if it is absent. The next field never starts with `tag`."""
+    prefix = bytes([tag])
+
+    def encode(value: Any) -> bytes:
+        if value is None:
+            return b""
+        if type(value) is not struct:
+            raise ValueError(f"must be a {struct.__name__} or None, got {value!r}")
+        return prefix + encode_value(value)
+
+    def decode(reader: Reader) -> Any:
+        if not reader.data.startswith(prefix, reader.offset):
+            return None
+        reader.read_bytes(1)
+        return read_value(struct, reader)
+
+    return Codec(encode, decode)
+
+
 def _build_union_codec(members: tuple[type, ...]) -> Codec:
     codecs = [_derive_codec(member) for member in members]
 
@@ -118,6 +138,8 @@ def _build_struct_codec(struct: type) -> Codec:
                 raise ValueError(f"{name}: {error}") from None
         return b"".join(parts)
 
+    if any(field.kw_only for field in dataclasses.fields(struct)):
+        return Codec(encode, lambda reader: struct(**{name: codec.decode(reader) for name, codec in fields}))
     return Codec(encode, lambda reader: struct(*[codec.decode(reader) for _, codec in fields]))
 
 

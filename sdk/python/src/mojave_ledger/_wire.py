@@ -1,10 +1,10 @@
 # Generated from the Rust types by `cargo run --release -p mojave-sdk-codegen`. Do not edit.
 """The layout of genesis, certificates and entries (docs/wire-format.md)."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Annotated, Literal
 
-from ._codec import build_hex_codec
+from ._codec import build_hex_codec, build_tagged_option_codec
 from .operations import *
 
 
@@ -220,6 +220,8 @@ RejectCode = Literal[
     "escrow_locked",
     "oversubscribed",
     "hold_limit_exceeded",
+    "duplicate_reference",
+    "reference_conflict",
 ]
 """Why a request was finally rejected. Every rejection is recorded and moves no value."""
 
@@ -458,6 +460,8 @@ class Entry:
     digest: Digest
     """The body executed under `key`. A client that sent another body has an id conflict."""
     account: AccountId
+    reference: Annotated[Reference | None, build_tagged_option_codec(REFERENCE_TAG, Reference)] = field(default=None, kw_only=True)
+    """That of the request, on every hop. A replay has none."""
     step: Step
     status: Status
     balance_change: I64

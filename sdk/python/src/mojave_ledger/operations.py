@@ -1,10 +1,10 @@
 # Generated from the Rust types by `cargo run --release -p mojave-sdk-codegen`. Do not edit.
 """What a request can do. Field and union order define the signed bytes (docs/wire-format.md)."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Annotated, Literal
 
-from ._codec import build_hex_codec, build_integer_codec
+from ._codec import build_hex_codec, build_integer_codec, build_tagged_option_codec
 
 U8 = Annotated[int, build_integer_codec(1)]
 U16 = Annotated[int, build_integer_codec(2)]
@@ -15,7 +15,8 @@ I64 = Annotated[int, build_integer_codec(8, signed=True)]
 MAX_SEATS_PER_PURCHASE = 8
 MAX_ACCOUNTS_PER_ADMISSION = 32
 MAX_ROWS_PER_UPDATE = 256
-MAX_SIGNED_REQUEST_BYTES = 662
+MAX_SIGNED_REQUEST_BYTES = 682
+REFERENCE_TAG = 254
 
 
 AccountId = Annotated[str, build_hex_codec(16)]
@@ -23,6 +24,19 @@ AccountId = Annotated[str, build_hex_codec(16)]
 
 RequestId = Annotated[str, build_hex_codec(16)]
 """A UUIDv7. The ledger interprets only its first 48 bits, a time in milliseconds since the Unix epoch."""
+
+
+ReferenceId = Annotated[str, build_hex_codec(16)]
+
+
+@dataclass(frozen=True, slots=True)
+class Reference:
+    """The sender's own name for a request. It is signed, and every hop shows it."""
+    id: ReferenceId
+    code: U16
+    """The sender's category, such as a top-up or a chargeback."""
+    is_unique: bool
+    """Whether at most one request of the sender ever succeeds with this `id` and `code`."""
 
 
 PublicKey = Annotated[str, build_hex_codec(32)]
@@ -400,6 +414,7 @@ class Request:
     request_id: RequestId
     expires_at_ms: U64 | None
     """A request first executed at a later ledger time is rejected as `expired`."""
+    reference: Annotated[Reference | None, build_tagged_option_codec(REFERENCE_TAG, Reference)] = field(default=None, kw_only=True)
     operation: Operation
 
 

@@ -188,7 +188,12 @@ impl Sender<'_> {
             payment_hash: hash_payment(self.rows[row_index].payment),
         };
         let key = RequestKey { account: self.payer, id };
-        let request = Request { key, expires_at_ms: None, operation: Operation::Payout { to, amount, slot } };
+        let request = Request {
+            key,
+            expires_at_ms: None,
+            reference: None,
+            operation: Operation::Payout { to, amount, slot },
+        };
         self.client.submit(request.sign(self.client.network(), self.secret_key))
     }
 

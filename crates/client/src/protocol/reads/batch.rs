@@ -149,6 +149,7 @@ impl Batch {
             (Query::UnsoldSeats { .. }, _) => matches!(answer, Answer::UnsoldSeats(_)),
             (Query::PayoutBatch { .. }, _) => matches!(answer, Answer::PayoutBatch { .. }),
             (Query::Sale(_), _) => matches!(answer, Answer::Sale(_)),
+            (Query::ReferenceClaim { .. }, _) => matches!(answer, Answer::ReferenceClaim(_)),
             (Query::OrderLimits(_), _) => matches!(answer, Answer::OrderLimits(_)),
             (Query::Buyer { .. }, _) => matches!(answer, Answer::Buyer(_)),
             (Query::SeatMap { .. }, _) => matches!(answer, Answer::SeatMap(_)),

@@ -56,8 +56,7 @@ impl Submission {
         }
         if role == Role::Sender {
             if refusal == Refusal::Malformed
-                && let Some(required) =
-                    self.request.as_ref().map(|signed| signed.request.operation.get_min_version())
+                && let Some(required) = self.request.as_ref().map(|signed| signed.request.get_min_version())
                 && required > ProtocolVersion::V1
                 && self.add_permanent_refusal(from, refusal, context)
             {

@@ -40,7 +40,7 @@ impl TestNetwork {
     pub fn build_request(&mut self, account: AccountId, operation: Operation) -> Request {
         self.request_count += 1;
         let id = RequestId::new(self.now_ms, self.request_count.into());
-        Request { key: RequestKey { account, id }, expires_at_ms: None, operation }
+        Request { key: RequestKey { account, id }, expires_at_ms: None, reference: None, operation }
     }
 
     pub fn sign_with(&mut self, request: Request, key: &SecretKey) -> SignedRequest {

@@ -132,7 +132,10 @@ impl Generator<'_> {
         purpose: Option<Purpose>,
     ) {
         let key = RequestKey { account: self.shared.model.get_account(write.sender), id };
-        self.unsigned.push((write.sender, Request { key, expires_at_ms: None, operation: write.operation }));
+        self.unsigned.push((
+            write.sender,
+            Request { key, expires_at_ms: None, reference: None, operation: write.operation },
+        ));
         self.purposes.push((
             scheduled_at,
             purpose.unwrap_or(Purpose::Submit { effect: write.effect, is_background: false }),

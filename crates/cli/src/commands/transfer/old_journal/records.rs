@@ -125,7 +125,12 @@ impl RecordReader<'_> {
                 let operation = Operation::Transfer { to: key.0, amount: payment.amount };
                 (
                     index,
-                    Request { key: RequestKey { account: self.payer, id }, expires_at_ms: None, operation },
+                    Request {
+                        key: RequestKey { account: self.payer, id },
+                        expires_at_ms: None,
+                        reference: None,
+                        operation,
+                    },
                 )
             }));
         }
