@@ -9,8 +9,8 @@ pub struct ClientConfig {
     /// The most unfinished calls of all kinds.
     pub max_in_flight: usize,
     /// How long after an overload the waiting submissions may take the whole shard. A backlog that is left
-    /// then yields to new ones, and more of it times out. `Micros::MAX` suits a client that prefers few timeouts to
-    /// a normal latency. See `docs/flow-control.md`.
+    /// then yields to new ones. With `Micros::MAX` it never yields, and no call is refused because it is full. See
+    /// `docs/flow-control.md`.
     pub backlog_drain_time: Micros,
     /// The time after which a call fails with an unknown outcome.
     pub timeout: Micros,

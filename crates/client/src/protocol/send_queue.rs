@@ -1,9 +1,7 @@
 //! Holds the submissions of one class back while validators refuse it, and releases them as fast as the shard answers.
 //!
 //! Retrying each refused request on its own timer makes the load on the client and the shard grow with the backlog,
-//! until nothing settles. A short backlog is served in order, which gives the lowest tail latency. Beside a long one new
-//! submissions go first, so latency is normal as soon as the overload ends. That backlog is released oldest first, and takes
-//! turns with them once it is overdue.
+//! until nothing settles. Calls are released in order. Only while the backlog yields do new ones that were refused go first.
 
 use std::collections::BTreeMap;
 
@@ -18,7 +16,7 @@ pub const STEADY_CREDIT: i64 = RELEASE_COST * 9 / 8;
 const GROWTH_CREDIT: i64 = RELEASE_COST * 3 / 2;
 /// A refusal returns this much, since the next validator may have room, or this one after its next commit.
 const REFUSAL_CREDIT: i64 = RELEASE_COST * 2 / 3;
-/// Answers come in bursts. Between them, this many new submissions are sent on the credit of the next burst.
+/// Answers come in bursts. Between them, new submissions cause this many releases on the credit of the next burst.
 const MAX_BORROWED_COUNT: i64 = 1024;
 /// This many submissions per interval are released while there are no answers.
 const PROBE_COUNT: i64 = 32;
@@ -28,8 +26,6 @@ const OUTAGE_DIVISOR: Micros = 16;
 const MAX_PROBE_INTERVAL: Micros = 2_000_000;
 /// A submission older than this is part of the backlog.
 pub const MAX_NEW_AGE: Micros = 1_000_000;
-/// Calls keep their order while the oldest has waited for less than this.
-const MAX_ORDERED_WAIT: Micros = 4_000_000;
 /// How long a refusal counts as evidence of an overload.
 const REFUSAL_LIFETIME: Micros = 1_000_000;
 
@@ -50,12 +46,9 @@ pub struct SendQueue {
     unpaid_probe_count: i64,
     /// The time of the first probe since the last answer.
     unanswered_since: Option<Micros>,
-    /// The new submissions that have passed the backlog, less the backlog's releases, within `MAX_BORROWED_COUNT`.
+    /// The new submissions, less the releases, within `MAX_BORROWED_COUNT`.
     owed_count: i64,
-    /// Whether the oldest call has waited for a quarter of its timeout, and may take turns with new ones.
-    is_overdue: bool,
-    /// Whether it has waited for `MAX_ORDERED_WAIT`.
-    is_long: bool,
+    is_yielding: bool,
 }
 
 impl SendQueue {
@@ -103,36 +96,18 @@ impl SendQueue {
         self.calls.remove(&call);
     }
 
-    pub fn has_long_backlog(&self) -> bool {
-        self.is_long
+    /// Returns how long the oldest call has waited.
+    pub fn get_wait(&self, now: Micros) -> Micros {
+        self.calls.first_key_value().map_or(0, |(_, started_at)| now.saturating_sub(*started_at))
     }
 
-    /// Returns whether a new submission may be sent on borrowed credit. In a short backlog the oldest call borrows it.
-    pub fn try_borrow(&mut self) -> bool {
-        if !self.is_long {
-            self.owed_count = (self.owed_count + 1).clamp(1, MAX_BORROWED_COUNT);
-            return false;
-        }
-        let can_borrow = self.can_borrow();
-        if can_borrow {
-            self.charge_release(true);
-        }
-        can_borrow
+    /// Notes a new submission that joins the queue. The oldest call may borrow the credit to be sent in its stead.
+    pub fn record_arrival(&mut self) {
+        self.owed_count = (self.owed_count + 1).min(MAX_BORROWED_COUNT);
     }
 
     fn can_borrow(&self) -> bool {
-        self.credit > -MAX_BORROWED_COUNT * RELEASE_COST
-    }
-
-    fn charge_release(&mut self, is_new: bool) {
-        self.credit -= RELEASE_COST;
-        let owed_count = self.owed_count + if is_new { 1 } else { -1 };
-        self.owed_count = owed_count.clamp(-MAX_BORROWED_COUNT, MAX_BORROWED_COUNT);
-    }
-
-    /// Returns whether the oldest call may be sent on the credit that new submissions would borrow.
-    fn has_priority(&self) -> bool {
-        (self.is_overdue || !self.is_long) && self.owed_count > 0 && self.can_borrow()
+        !self.is_yielding && self.owed_count > 0 && self.credit > -MAX_BORROWED_COUNT * RELEASE_COST
     }
 
     /// Returns what an answer earns if only refusals limit the rate. `latency` is the usual time to an answer.
@@ -147,7 +122,7 @@ impl SendQueue {
     }
 
     /// Cancels what new submissions have borrowed.
-    pub fn forgive_debt(&mut self) {
+    fn forgive_debt(&mut self) {
         self.credit = self.credit.max(0);
     }
 
@@ -161,15 +136,15 @@ impl SendQueue {
         }
     }
 
-    /// Drops the calls that are so close to their `timeout` that sending them would waste capacity, and notes how long
-    /// the others have waited. A backlog that `is_yielding` is never overdue.
+    /// Drops the calls that are so close to their `timeout` that sending them would waste capacity.
     pub fn check_deadlines(&mut self, timeout: Micros, is_yielding: bool, now: Micros) {
         let is_expiring = |started_at: &Micros| now.saturating_sub(*started_at) > timeout - timeout / 16;
         while let Some(oldest) = self.calls.first_entry().filter(|oldest| is_expiring(oldest.get())) {
             oldest.remove();
         }
-        let wait = self.calls.first_key_value().map_or(0, |(_, started_at)| now.saturating_sub(*started_at));
-        (self.is_long, self.is_overdue) = (wait > MAX_ORDERED_WAIT, wait > timeout / 4 && !is_yielding);
+        if !std::mem::replace(&mut self.is_yielding, is_yielding) && is_yielding {
+            self.forgive_debt();
+        }
     }
 
     /// Returns the next call that may be sent. `queue_count` queues share the probes of one.
@@ -187,14 +162,15 @@ impl SendQueue {
             return None;
         }
         let (_, newest_start) = self.calls.last_key_value()?;
-        let is_new = self.is_long && now.saturating_sub(*newest_start) <= MAX_NEW_AGE && !self.has_priority();
-        self.charge_release(is_new);
+        let is_new = self.is_yielding && now.saturating_sub(*newest_start) <= MAX_NEW_AGE;
+        self.credit -= RELEASE_COST;
+        self.owed_count = (self.owed_count - 1).max(0);
         self.unpaid_probe_count = (self.unpaid_probe_count - 1).max(0);
         if is_new { self.calls.pop_last() } else { self.calls.pop_first() }.map(|(call, _)| call)
     }
 
     fn can_release(&self) -> bool {
-        self.credit >= RELEASE_COST || self.unpaid_probe_count > 0 || self.has_priority()
+        self.credit >= RELEASE_COST || self.unpaid_probe_count > 0 || self.can_borrow()
     }
 
     pub fn next_deadline(&self, queue_count: usize) -> Option<Micros> {
@@ -225,9 +201,10 @@ mod tests {
     }
 
     #[test]
-    fn answers_release_new_calls_first_only_beside_a_long_backlog() {
-        for (wait, expected) in [(NOW, [10_001, 10_000, 0, 1]), (MAX_ORDERED_WAIT, [0, 1, 2, 3])] {
-            let mut queue = create_backlog(wait);
+    fn answers_release_new_calls_first_only_while_the_backlog_yields() {
+        for (is_yielding, expected) in [(true, [10_001, 10_000, 0, 1]), (false, [0, 1, 2, 3])] {
+            let mut queue = create_backlog(NOW);
+            queue.check_deadlines(TIMEOUT, is_yielding, NOW);
             (10_000..10_002).for_each(|call| queue.push(CallId(call), NOW, NOW));
             assert_eq!(queue.release(1, NOW), None);
             queue.add_credit(4 * STEADY_CREDIT);
@@ -247,7 +224,8 @@ mod tests {
         {
             queue.overloaded_at = is_refused.then_some(NOW);
             queue.record_answer(200_000, NOW);
-            assert_eq!((0..5000).filter(|_| queue.try_borrow()).count() as i64, expected_count);
+            (0..5000).for_each(|_| queue.record_arrival());
+            assert_eq!(release_calls(&mut queue, NOW).len() as i64, expected_count);
         }
     }
 
@@ -275,7 +253,7 @@ mod tests {
         let mut queue = create_backlog(NOW);
         let mut now = NOW;
         while now < NOW + 30_000_000 {
-            while queue.try_borrow() {}
+            queue.credit = -MAX_BORROWED_COUNT * RELEASE_COST;
             now = queue.next_deadline(1).expect("probes must not exhaust the backlog");
             let probe_count = release_calls(&mut queue, now).len();
             assert!(

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use mojave_client::{CallId, ClientConfig, ClientEvent};
-use mojave_types::{AccountId, BucketId, Micros};
+use mojave_client::{CallId, ClientConfig, ClientError, ClientEvent};
+use mojave_types::{AccountId, BucketId, Micros, Refusal};
 
 use crate::world::{World, build_account};
 
@@ -144,4 +144,44 @@ fn cancelled_calls_do_not_delay_the_rest_of_the_backlog() {
     let cancelled_at = world.now;
     world.wait_for_outcome(last_call).unwrap();
     assert!(world.now - cancelled_at < 2 * SECOND, "{} us", world.now - cancelled_at);
+}
+
+#[test]
+fn backlog_keeps_its_order_while_the_demand_lasts() {
+    let (mut world, mut load) = (create_world(60 * SECOND), Load::default());
+    world.ledgers[0].block_capacity = BLOCK_CAPACITY / 4;
+    load.run_phase(&mut world, 1500, 10 * SECOND);
+    world.ledgers[0].block_capacity = BLOCK_CAPACITY;
+    load.run_phase(&mut world, 1500, 30 * SECOND);
+    // The shard has executed 5,000 requests after 10 s, which the first 3.3 s have offered. So the least is 6.7 s.
+    let max_latency = find_max_latency(&load.collect_samples(&mut world), 0..40);
+    assert!(max_latency < 10 * SECOND, "{max_latency} us");
+}
+
+#[test]
+fn yielding_backlog_meets_its_timeouts_although_the_latency_never_recovers() {
+    let (mut world, mut load) = (create_world(60 * SECOND), Load::default());
+    load.run_phase(&mut world, 100, 2 * SECOND);
+    world.ledgers[0].commit_delay = 500_000;
+    load.run_phase(&mut world, 6000, 10 * SECOND);
+    load.run_phase(&mut world, 400, 60 * SECOND);
+    let samples = load.collect_samples(&mut world);
+    assert!(find_max_latency(&samples, 0..72) < 60 * SECOND);
+    assert!(find_max_latency(&samples, 17..72) < SECOND, "{} us", find_max_latency(&samples, 17..72));
+}
+
+#[test]
+fn calls_beyond_a_full_backlog_are_refused_at_once_and_none_times_out() {
+    let (mut world, mut load) = (create_world(20 * SECOND), Load::default());
+    load.run_phase(&mut world, 6000, 25 * SECOND);
+    let execution_count = world.ledgers[0].execution_count;
+    assert!(execution_count > 47_500, "{execution_count} of 50,000 possible executions");
+    assert!(world.core.count_in_flight() < 30_000, "{} calls in flight", world.core.count_in_flight());
+    world.run_until_idle();
+    for (time, event) in &world.events {
+        if let ClientEvent::Finished { call, result: Err(error) } = event {
+            assert!(matches!(error, ClientError::Refused(Refusal::Overloaded { .. })), "{error}");
+            assert!(time - load.start_times[call] <= TURN_INTERVAL);
+        }
+    }
 }

@@ -12,8 +12,8 @@ use deferred::{DeferredCall, DeferredCalls};
 use foldhash::HashMap;
 use mojave_crypto::{MultiProof, Signature};
 use mojave_types::{
-    AccountId, Certificate, Entry, MAX_CERTIFICATE_DESCENDANTS, Micros, Refusal, RequestKey, ShardId,
-    SignedRequest, ValidatorId,
+    AccountId, Certificate, Entry, MAX_CERTIFICATE_DESCENDANTS, Micros, OverloadCause, Refusal, RequestKey,
+    ShardId, SignedRequest, ValidatorId,
 };
 pub use submission::Submission;
 use submission::get_test_token;
@@ -65,7 +65,12 @@ impl Submissions {
         if calls.nth(MAX_SUBMISSIONS_PER_KEY - 1).is_some() {
             self.deferred.insert(DeferredCall { call, request, started_at: context.now });
         } else {
-            self.insert(Submission::submit(call, request, context.now, context));
+            let submission = Submission::submit(call, request, context.now, context);
+            let is_refused = submission.is_in_full_queue(context);
+            self.insert(submission);
+            if is_refused {
+                self.finish(call, Err(ClientError::Refused(OverloadCause::PendingRequests.into())), context);
+            }
         }
     }
 
@@ -292,7 +297,9 @@ impl Submissions {
             }
         }
         if self.get_reroute_deadline(context).is_some_and(|deadline| deadline <= context.now) {
-            self.have_routes_changed = false;
+            if std::mem::take(&mut self.have_routes_changed) {
+                context.shards.iter_mut().for_each(|shard| shard.send_queues.policy.forget_demand());
+            }
             self.next_reroute_at = context.add_to_now(MIN_REROUTE_INTERVAL.max(self.calls.len() as u64 / 2));
             let failed_validators = std::mem::take(&mut context.failed_validators);
             for submission in self.calls.values_mut() {

@@ -203,6 +203,12 @@ impl Submission {
         queues.push(self.class, self.call, self.started_at, was_queued, context.now);
     }
 
+    pub(super) fn is_in_full_queue(&self, context: &Context) -> bool {
+        let queues = &context.shards[self.get_sender_validator().shard.index()].send_queues;
+        self.legs[Role::Sender as usize].state == LegState::Queued
+            && queues.is_full(self.class, context.get_timeout(), context.now)
+    }
+
     /// Removes a queued `Submit` from its queue, where its release would cost credit that no answer repays.
     pub(super) fn leave_send_queue(&self, context: &mut Context) {
         if self.legs[Role::Sender as usize].state == LegState::Queued {

@@ -3,11 +3,14 @@
 //! Validators decide who gets what share of an overloaded shard. A queue starts only when its own class is refused, so the
 //! backlog of a bot, or that for a hot account, holds back no other user of a shared client. See `docs/flow-control.md`.
 
+mod backlog_policy;
+
 use std::collections::BTreeMap;
 
 use mojave_flow::HotAccounts;
 use mojave_types::{Micros, SenderRank, ShardId, ValidatorIndex};
 
+use self::backlog_policy::{BacklogPolicy, BacklogState};
 use super::latency::LoadedLatency;
 use super::send_queue::{MAX_NEW_AGE, RELEASE_COST, STEADY_CREDIT, SendQueue};
 use crate::CallId;
@@ -15,16 +18,14 @@ use crate::CallId;
 /// From 4,096 recent requests on. The new calls of a bulk sender must stay in the queue of its backlog, which bounds how
 /// far they overtake it.
 const MAX_RANK_GROUP: u8 = 7;
-/// An overload lasts while the backlog grows over each such period.
-const GROWTH_PERIOD: Micros = 500_000;
-/// A backlog of at most this many times the calls that went in `drain_time` stops yielding if, after as long again, the
-/// latency is still over `FUTILE_LATENCY_FACTOR` times the lowest. It is then not the cause.
-const SMALL_BACKLOG_FACTOR: usize = 4;
-const FUTILE_LATENCY_FACTOR: Micros = 2;
 /// A yielding backlog may raise the mean latency to this multiple of the lowest.
 const YIELDING_LATENCY_FACTOR: f64 = 1.15;
-/// Each new call earns it this much, so that it does not starve.
-const YIELDING_CREDIT: i64 = RELEASE_COST / 32;
+/// A queue lags if its wait exceeds the mean over all queued calls by that mean divided by this.
+const LAG_DIVISOR: Micros = 8;
+/// Validators ignore age, and a queue without answers earns nothing. So every answer earns a lagging queue this much.
+const LAGGING_CREDIT: i64 = RELEASE_COST / 4;
+/// A class refuses no new call until its oldest has waited for the timeout divided by this, so a batch is queued whole.
+const MIN_FULL_WAIT_DIVISOR: Micros = 8;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SendClass {
@@ -57,20 +58,13 @@ struct Route {
 
 #[derive(Default)]
 pub struct SendQueues {
-    /// `ClientConfig::backlog_drain_time`.
-    drain_time: Micros,
+    pub policy: BacklogPolicy,
     /// Those of the classes that are refused.
     queues: BTreeMap<SendClass, SendQueue>,
+    lagging_classes: Vec<SendClass>,
     pub hot_accounts: HotAccounts,
     save_latency: LoadedLatency,
     routes: BTreeMap<(Option<ShardId>, bool), Route>,
-    /// The start of the current `GROWTH_PERIOD`, and the calls that were first queued in it less those that were saved.
-    growth: (Micros, i64),
-    /// `drain_time` after the end of the overload, unless that has passed, and the queued calls saved since that end.
-    draining: Option<(Micros, usize)>,
-    must_yield: bool,
-    /// When a small backlog checks whether yielding has helped.
-    review_at: Option<Micros>,
     /// Until this time there are new submissions, to which a backlog yields.
     protected_until: Micros,
     new_call_count: usize,
@@ -78,7 +72,7 @@ pub struct SendQueues {
 
 impl SendQueues {
     pub fn new(drain_time: Micros) -> Self {
-        Self { drain_time, ..Self::default() }
+        Self { policy: BacklogPolicy::new(drain_time), ..Self::default() }
     }
 
     pub fn has_backlog(&self, class: SendClass) -> bool {
@@ -86,7 +80,17 @@ impl SendQueues {
     }
 
     fn is_yielding(&self, now: Micros) -> bool {
-        self.must_yield && now < self.protected_until
+        self.policy.must_yield() && now < self.protected_until
+    }
+
+    fn count_calls(&self) -> usize {
+        self.queues.values().map(SendQueue::len).sum()
+    }
+
+    /// Returns whether a new call that waits in the queue of `class` would probably reach its `timeout` there.
+    pub fn is_full(&self, class: SendClass, timeout: Micros, now: Micros) -> bool {
+        self.queues.get(&class).is_some_and(|queue| queue.get_wait(now) > timeout / MIN_FULL_WAIT_DIVISOR)
+            && self.policy.is_full(self.count_calls(), timeout)
     }
 
     /// Returns whether the refused call should wait in the queue of `class`. Up to f liars can cause no wait.
@@ -108,7 +112,7 @@ impl SendQueues {
         was_queued: bool,
         now: Micros,
     ) {
-        self.growth.1 += i64::from(!was_queued);
+        self.policy.period.growth_count += i64::from(!was_queued);
         self.queues.entry(class).or_default().push(call, started_at, now);
     }
 
@@ -121,12 +125,17 @@ impl SendQueues {
     /// Returns whether a new submission may be sent without waiting in a queue.
     pub fn try_bypass(&mut self, class: SendClass, now: Micros) -> bool {
         self.protected_until = now.saturating_add(MAX_NEW_AGE);
-        if !self.must_yield {
-            return self.queues.get_mut(&class).is_none_or(|queue| queue.is_empty() || queue.try_borrow());
+        self.policy.period.arrival_count += 1;
+        if !self.policy.must_yield() {
+            let queue = self.queues.get_mut(&class).filter(|queue| !queue.is_empty());
+            return queue.map(SendQueue::record_arrival).is_none();
         }
         self.new_call_count += 1;
-        let index = self.new_call_count.checked_rem(self.queues.len()).unwrap_or(0);
-        self.queues.values_mut().nth(index).into_iter().for_each(|queue| queue.add_credit(YIELDING_CREDIT));
+        let queue_count = self.queues.values().filter(|queue| !queue.is_empty()).count();
+        let index = self.new_call_count.checked_rem(queue_count).unwrap_or(0);
+        if let Some(queue) = self.queues.values_mut().filter(|queue| !queue.is_empty()).nth(index) {
+            queue.add_credit((self.policy.take_missing_releases(now) * RELEASE_COST as f64).round() as i64);
+        }
         true
     }
 
@@ -148,13 +157,22 @@ impl SendQueues {
         now: Micros,
     ) {
         self.save_latency.record(latency, now);
-        self.growth.1 -= i64::from(was_queued);
-        self.draining.iter_mut().for_each(|(_, count)| *count += usize::from(was_queued));
+        self.policy.period.answer_count += 1;
+        self.policy.period.growth_count -= i64::from(was_queued);
         let yielding_credit =
             self.is_yielding(now).then(|| if was_queued { self.compute_yielding_credit(class) } else { 0 });
+        self.policy.period.granted_count += yielding_credit.unwrap_or(0) as f64 / RELEASE_COST as f64;
         if let Some(queue) = self.queues.get_mut(&class) {
             queue.add_credit(yielding_credit.unwrap_or(queue.compute_answer_credit(mean_latency, now)));
             queue.record_answer(mean_latency, now);
+        }
+        if let Some(index) =
+            (self.policy.period.answer_count as usize).checked_rem(self.lagging_classes.len())
+            && yielding_credit.is_none()
+        {
+            self.queues
+                .entry(self.lagging_classes[index])
+                .and_modify(|queue| queue.add_credit(LAGGING_CREDIT));
         }
     }
 
@@ -173,28 +191,16 @@ impl SendQueues {
         route.is_some_and(|route| route.finished_saved_at >= Some(saved_at))
     }
 
-    /// Decides whether the overload has ended, and whether its backlog must yield.
-    fn follow_backlog(&mut self, now: Micros) {
-        let call_count = self.queues.values().map(SendQueue::len).sum::<usize>();
-        if now.saturating_sub(self.growth.0) >= GROWTH_PERIOD {
-            if self.growth.1 > 0 {
-                (self.draining, self.must_yield) = (Some((now.saturating_add(self.drain_time), 0)), false);
-            }
-            self.growth = (now, 0);
-        }
-        if let Some((_, drained_count)) = self.draining.take_if(|(end, _)| *end <= now) {
-            self.must_yield = self.queues.values().any(SendQueue::has_long_backlog);
-            self.review_at = (call_count <= SMALL_BACKLOG_FACTOR * drained_count)
-                .then(|| now.saturating_add(self.drain_time));
-            self.queues.values_mut().for_each(SendQueue::forgive_debt);
-        }
-        let is_futile = self.review_at.take_if(|time| *time <= now).is_some()
-            && self.save_latency.mean > FUTILE_LATENCY_FACTOR * self.save_latency.base;
-        self.must_yield &= call_count > 0 && !is_futile;
-    }
-
     pub fn check_deadlines(&mut self, timeout: Micros, now: Micros) {
-        self.follow_backlog(now);
+        let oldest_wait = self.queues.values().map(|queue| queue.get_wait(now)).max().unwrap_or(0);
+        let call_count = self.count_calls();
+        self.policy.follow_backlog(BacklogState { call_count, oldest_wait }, timeout, now);
+        let total_wait: Micros =
+            self.queues.values().map(|queue| queue.get_wait(now) * queue.len() as Micros).sum();
+        let mean_wait = total_wait / call_count.max(1) as Micros;
+        let max_wait = mean_wait + mean_wait / LAG_DIVISOR;
+        let lagging = self.queues.iter().filter(|(_, queue)| queue.get_wait(now) > max_wait);
+        self.lagging_classes = lagging.map(|(class, _)| *class).collect();
         let is_yielding = self.is_yielding(now);
         self.queues.retain(|_, queue| {
             queue.check_deadlines(timeout, is_yielding, now);
@@ -210,45 +216,5 @@ impl SendQueues {
 
     pub fn next_deadline(&self) -> Option<Micros> {
         self.queues.values().filter_map(|queue| queue.next_deadline(self.queues.len())).min()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    const SECOND: Micros = 1_000_000;
-    const NORMAL_LATENCY: Micros = 200_000;
-
-    /// Answers `count` queued calls after `latency`, beside a new call, and returns how many that releases.
-    fn release_after_answers(queues: &mut SendQueues, count: usize, latency: Micros, now: Micros) -> usize {
-        queues.try_bypass(SendClass::new(SenderRank(1), false, false), now);
-        queues.record_refusal(SendClass::default(), ValidatorIndex(0), 1, now);
-        (0..count).for_each(|_| queues.record_answer(SendClass::default(), true, (latency, latency), now));
-        queues.check_deadlines(60 * SECOND, now);
-        std::iter::from_fn(|| queues.release(now)).count()
-    }
-
-    #[test]
-    fn backlog_yields_after_its_drain_time_unless_it_is_small_and_that_does_not_help() {
-        for (drained_count, latency, expected_counts) in [
-            (80, NORMAL_LATENCY, 89..92),
-            (80, 2 * NORMAL_LATENCY, 39..42),
-            (2400, 3 * NORMAL_LATENCY, 89..92),
-        ] {
-            let mut queues = SendQueues::new(2 * SECOND);
-            release_after_answers(&mut queues, 16, NORMAL_LATENCY, 9 * SECOND);
-            (0..10_000)
-                .for_each(|call| queues.push(SendClass::default(), CallId(call), 0, false, 10 * SECOND));
-            queues.check_deadlines(60 * SECOND, 10 * SECOND);
-            release_after_answers(&mut queues, drained_count, latency, 11 * SECOND);
-            release_after_answers(&mut queues, 16, latency, 12 * SECOND);
-            release_after_answers(&mut queues, 16, latency, 14 * SECOND);
-            let count = release_after_answers(&mut queues, 80, latency, 15 * SECOND);
-            assert!(
-                expected_counts.contains(&count),
-                "{count} releases at {latency} us after {drained_count}"
-            );
-        }
     }
 }

@@ -1,0 +1,140 @@
+//! Decides whether the backlog of one shard keeps its order or yields to new calls, and how large it may grow.
+//!
+//! First in, first out gives the lowest tail latency, so it is the rule while the demand lasts. Once the demand has fallen,
+//! later callers should not wait for the burst, and the backlog is paced to the spare capacity. See `docs/flow-control.md`.
+
+use mojave_types::Micros;
+
+const PERIOD: Micros = 500_000;
+/// The weight of one period in a mean rate. Answers come in bursts, one per block.
+const MEAN_WEIGHT: f64 = 0.4;
+/// An overload has ended if the demand is below this part of that during the last growth of the backlog.
+const FALLEN_DEMAND_FRACTION: f64 = 0.75;
+/// A backlog whose oldest call has waited for less never yields.
+const MIN_YIELDING_WAIT: Micros = 2_000_000;
+/// One whose oldest call has waited for the timeout divided by this yields even to unchanged demand.
+const MAX_ORDERED_WAIT_DIVISOR: Micros = 3;
+/// A yielding backlog gets what it needs to meet its timeouts, within these parts of the spare capacity.
+const MIN_SPARE_FRACTION: f64 = 0.3;
+const MAX_SPARE_FRACTION: f64 = 0.75;
+/// One that the spare capacity drains within this many times `drain_time` gets all of that.
+const SMALL_BACKLOG_FACTOR: Micros = 4;
+/// It stops yielding once it has grown in this many periods in a row.
+const MAX_GROWING_PERIOD_COUNT: u32 = 2;
+/// A smaller backlog refuses no call. The rates measured under low demand say nothing about the capacity.
+const MIN_FULL_CALL_COUNT: usize = 16_384;
+
+/// The queued calls of one shard.
+#[derive(Clone, Copy)]
+pub struct BacklogState {
+    pub call_count: usize,
+    pub oldest_wait: Micros,
+}
+
+#[derive(Default)]
+pub struct Period {
+    pub started_at: Micros,
+    pub arrival_count: u32,
+    pub answer_count: u32,
+    /// The calls that were first queued or refused, less the queued ones that were saved.
+    pub growth_count: i64,
+    /// The credit that a yielding backlog has earned, in releases.
+    pub granted_count: f64,
+}
+
+/// The state of a backlog that yields.
+#[derive(Clone, Copy)]
+struct Pacing {
+    started_at: Micros,
+    is_small: bool,
+    min_rate: f64,
+}
+
+/// All rates are per microsecond.
+#[derive(Default)]
+pub struct BacklogPolicy {
+    /// `ClientConfig::backlog_drain_time`.
+    drain_time: Micros,
+    pub period: Period,
+    arrival_rate: f64,
+    /// `arrival_rate` when the backlog last grew, or 0 if buckets have moved since.
+    overload_arrival_rate: f64,
+    /// The mean rate of answers while the backlog last took the whole shard, and the highest such mean.
+    capacity: f64,
+    peak_capacity: f64,
+    grown_at: Micros,
+    growing_period_count: u32,
+    pacing: Option<Pacing>,
+}
+
+impl BacklogPolicy {
+    pub fn new(drain_time: Micros) -> Self {
+        Self { drain_time, ..Self::default() }
+    }
+
+    pub fn must_yield(&self) -> bool {
+        self.pacing.is_some()
+    }
+
+    /// A move changes the demand for a shard, but ends nobody's burst.
+    pub fn forget_demand(&mut self) {
+        self.overload_arrival_rate = 0.0;
+    }
+
+    /// Returns whether the shard, at its best rate so far, would take over half of `timeout` to answer `call_count` calls.
+    pub fn is_full(&self, call_count: usize, timeout: Micros) -> bool {
+        let max_count = (self.peak_capacity * (timeout / 2) as f64) as usize;
+        self.drain_time != Micros::MAX && call_count > max_count.max(MIN_FULL_CALL_COUNT)
+    }
+
+    /// Returns the releases by which a yielding backlog is behind its least rate, and counts them as granted.
+    pub fn take_missing_releases(&mut self, now: Micros) -> f64 {
+        let elapsed = now.saturating_sub(self.period.started_at).min(PERIOD);
+        let due_count = self.pacing.map_or(0.0, |pacing| pacing.min_rate * elapsed as f64);
+        let missing_count = (due_count - self.period.granted_count).max(0.0);
+        self.period.granted_count += missing_count;
+        missing_count
+    }
+
+    pub fn follow_backlog(&mut self, backlog: BacklogState, timeout: Micros, now: Micros) {
+        self.pacing.take_if(|_| backlog.call_count == 0);
+        let duration = now.saturating_sub(self.period.started_at);
+        if duration < PERIOD {
+            return;
+        }
+        let period = std::mem::replace(&mut self.period, Period { started_at: now, ..Period::default() });
+        let add_sample = |mean: &mut f64, count: u32| {
+            *mean += MEAN_WEIGHT * (f64::from(count) / duration as f64 - *mean);
+        };
+        add_sample(&mut self.arrival_rate, period.arrival_count);
+        if !self.must_yield() {
+            add_sample(&mut self.capacity, period.answer_count);
+            self.peak_capacity = self.peak_capacity.max(self.capacity);
+        }
+        self.growing_period_count = if period.growth_count > 0 { self.growing_period_count + 1 } else { 0 };
+        if self.growing_period_count >= MAX_GROWING_PERIOD_COUNT {
+            (self.pacing, self.overload_arrival_rate, self.grown_at) = (None, self.arrival_rate, now);
+        }
+        let arrival_rate = f64::from(period.arrival_count) / duration as f64;
+        let has_demand_fallen =
+            arrival_rate.max(self.arrival_rate) < FALLEN_DEMAND_FRACTION * self.overload_arrival_rate;
+        let max_wait = if has_demand_fallen { MIN_YIELDING_WAIT } else { timeout / MAX_ORDERED_WAIT_DIVISOR };
+        let spare_rate = (self.capacity - arrival_rate).max(0.0);
+        if backlog.oldest_wait > max_wait
+            && now.saturating_sub(self.grown_at) >= self.drain_time
+            && spare_rate > 0.0
+        {
+            let small_count = spare_rate * self.drain_time.saturating_mul(SMALL_BACKLOG_FACTOR) as f64;
+            let is_small = backlog.call_count as f64 <= small_count;
+            self.pacing.get_or_insert(Pacing { started_at: now, is_small, min_rate: 0.0 });
+        }
+        if let Some(Pacing { started_at, is_small, min_rate }) = &mut self.pacing {
+            // The newest queued call is from `started_at`, and a call is not sent at the very end of its timeout.
+            let remaining_time = (timeout - timeout / 4).saturating_sub(now.saturating_sub(*started_at));
+            let needed_rate = backlog.call_count as f64 / remaining_time.max(1) as f64;
+            let paced_rate =
+                needed_rate.clamp(MIN_SPARE_FRACTION * spare_rate, MAX_SPARE_FRACTION * spare_rate);
+            *min_rate = if *is_small { spare_rate } else { paced_rate };
+        }
+    }
+}
