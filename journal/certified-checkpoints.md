@@ -40,7 +40,10 @@ A bucket that is being staged at the activation has no root. The first checkpoin
   Without that sync request the seed fails, and it passes once each commit's position is at least that of the previous one. That also shifts its timing, so the seed alone is no proof.
 - **A snapshot was flushed before the log.** On seed 401, a validator with a new disk installed the checkpoint of round 93, executed to round 97 on its peers' certificates, flushed that state and crashed before its log was synced.
   The restart jumped to round 97, so the log lacked rounds 45 to 48, which a replay from the checkpoint needs, and the validator then signed block 80. The first guess was a release of the log during the download;
-  a trace showed none. A flush now waits until its commit is durable. That also shifts the seed's timing, and there is no directed test.
+  a trace showed none. A flush now waits until its commit is durable. `snapshot_is_not_flushed_before_its_commit_is_durable` stalls one log and restarts that validator.
+- **The snapshots that waited for the log counted as flushed.** A review of that fix found it. Execution did not pause for them, so a stalled log let their rows fill the memory, and a rollback could reopen the executor
+  on a store that such a flush then changed. Both conditions now use one count. `execution_pauses_while_snapshots_wait_for_the_log` fails without it; no test forces the rollback.
+  The review found no other write that outruns the log: an installed checkpoint needs no earlier commit, a stored proof of a root is self-contained, and seals and exports start from flushed snapshots.
 - **A fetched reply can prove a vertex by the link of an author's second proposal, which is not logged.** That was found by reading, and no seed has shown it. A decided leader has logged links, so only a tentative block
   could lack its proof. A validator now predicts a block only once it has stored the votes or f+1 links of each leader. Logging that proposal could have displaced the certified one from replies, which have two per vertex.
 

@@ -11,12 +11,13 @@ mod speculation;
 #[cfg(test)]
 mod tests;
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use mojave_consensus::Commit;
 use mojave_execution::{ExecutedBlock, Executor};
-use mojave_sync::{StateStore, SyncService};
-use mojave_types::storage::BlockArchive;
+use mojave_sync::{FlushRequest, StateStore, SyncService};
+use mojave_types::storage::{BlockArchive, LogPosition};
 use mojave_types::{Height, Micros, VerifiedItems};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -47,6 +48,8 @@ pub(crate) struct Pipeline {
     pub certification: Certification,
     pub chain: Chain,
     pub commit_index: CommitIndex,
+    /// The certified snapshots whose commits are not durable yet, each with the end of its decision in the log.
+    pub waiting_flushes: VecDeque<(LogPosition, FlushRequest)>,
     /// The next commit to execute, while it waits for verification or for the next turn.
     commit: Option<Commit>,
     /// When to try executing `commit` again, even without an event.
@@ -77,6 +80,7 @@ impl Pipeline {
             chain: Chain::new(archive, config.tuning.archives_entries),
             config,
             commit_index: CommitIndex::default(),
+            waiting_flushes: VecDeque::new(),
             commit: None,
             execute_at: None,
             postponed_until: None,
@@ -90,6 +94,7 @@ impl Pipeline {
     pub fn reopen(&mut self, now: Micros) {
         self.state.reopen();
         self.speculation.stage = Stage::Decided;
+        self.waiting_flushes.clear();
         self.discard_commit(now);
         self.certification.restart(self.executor().get_height());
     }
@@ -181,8 +186,13 @@ impl Pipeline {
             && !self.executor().is_before_restore()
             && (is_stalled || !self.certification.is_full())
             && !sync.is_execution_blocked()
-            && sync.count_pending_flushes() + self.certification.count_excess_snapshots()
+            && self.count_pending_flushes(sync) + self.certification.count_excess_snapshots()
                 < MAX_PENDING_FLUSHES
+    }
+
+    /// Counts the certified snapshots that the store does not hold yet.
+    fn count_pending_flushes(&self, sync: &SyncService) -> usize {
+        self.waiting_flushes.len() + sync.count_pending_flushes()
     }
 
     /// Takes the number of decided commits that wait for execution, and asks peers for what speeds them up.
@@ -307,7 +317,7 @@ impl Pipeline {
     ) -> bool {
         let Stage::Refuted(header) = &self.speculation.stage else { return false };
         if self.chain.get_height() < header.height && !is_stalled
-            || sync.count_pending_flushes() > 0
+            || self.count_pending_flushes(sync) > 0
             || sync.is_execution_blocked()
         {
             return false;

@@ -234,7 +234,7 @@ impl Validator {
             });
             let request =
                 FlushRequest { changes, certificate, position, replay_from, pinned_heights, before_flush };
-            self.waiting_flushes.push_back((pending.durable_after, request));
+            self.pipeline.waiting_flushes.push_back((pending.durable_after, request));
             self.submit_durable_flushes(now);
         }
     }
@@ -243,10 +243,11 @@ impl Validator {
     /// commits between them, and the log would no longer continue the checkpoint.
     pub(super) fn submit_durable_flushes(&mut self, now: Micros) {
         let durable_end = self.log.get_durable_end();
-        while let Some((_, request)) = self.waiting_flushes.pop_front_if(|(after, _)| *after <= durable_end) {
+        let waiting_flushes = &mut self.pipeline.waiting_flushes;
+        while let Some((_, request)) = waiting_flushes.pop_front_if(|(after, _)| *after <= durable_end) {
             self.sync.flush(request, now);
         }
-        if let Some((after, _)) = self.waiting_flushes.back() {
+        if let Some((after, _)) = waiting_flushes.back() {
             self.outbox.require_durable(*after, &mut *self.log);
         }
     }

@@ -8,15 +8,14 @@ mod snapshot_requests;
 mod turn;
 mod uncertified_blocks;
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use mojave_consensus::Consensus;
 use mojave_execution::ChannelProgress;
 use mojave_execution::StoreReads;
-use mojave_sync::{FlushRequest, SyncService};
+use mojave_sync::SyncService;
 use mojave_types::archive::{Announcement, SharedArchive};
-use mojave_types::storage::{Log, LogPosition};
+use mojave_types::storage::Log;
 use mojave_types::{
     ClientId, ClientMessage, Epoch, Height, Micros, Round, SystemConfig, ValidatorId, ValidatorSet,
     ValidatorStatus,
@@ -76,8 +75,6 @@ pub struct Validator {
     statistics: Statistics,
     /// Whether the last turn left work that needs no further event.
     has_more_work: bool,
-    /// The certified snapshots whose commits are not durable yet, each with the end of its decision in the log.
-    waiting_flushes: VecDeque<(LogPosition, FlushRequest)>,
     last_polled_at: Micros,
 }
 
@@ -130,7 +127,6 @@ impl Validator {
             commit_time: CommitTime::new(&config.tuning),
             statistics: Statistics::default(),
             has_more_work: true,
-            waiting_flushes: Default::default(),
             last_polled_at: now,
             config,
             log,

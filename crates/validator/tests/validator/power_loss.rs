@@ -1,4 +1,4 @@
-//! A block may be shown, archived and flushed before its decision is durable anywhere.
+//! A block may be shown and archived before its decision is durable anywhere. Its flush waits for the log.
 
 use std::collections::BTreeMap;
 
@@ -85,4 +85,37 @@ fn shown_blocks_survive_a_power_loss_of_all_validators_after_their_logs_stall() 
         }
         assert!(has_late_block, "no block was shown during a stall");
     }
+}
+
+/// Stalls the log of member 3, and has the others certify 10 more blocks. Each has a snapshot. Returns the height before those.
+fn certify_blocks_during_log_stall() -> (Committee, Height) {
+    let mut genesis = build_genesis(1, 4);
+    (genesis.protocol_version, genesis.parameters.snapshot_interval_entries) = (ProtocolVersion::LATEST, 1);
+    let mut committee =
+        Committee::start_with_genesis(genesis, [ProtocolVersion::LATEST; 4], Tuning::default());
+    committee.open_accounts(0..1);
+    let durable_height = committee.get_status(3).certified_height;
+    committee.members[3].is_log_stalled = true;
+    (1..=10).for_each(|number| committee.open_accounts(number..number + 1));
+    assert!(committee.get_status(3).certified_height > durable_height, "it uses its peers' signatures");
+    (committee, durable_height)
+}
+
+#[test]
+fn snapshot_is_not_flushed_before_its_commit_is_durable() {
+    let (mut committee, durable_height) = certify_blocks_during_log_stall();
+    committee.restart_member(3, ProtocolVersion::LATEST);
+    assert!(committee.get_status(3).executed_height <= durable_height);
+}
+
+#[test]
+fn execution_pauses_while_snapshots_wait_for_the_log() {
+    let (mut committee, _) = certify_blocks_during_log_stall();
+    assert!(committee.get_status(3).executed_height + 5 < committee.get_status(0).executed_height);
+    committee.members[3].is_log_stalled = false;
+    committee.run_for_ms(1000);
+    assert_eq!(committee.get_status(3).certified_height, committee.get_status(0).certified_height);
+    let height = committee.get_status(3).certified_height;
+    committee.restart_member(3, ProtocolVersion::LATEST);
+    assert!(committee.get_status(3).executed_height + 2 >= height, "the waiting snapshots are flushed");
 }
