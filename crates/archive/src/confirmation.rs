@@ -36,13 +36,18 @@ impl Confirmation {
     }
 
     fn verify(&self, network: &Network, subject: &str, body_digest: Digest) -> Option<AuthenticatedClient> {
-        let key = match &self.credential {
-            Some(signed) => signed.credential.is_archiver.then_some(signed.credential.client_key)?,
-            None => network.genesis.operator_key,
-        };
-        let archiver =
-            AuthenticatedClient::authenticate(network, Some(key), self.credential.as_ref()).ok()?;
         let (domain, digest) = compute_message(network, subject, body_digest);
+        let Some(signed) = &self.credential else {
+            let settings = &network.get_known_governance().settings;
+            let mut keys = settings.operator_keys.iter().chain(settings.former_operator_keys.keys()).copied();
+            let key = keys.find(|key| key.verify(&domain, &digest, &self.signature))?;
+            return settings
+                .list_issuers(key)
+                .any(|issuer| *issuer == key)
+                .then(|| AuthenticatedClient::for_operator(key));
+        };
+        let key = signed.credential.is_archiver.then_some(signed.credential.client_key)?;
+        let archiver = AuthenticatedClient::authenticate(network, Some(key), Some(signed)).ok()?;
         // A test network treats an invalid credential as an anonymous client, which has no key.
         archiver.key?.verify(&domain, &digest, &self.signature).then_some(archiver)
     }

@@ -108,6 +108,7 @@ impl Replay<'_, '_> {
             time_ms: header.ledger_time_ms,
             account_time_ms: self.get_account_time_ms(position.block),
             protocol: system.get_protocol(header.epoch),
+            settings: system.get_settings(header.epoch),
             is_cancellation_known: &|event| {
                 system.find_cancellation(header.shard, event).is_some_and(|first| first <= position)
             },
@@ -235,7 +236,7 @@ impl Replay<'_, '_> {
         let is_permitted = verdicts.max_by_key(|is_permitted| *is_permitted != was_denied);
 
         let id_time_ms = entry.key.id.timestamp_ms();
-        let max_id_lead_ms = self.context.network.genesis.parameters.max_id_lead_ms;
+        let max_id_lead_ms = self.context.system.get_settings(header.epoch).parameters.max_id_lead_ms;
         let repeats_recall = matches!(operation, Operation::RecallTicket { ticket, .. }
             if self.bucket.has_open_recall(*ticket));
         let problems = [

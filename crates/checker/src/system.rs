@@ -112,6 +112,10 @@ impl SystemLog {
         &self.governances.range(..=epoch).next_back().expect("genesis has a governance").1.0
     }
 
+    pub fn get_settings(&self, epoch: Epoch) -> &mojave_types::Settings {
+        &self.get_governance(epoch).settings
+    }
+
     pub fn get_config(&self, epoch: Epoch) -> &SystemConfig {
         self.configs.range(..=epoch).next_back().expect("genesis has a configuration").1
     }

@@ -43,7 +43,7 @@ fn resolve<T>(promise: &mut Option<Promise<T>>, result: Result<T, ClientError>) 
 #[derive(Clone)]
 pub struct Client {
     network: Arc<Network>,
-    connection: Arc<Connection>,
+    pub(crate) connection: Arc<Connection>,
     id_clock: IdClock,
 }
 

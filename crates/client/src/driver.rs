@@ -102,7 +102,7 @@ impl Driver {
     /// Describes the newest connection failure since the last call.
     pub fn take_connection_error(&mut self) -> Option<String> {
         let validator = self.last_disconnected.take()?;
-        let address = &self.core.network().get_validator(validator)?.address;
+        let address = self.core.network().find_address(validator)?;
         let error = self.endpoint.get_last_error(validator, Lane::Data)?;
         Some(format!("validator {validator} at {address}: {error}"))
     }

@@ -15,6 +15,7 @@ mod id_clock;
 mod key_file;
 mod outcome;
 mod pending;
+mod proposals;
 mod protocol;
 mod worker;
 
@@ -31,4 +32,5 @@ pub use key_file::KeyFile;
 pub use mojave_network::LinkEmulation;
 pub use outcome::Outcome;
 pub use pending::Pending;
+pub use proposals::{GovernanceFollower, ProposalError};
 pub use protocol::{CertificateCache, ClientCore};

@@ -32,6 +32,7 @@ pub struct CallState {
 enum Command {
     Start { state: Arc<CallState>, start: Starter, handler: Handler, needs_deadline: bool },
     Cancel(Arc<CallState>),
+    Broadcast { shard: ShardId, frame: Vec<u8> },
     RequestTick { shard: ShardId, min_time_ms: u64 },
 }
 
@@ -96,6 +97,10 @@ impl Connection {
 
     pub fn request_tick(&self, shard: ShardId, min_time_ms: u64) {
         self.push(Command::RequestTick { shard, min_time_ms });
+    }
+
+    pub fn broadcast_frame(&self, shard: ShardId, frame: Vec<u8>) {
+        self.push(Command::Broadcast { shard, frame });
     }
 
     fn push(&self, command: Command) {
@@ -291,6 +296,10 @@ impl Worker {
                 }
             }
             Command::RequestTick { shard, min_time_ms } => self.driver.request_tick(shard, min_time_ms),
+            Command::Broadcast { shard, frame } => {
+                let validators = self.driver.core.network().validators().filter(|id| id.shard == shard);
+                validators.for_each(|id| self.driver.core.send_raw(id, &frame));
+            }
             Command::Cancel(state) => {
                 if let Some(id) = state.id.load(Ordering::Relaxed).checked_sub(1) {
                     self.finish(CallId(id), None);

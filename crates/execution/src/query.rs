@@ -36,6 +36,7 @@ pub struct ReadClock {
 pub struct Version {
     pub header: BlockHeader,
     pub protocol: &'static ProtocolConfig,
+    pub network: Arc<mojave_types::Network>,
     pub ownership: Arc<Ownership>,
     pub control: Option<Arc<ControlState>>,
     pub lead_certificate: Option<Arc<Certificate>>,
@@ -85,7 +86,7 @@ fn count_other_rows(answer: &Answer) -> usize {
         }
         Answer::BucketTotals { buckets, .. } => 1 + buckets.len(),
         Answer::SegmentValue { message_count, .. } => 1 + *message_count as usize,
-        Answer::Ownership(_) | Answer::Control(_) | Answer::InheritedTimes { .. } => {
+        Answer::Ownership(_) | Answer::Control(_) | Answer::Governance(_) | Answer::InheritedTimes { .. } => {
             BUCKET_COUNT / BUCKETS_PER_ROW
         }
         Answer::Account(_)
@@ -249,6 +250,10 @@ impl VersionHistory {
                     .map(|bucket| (bucket, buckets.get_held_at(journal, height, bucket)));
                 Answer::BucketTotals { held: version.header.totals.held, buckets: totals.collect() }
             }
+            Query::GOVERNANCE => Answer::Governance(Box::new(crate::executor::build_governance_view(
+                &version.network,
+                ledger_time_ms,
+            ))),
             Query::SEGMENT_COUNTS => match version.protocol.returns_pruned_outcomes {
                 true => {
                     let mut counts = version.segment_counts.clone();

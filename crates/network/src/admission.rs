@@ -26,6 +26,8 @@ const MAX_EXPIRY_WAIT: Duration = Duration::from_secs(600);
 pub(crate) struct Admission {
     network: Arc<Network>,
     revocations: BTreeMap<PublicKey, u64>,
+    /// That of the governance with which the connected clients were last checked.
+    governance_version: u64,
     clients: HashMap<Token, AuthenticatedClient>,
     expiries_ms: BTreeSet<(u64, Token)>,
     refused_count: u64,
@@ -44,6 +46,7 @@ impl Admission {
         Self {
             network,
             revocations,
+            governance_version: 0,
             clients,
             expiries_ms,
             refused_count: 0,
@@ -125,14 +128,18 @@ impl Admission {
         &mut self,
         revocations: &BTreeMap<PublicKey, u64>,
     ) -> Vec<(Token, CredentialError)> {
-        if self.revocations == *revocations {
+        let governance = self.network.get_known_governance();
+        let version = std::mem::replace(&mut self.governance_version, governance.get_version());
+        if self.revocations == *revocations && version == self.governance_version {
             return Vec::new();
         }
         self.revocations = revocations.clone();
         let wall_time_ms = read_wall_time_ms();
         let invalid_clients: Vec<_> = (self.clients.iter())
             .filter_map(|(token, client)| {
-                Some((*token, client.check_validity(revocations, wall_time_ms).err()?))
+                let lost_authority =
+                    client.has_lost_authority(&governance.settings).then_some(CredentialError::Revoked);
+                Some((*token, client.check_validity(revocations, wall_time_ms).err().or(lost_authority)?))
             })
             .collect();
         self.refused_count += invalid_clients.len() as u64;

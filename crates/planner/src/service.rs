@@ -71,7 +71,12 @@ pub fn run_planner(
     let (mut planner, mut submitter) = (Planner::new(config), PlanSubmitter::new(client, secret_key));
     let (started_at, mut timer, mut unchanged_count) = (Instant::now(), ViewTimer::default(), 0_u32);
     let (mut progress, mut reports_demand) = (ProgressPoller::default(), false);
+    let mut network = mojave_types::Network::clone(client.network());
     while !should_stop.load(Ordering::Relaxed) {
+        let governance = network.get_known_governance();
+        if governance.get_version() != network.governance.get_version() {
+            network = network.with_governance((*governance).clone());
+        }
         unchanged_count = unchanged_count.saturating_add(1);
         let read_started_at = Instant::now();
         let result = read_views(client, reports_demand);
@@ -94,8 +99,7 @@ pub fn run_planner(
                 // A read takes two round trips.
                 let round_trip_ms = read_started_at.elapsed().as_millis() as u64 / 2;
                 progress.poll_validators(client, &view, now_ms, &mut planner);
-                if let Some(action) =
-                    planner.propose_action(client.network(), &view, &demand, now_ms, round_trip_ms)
+                if let Some(action) = planner.propose_action(&network, &view, &demand, now_ms, round_trip_ms)
                 {
                     submit_action(&mut submitter, &view, action, status);
                 }

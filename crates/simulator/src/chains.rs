@@ -86,6 +86,7 @@ impl Chains {
                     self.activation_heights[header.shard.index()].get_or_insert(header.height);
                     cluster.records.summary.add(Counter::Activations, (!cluster.is_healed).into());
                 }
+                ShardEvent::ProposalApplied(_) => cluster.count(Counter::AppliedProposals),
                 ShardEvent::MoveAborted { .. } => cluster.count(Counter::AbortedMoves),
                 ShardEvent::BucketActivated { bucket, .. } => {
                     cluster.count(Counter::Moves);

@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use mojave_types::testing::derive_key;
+use mojave_types::testing::{derive_key, derive_validator_key};
 use mojave_types::{
-    BucketId, BucketMove, ControlView, MoveId, Network, Plan, PlanAction, ProtocolVersion, ShardId,
-    SignedPlan, ValidatorId,
+    BucketId, BucketMove, Change, ControlView, MoveId, Network, Parameters, Plan, PlanAction, Proposal,
+    ProtocolVersion, ShardId, SignedPlan, SignedProposal, ValidatorId,
 };
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -67,6 +67,36 @@ impl Planning {
         // A copy of a rejected plan would keep its verdict, so each attempt has an expiry of its own.
         let expires_at_ms = self.rng.random_range(u64::MAX / 2..u64::MAX);
         Plan { number: view.next_plan_number, expires_at_ms, action }.sign(network, &derive_key("operator"))
+    }
+
+    /// Returns a proposal of other parameters. One in five is stale, and one in four lacks an approval.
+    pub fn draw_proposal(&mut self, network: &Network) -> SignedProposal {
+        let (rng, genesis) = (&mut self.rng, &network.genesis);
+        let parameters = Parameters {
+            fee_bps: rng.random_range(0..2000),
+            snapshot_interval_ms: genesis.parameters.snapshot_interval_ms * rng.random_range(1..3),
+            load_report_interval_ms: genesis.parameters.load_report_interval_ms * rng.random_range(1..3),
+            max_channel_backlog_bytes: genesis.parameters.max_channel_backlog_bytes * rng.random_range(1..3),
+            ..genesis.parameters.clone()
+        };
+        let mut signed = SignedProposal::new(Proposal {
+            network_id: network.id,
+            number: network
+                .get_known_governance()
+                .get_next_number(None)
+                .saturating_sub(rng.random_bool(0.2).into()),
+            expires_at_ms: u64::MAX,
+            changes: vec![Change::SetParameters(parameters)],
+        });
+        let members = network.validators().take(network.committee_size.quorum());
+        members
+            .map(derive_validator_key)
+            .chain([derive_key("operator")])
+            .for_each(|key| signed.add_approval(&key));
+        if rng.random_bool(0.25) {
+            signed.approvals.remove(rng.random_range(0..signed.approvals.len()));
+        }
+        signed
     }
 
     pub fn draw_plan(&mut self, network: &Network, view: &ControlView) -> Option<SignedPlan> {

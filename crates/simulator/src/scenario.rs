@@ -120,6 +120,11 @@ impl Scenario {
         self.seed >= 400 && self.seed % 5 == 1 && self.focus.has_random_faults() && !self.has_upgrade
     }
 
+    /// Returns whether the operator proposes changes beside its plans. The seeds below 400 have none.
+    pub fn has_proposals(&self) -> bool {
+        self.seed >= 400 && self.seed.is_multiple_of(3) && self.focus.has_random_faults()
+    }
+
     /// Returns a network with even delays, default settings and no faulty validator, for a directed test.
     pub fn create_quiet(shard_count: u16, committee_size: u8) -> Self {
         Self {

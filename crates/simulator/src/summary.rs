@@ -29,6 +29,8 @@ define_counters! {
     ReturnMoves,
     AbortedMoves,
     RejectedPlans,
+    /// Counted once on each shard.
+    AppliedProposals,
     MigratingRefusals,
     /// `overloaded` refusals by a ready validator, and orders that were returned as `route_congested`.
     CongestionRefusals,

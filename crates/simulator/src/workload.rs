@@ -62,6 +62,18 @@ impl Workload {
                 if let Some(plan) = self.planning.draw_plan(&cluster.network, &view) {
                     cluster.clients[client].submit_plan(plan, &mut cluster.agenda);
                 }
+                if cluster.scenario.has_proposals()
+                    && view.system_config.protocol_version.get_config().has_proposals
+                    && cluster.rng.random_bool(0.5)
+                {
+                    let signed = self.planning.draw_proposal(&cluster.network);
+                    let frame =
+                        mojave_types::encode(&mojave_types::ClientMessage::SubmitProposal(Box::new(signed)));
+                    for id in cluster.network.validators().take(cluster.network.committee_size.weak_quorum())
+                    {
+                        cluster.clients[client].core.send_raw(id, &frame);
+                    }
+                }
                 let delay = 3 * cluster.scenario.estimate_round_time() + cluster.draw_duration(8);
                 cluster.agenda.schedule_after(delay, Event::ReadControlState);
             }

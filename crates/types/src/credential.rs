@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, Domain, PublicKey, SecretKey, Signature};
 use serde::{Deserialize, Serialize};
 
-use crate::{Network, hash_value};
+use crate::{Network, Settings, hash_value};
 
 pub const MAX_CREDENTIAL_NAME_BYTES: usize = 64;
 
@@ -25,7 +25,7 @@ pub struct Credential {
     pub is_archiver: bool,
 }
 
-/// A credential signed by `Genesis::operator_key`.
+/// A credential signed by an operator key.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SignedCredential {
     pub credential: Credential,
@@ -48,7 +48,10 @@ pub enum CredentialError {
          --credential or MOJAVE_CREDENTIAL names its file"
     )]
     Missing,
-    #[error("the credential was not issued by the operator of this network")]
+    #[error(
+        "the credential was not issued by the operator of this network; after a change of its keys, genesis.json needs \
+         `mojave proposal install`"
+    )]
     Invalid,
     #[error("the credential has expired; the operator creates a new one with `mojave credential issue`")]
     Expired,
@@ -75,10 +78,15 @@ impl Credential {
 impl SignedCredential {
     /// Returns whether the operator of `network` issued it, regardless of expiry and revocation.
     pub fn is_authentic(&self, network: &Network) -> bool {
-        let (domain, digest) = self.credential.compute_message();
-        self.credential.network_id == network.id
-            && Credential::is_valid_name(&self.credential.name)
-            && network.genesis.operator_key.verify(&domain, &digest, &self.signature)
+        self.find_issuer(network).is_some()
+    }
+
+    fn find_issuer(&self, network: &Network) -> Option<PublicKey> {
+        let (credential, governance) = (&self.credential, network.get_known_governance());
+        let (domain, digest) = credential.compute_message();
+        (credential.network_id == network.id && Credential::is_valid_name(&credential.name)).then_some(())?;
+        let mut issuers = governance.settings.list_issuers(credential.client_key).copied();
+        issuers.find(|issuer| issuer.verify(&domain, &digest, &self.signature))
     }
 }
 
@@ -92,6 +100,8 @@ pub struct AuthenticatedClient {
     pub is_archiver: bool,
     /// The operator's key is not, because nobody could undo it.
     is_revocable: bool,
+    /// The operator key that has signed its credential, if it has one.
+    issuer: Option<PublicKey>,
 }
 
 impl AuthenticatedClient {
@@ -101,24 +111,43 @@ impl AuthenticatedClient {
         key: Option<PublicKey>,
         signed: Option<&SignedCredential>,
     ) -> Result<Self, CredentialError> {
-        let genesis = &network.genesis;
+        let (genesis, governance) = (&network.genesis, network.get_known_governance());
+        let issuer = signed.and_then(|signed| signed.find_issuer(network));
         let expires_at_ms = match (key, signed) {
-            (Some(key), Some(signed))
-                if signed.credential.client_key == key && signed.is_authentic(network) =>
-            {
+            (Some(key), Some(signed)) if signed.credential.client_key == key && issuer.is_some() => {
                 Some(signed.credential.expires_at_ms)
             }
-            (Some(key), None) if key == genesis.operator_key || key == genesis.planner_key => None,
+            (Some(key), None) if governance.settings.is_role_key(&key) => None,
             // This includes a credential of another network, which the environment may name.
             _ if genesis.is_test_network => {
-                return Ok(Self { key: None, expires_at_ms: None, is_archiver: false, is_revocable: false });
+                return Ok(Self {
+                    key: None,
+                    expires_at_ms: None,
+                    is_archiver: false,
+                    is_revocable: false,
+                    issuer: None,
+                });
             }
             (None, None) => return Err(CredentialError::Missing),
             _ => return Err(CredentialError::Invalid),
         };
-        let is_operator = key == Some(genesis.operator_key);
+        let is_operator = key.is_some_and(|key| governance.settings.is_operator_key(&key));
         let is_archiver = signed.map_or(is_operator, |signed| signed.credential.is_archiver);
-        Ok(Self { key, expires_at_ms, is_archiver, is_revocable: !is_operator })
+        Ok(Self { key, expires_at_ms, is_archiver, is_revocable: !is_operator, issuer })
+    }
+
+    /// Returns the signer of an archive's object that a current or former operator key has confirmed without a credential.
+    pub fn for_operator(key: PublicKey) -> Self {
+        Self { key: Some(key), expires_at_ms: None, is_archiver: true, is_revocable: false, issuer: None }
+    }
+
+    /// Returns whether a proposal has taken away the role of its key, or has invalidated its credential.
+    pub fn has_lost_authority(&self, settings: &Settings) -> bool {
+        match (self.key, self.issuer) {
+            (Some(key), Some(issuer)) => settings.list_issuers(key).all(|other| *other != issuer),
+            (Some(key), None) => !settings.is_role_key(&key),
+            (None, _) => false,
+        }
     }
 
     /// `revocations` is `SystemConfig::revoked_credentials`.

@@ -125,8 +125,10 @@ impl Governance {
             Change::SetRegistrar(account) => settings.registrar = *account,
             Change::SetParameters(parameters) => settings.parameters = parameters.clone(),
             Change::SetAddress { validator_key, address } => {
-                let announced =
-                    AnnouncedAddress { address: address.clone(), next_number: proposal.number + 1 };
+                let announced = AnnouncedAddress {
+                    address: address.clone(),
+                    next_number: proposal.number.saturating_add(1),
+                };
                 self.addresses.insert(*validator_key, announced);
             }
         }

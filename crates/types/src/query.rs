@@ -111,6 +111,9 @@ impl Query {
     /// Asks a shard for [`Answer::BucketTotals`], in the same way.
     pub const BUCKET_TOTALS: Self = Self::Accounts { bucket: BucketId(u16::MAX - 3), after: None, limit: 0 };
 
+    /// Asks a shard for [`Answer::Governance`], in the same way. That of the control shard is the newest.
+    pub const GOVERNANCE: Self = Self::Accounts { bucket: BucketId(u16::MAX - 4), after: None, limit: 0 };
+
     /// Returns its share of [`crate::MAX_READ_WEIGHT`]: 1, or more if the answer can be large.
     pub fn get_weight(&self) -> usize {
         const LARGE_QUERY_WEIGHT: usize = 32;
@@ -157,7 +160,11 @@ impl Query {
             | Self::Availability { event, .. }
             | Self::Buyer { event, .. }
             | Self::SeatMap { event, .. } => Some(event.issuer.bucket()),
-            &Self::INHERITED_TIMES | &Self::SEGMENT_COUNTS | &Self::BOOKS | &Self::BUCKET_TOTALS => None,
+            &Self::INHERITED_TIMES
+            | &Self::SEGMENT_COUNTS
+            | &Self::BOOKS
+            | &Self::BUCKET_TOTALS
+            | &Self::GOVERNANCE => None,
             Self::Accounts { bucket, .. } => Some(*bucket),
             Self::Header
             | Self::Ownership
@@ -308,6 +315,7 @@ pub enum Answer {
         buckets: Vec<(BucketId, Value)>,
     },
     ReferenceClaim(Option<crate::RequestId>),
+    Governance(Box<crate::GovernanceView>),
 }
 
 /// The progress of a shard's two channels with one peer.

@@ -49,7 +49,13 @@ fn add_cost(costs: &mut [u32], bucket: BucketId, cost: u32) -> u64 {
 impl DemandMeter {
     pub fn new(network: &Network) -> Self {
         Self {
-            interval: network.genesis.parameters.load_report_interval_ms.max(1).saturating_mul(1000),
+            interval: network
+                .get_known_governance()
+                .settings
+                .parameters
+                .load_report_interval_ms
+                .max(1)
+                .saturating_mul(1000),
             committee_size: network.committee_size.0 as u64,
             started_at: 0,
             refused_costs: vec![0; BUCKET_COUNT],

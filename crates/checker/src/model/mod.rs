@@ -64,6 +64,7 @@ pub struct Conditions<'a> {
     /// The highest ledger time of any owner of the bucket.
     pub account_time_ms: u64,
     pub protocol: &'a ProtocolConfig,
+    pub settings: &'a mojave_types::Settings,
     /// Returns whether the shard has learned of the cancellation of an event.
     pub is_cancellation_known: &'a dyn Fn(EventId) -> bool,
 }

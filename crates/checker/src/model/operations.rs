@@ -132,7 +132,7 @@ impl Bucket<'_> {
         let get_own_event = |number| EventId { issuer: sender, number };
         match *operation {
             Operation::OpenAccount { account, key, recovery_key } => {
-                require(sender == self.genesis.document.registrar, RejectCode::NotAuthorized)?;
+                require(sender == conditions.settings.registrar, RejectCode::NotAuthorized)?;
                 require_registrable(&key, &recovery_key)?;
                 Ok(Effect::emit(account, ReceiptBody::Open { key, recovery_key }))
             }

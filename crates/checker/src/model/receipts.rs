@@ -227,8 +227,8 @@ impl Bucket<'_> {
                 royalty += compute_share(price, seat.terms.royalty_bps);
             }
         }
-        let genesis = self.genesis.document;
-        let fee = compute_share(total, if is_escrowed { 0 } else { genesis.parameters.fee_bps })
+        let settings = conditions.settings;
+        let fee = compute_share(total, if is_escrowed { 0 } else { settings.parameters.fee_bps })
             .min(total - royalty);
         self.credit(order.seller, total - royalty - fee);
 
@@ -239,7 +239,7 @@ impl Bucket<'_> {
             effect.receipts.push((order.event.issuer, ReceiptBody::Royalty { amount: royalty }));
         }
         if fee > 0 {
-            effect.receipts.push((genesis.fee_account, ReceiptBody::Fee { amount: fee }));
+            effect.receipts.push((settings.fee_account, ReceiptBody::Fee { amount: fee }));
         }
         Ok(effect)
     }

@@ -230,7 +230,7 @@ impl Bucket<'_> {
         let [first, last] = [0, u32::MAX].map(|seat| (id.issuer, TicketId { event: id, seat }));
         let void_count =
             self.tickets.range(first..=last).filter(|(_, ticket)| ticket.state == TicketState::Void).count();
-        let genesis = self.genesis.document;
+        let settings = conditions.settings;
         let (event, sale) = self.find_sale(id, conditions.account_time_ms)?;
         let until_ms = sale.rules.escrow_until_ms.ok_or(RejectCode::InvalidArgument)?;
         require(until_ms <= conditions.time_ms && sale.pending_recalls.is_empty(), RejectCode::EscrowLocked)?;
@@ -239,10 +239,10 @@ impl Bucket<'_> {
             RejectCode::EscrowLocked,
         )?;
         sale.rules.escrow_until_ms = None;
-        let amount = compute_share(std::mem::take(&mut sale.escrow), genesis.parameters.fee_bps);
+        let amount = compute_share(std::mem::take(&mut sale.escrow), settings.parameters.fee_bps);
         self.credit(id.issuer, amount.wrapping_neg());
         let receipts =
-            Vec::from_iter((amount > 0).then_some((genesis.fee_account, ReceiptBody::Fee { amount })));
+            Vec::from_iter((amount > 0).then_some((settings.fee_account, ReceiptBody::Fee { amount })));
         Ok(Effect { receipts, ..Effect::settle() })
     }
 }

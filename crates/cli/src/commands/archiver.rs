@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use mojave_archive::{Archive, ArchiveLocation, run_archiver};
+use mojave_client::{Client, ClientConfig, GovernanceFollower};
 use mojave_client::{LinkEmulation, load_credential};
 use mojave_node::Interrupt;
 
@@ -63,11 +64,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if arguments.supervised {
         interrupt.set_at_end_of_input();
     }
-    run_archiver(
-        Archive::open(&location, network)?,
-        load_credential(path)?,
-        arguments.emulate_link,
-        &status,
-        || interrupt.is_set(),
-    )
+    let credential = load_credential(path)?;
+    let config = ClientConfig {
+        credential: Some(credential.clone()),
+        reports_clock: false,
+        ..ClientConfig::default()
+    };
+    let _follower =
+        GovernanceFollower::start(Client::connect(network.clone(), config, arguments.emulate_link)?)?;
+    run_archiver(Archive::open(&location, network)?, credential, arguments.emulate_link, &status, || {
+        interrupt.is_set()
+    })
 }

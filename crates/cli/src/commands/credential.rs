@@ -63,7 +63,7 @@ enum Command {
         /// Accept a key without a checksum, as older releases printed it. A mistyped one revokes nothing
         #[arg(long)]
         unchecked: bool,
-        /// Confirm the revocation of the planner's key. Nothing can replace it, so automatic rebalancing ends permanently
+        /// Confirm the revocation of the planner's key. Automatic rebalancing ends until a proposal replaces it
         #[arg(long)]
         end_rebalancing: bool,
     },
@@ -97,10 +97,10 @@ fn compute_expiry_ms(lifetime: Duration) -> u64 {
 fn load_operator_key(options: &NetworkArguments, network: &Network, signer: &str) -> Result<SecretKey> {
     let operator_key = options.get_names().load_key(signer)?.secret_key;
     ensure!(
-        operator_key.public_key() == network.genesis.operator_key,
-        "--from holds {}, but operator_key in genesis is {}",
+        network.settings.is_operator_key(&operator_key.public_key()),
+        "--from holds {}, but operator_key in genesis is {}; after a change of the keys, run `mojave proposal install`",
         operator_key.public_key(),
-        network.genesis.operator_key
+        Vec::from_iter(network.settings.operator_keys.iter().map(ToString::to_string)).join(" or ")
     );
     Ok(operator_key)
 }
@@ -191,7 +191,7 @@ fn resolve_target(target: &str, is_unchecked: bool, network: &Network) -> Result
              validator counts as one of its committee's faulty members"
         );
     }
-    if [network.genesis.planner_key, network.genesis.operator_key].contains(&key) {
+    if network.settings.is_role_key(&key) {
         return Ok((key, u64::MAX));
     }
     if let Some(credential) = find_local_credential(key, network) {
@@ -235,11 +235,14 @@ fn revoke_credential(
     let network = options.load_network()?;
     load_operator_key(&options, &network, signer)?;
     let (key, expires_at_ms) = resolve_target(target, is_unchecked, &network)?;
-    ensure!(key != network.genesis.operator_key, "the operator's key cannot be revoked");
     ensure!(
-        key != network.genesis.planner_key || ends_rebalancing,
-        "{key} is the planner's key, which cannot be replaced; nothing was revoked. `mojave plan pause` rejects its \
-         plans until `plan resume`. To end automatic rebalancing permanently, add --end-rebalancing"
+        !network.settings.is_operator_key(&key),
+        "the operator's key cannot be revoked; `mojave proposal` replaces it"
+    );
+    ensure!(
+        key != network.settings.planner_key || ends_rebalancing,
+        "{key} is the planner's key, which `mojave proposal` replaces; nothing was revoked. `mojave plan pause` rejects its \
+         plans until `plan resume`. To end automatic rebalancing until it is replaced, add --end-rebalancing"
     );
     options.credential.set_default_path(options.get_names().get_key_path(signer));
     let session = options.connect()?;

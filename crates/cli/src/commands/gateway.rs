@@ -95,7 +95,9 @@ impl ServerArguments {
             max_in_flight: MAX_CALLS_IN_FLIGHT / CLIENT_COUNT,
             ..self.build_client_config(&network)?
         };
-        let connect_client = || Ok(Client::connect(network.clone(), config.clone(), self.emulate_link)?);
+        let connect_client =
+            || anyhow::Ok(Client::connect(network.clone(), config.clone(), self.emulate_link)?);
+        let _follower = mojave_client::GovernanceFollower::start(connect_client()?)?;
         let mut token_file = self.token_file.map(TokenFile::open).transpose()?;
         let authentication = match load_authentication(token_file.as_ref())? {
             Authentication::LoopbackOnly if self.allow_anonymous => Authentication::Anonymous,

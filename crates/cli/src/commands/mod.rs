@@ -48,6 +48,7 @@ mod host;
 mod keygen;
 mod plan;
 mod planner;
+mod proposal;
 mod protocol;
 mod restore;
 mod restore_nonces;
@@ -81,6 +82,7 @@ define_commands! {
     Status => status,
     Plan => plan,
     Protocol => protocol,
+    Proposal => proposal,
     Credential => credential,
     Keygen => keygen,
     Ceremony => ceremony,

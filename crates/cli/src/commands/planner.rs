@@ -74,10 +74,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let network = mojave_node::load_network(&arguments.genesis)?;
     let secret_key = KeyFile::load(&arguments.key)?.secret_key;
     ensure!(
-        secret_key.public_key() == network.genesis.planner_key,
-        "--key holds {}, but planner_key in genesis is {}",
+        secret_key.public_key() == network.settings.planner_key,
+        "--key holds {}, but planner_key in genesis is {}; after its replacement, run `mojave proposal install`",
         secret_key.public_key(),
-        network.genesis.planner_key
+        network.settings.planner_key
     );
     crate::logging::configure_logging().with_ansi(false).init();
     if arguments.supervised {
@@ -86,6 +86,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let credential = Some(ClientCredential { secret_key: secret_key.clone(), signed: None });
     let client_config = ClientConfig { credential, reports_clock: false, ..ClientConfig::default() };
     let client = Client::connect(network, client_config, arguments.emulate_link)?;
+    let _follower = mojave_client::GovernanceFollower::start(client.clone())?;
     let config =
         PlannerConfig { trigger_ratio, target_ratio, min_hot_cost_per_s, ..PlannerConfig::default() };
     let status = arguments.monitor.start_monitor("planner")?;

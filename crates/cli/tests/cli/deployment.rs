@@ -3,6 +3,7 @@
 mod activation;
 mod archive;
 mod credentials;
+mod proposals;
 
 use std::fs::File;
 use std::io::{Read, Write};

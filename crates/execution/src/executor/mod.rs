@@ -24,6 +24,7 @@ use mojave_types::{
 };
 
 use self::checkpoints::Checkpoints;
+pub(crate) use self::proposals::build_governance_view;
 use crate::block::{BlockInput, ExecutedBlock, Execution, ExecutionError, RefusedItem};
 use crate::block_builder::BlockBuilder;
 use crate::cancellations::CancellationQueue;
@@ -456,6 +457,7 @@ impl Executor {
             &self.state,
             Version {
                 header: self.block.get_finished_header().clone(),
+                network: self.network.clone(),
                 protocol: self.protocol,
                 ownership: self.ownership.clone(),
                 control: self.control.clone(),

@@ -183,7 +183,7 @@ impl ControlOverview {
         // Ledger time stopped at the control shard's last block.
         let view_age_ms =
             timelines[CONTROL_SHARD.index()].get_block_age().unwrap_or_default().as_millis() as u64;
-        let report_interval_ms = network.genesis.parameters.load_report_interval_ms;
+        let report_interval_ms = network.get_known_governance().settings.parameters.load_report_interval_ms;
         let are_loads_current = view_age_ms <= report_interval_ms.saturating_mul(REPORT_LIFETIME_INTERVALS);
         let loads = view.loads.iter().zip(&view.ownership.owners).map(|(load, owner)| {
             sample.shards.get(owner.index())?.header.as_ref()?;

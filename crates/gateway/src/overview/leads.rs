@@ -63,7 +63,7 @@ impl Leads {
     fn update_certificates(&self, client: &Client, received: Option<&Certificate>) -> Vec<LedgerLead> {
         let wall_time_ms =
             SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as u64;
-        let tolerance_ms = client.network().genesis.parameters.max_id_lead_ms;
+        let tolerance_ms = client.network().get_known_governance().settings.parameters.max_id_lead_ms;
         let mut published = self.0.lock().unwrap_or_else(PoisonError::into_inner);
         let (mut current, mut uncertified) = (Vec::new(), Vec::new());
         for lead in client.id_clock().list_leads(wall_time_ms + tolerance_ms) {

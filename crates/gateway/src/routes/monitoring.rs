@@ -49,7 +49,7 @@ pub struct LedgerLead {
     responses((status = OK, description = "The network", body = Network), ErrorResponses))]
 pub async fn get_network(services: State) -> Json<Network> {
     let network = services.client.network();
-    let genesis = &network.genesis;
+    let (genesis, governance) = (&network.genesis, network.get_known_governance());
     let leads = services.monitor.leads.list_certified().into_iter().map(|certified| LedgerLead {
         certificate: Encoded::new(&certified.certificate),
         time_ms: certified.lead.ledger_time_ms,
@@ -62,9 +62,9 @@ pub async fn get_network(services: State) -> Json<Network> {
     Json(Network {
         network_id: Digest(network.id),
         name: genesis.name.clone(),
-        registrar: AccountId(genesis.registrar),
+        registrar: AccountId(governance.settings.registrar),
         fee_account: AccountId(genesis.fee_account),
-        fee_bps: genesis.parameters.fee_bps,
+        fee_bps: governance.settings.parameters.fee_bps,
         genesis: Encoded::new(genesis),
         ledger_leads: leads.collect(),
         restores: restores.collect(),

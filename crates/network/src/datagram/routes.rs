@@ -139,7 +139,7 @@ impl Routes {
         session: &Session,
         network: &Network,
     ) -> Option<()> {
-        let address = &network.get_validator(validator)?.address;
+        let address = network.find_address(validator)?;
         route.session_address.set_port(address.rsplit_once(':')?.1.parse().ok()?);
         route.destinations.extend(address.parse::<SocketAddr>());
         route.warning_probe_count = Some(Route::compute_warning_probe_count(session.handshake_duration));

@@ -34,8 +34,8 @@ pub(crate) struct Links {
     pub events: Vec<Event<'static>>,
 }
 
-fn get_address(network: &Network, (validator, _): LinkKey) -> &str {
-    network.get_validator(validator).map_or("", |validator| &validator.address)
+fn get_address(network: &Network, (validator, _): LinkKey) -> String {
+    network.find_address(validator).unwrap_or_default()
 }
 
 impl Links {
@@ -78,7 +78,7 @@ impl Links {
     }
 
     fn report_error(&mut self, key: LinkKey, error: ConnectionError, now: Instant) {
-        self.links.entry(key).or_default().report_error(key, get_address(&self.network, key), error, now);
+        self.links.entry(key).or_default().report_error(key, &get_address(&self.network, key), error, now);
     }
 
     /// Returns whether the frame was queued.
@@ -158,7 +158,7 @@ impl Links {
         if let Some(token) = dial.take_replaced_attempt() {
             sessions.close_session(token, ConnectionError::Replaced);
         }
-        let name = get_address(&self.network, key);
+        let name = &get_address(&self.network, key);
         if !dial.has_untried_address() {
             match name.parse() {
                 Ok(address) => dial.set_addresses(vec![address]),

@@ -177,8 +177,8 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     }
     prefault_heap(options.prefaulted_heap_bytes.unwrap_or(heap_bytes));
 
-    let genesis_address = config.network.get_validator(id).map_or("", |validator| &validator.address);
-    let listener = bind_listener(genesis_address, options.listen_address)?;
+    let genesis_address = config.network.find_address(id).unwrap_or_default();
+    let listener = bind_listener(&genesis_address, options.listen_address)?;
     let listen_address = listener.local_addr()?;
     endpoint.start_listening(listener)?;
     dial_regular_peers(&mut endpoint, &config.network, id);

@@ -47,7 +47,7 @@ fn start_server(
 ) -> Result<(Server, Endpoint)> {
     let network = generations.get_newest();
     let (_, keys) = ValidatorKeys::load_for_network(&directory.get_key_path(id), network)?;
-    let address = network.get_validator(id).map_or("", |validator| &validator.address);
+    let address = &network.find_address(id).unwrap_or_default();
     let listener = mojave_node::bind_listener(address, None).context("stop this host's validators first")?;
     let disk = SurvivingDisk::open(directory, generations, id, &keys)
         .with_context(|| format!("cannot read {}", directory.get_data_directory(id).display()))?;

@@ -38,7 +38,8 @@ pub struct Server {
 impl Server {
     fn accept_plan(&self, host: &HostState<'_>, json: &[u8], signature: &Signature) -> Result<()> {
         let (domain, digest) = compute_plan_message(&host.network, json);
-        let is_signed = host.network.genesis.operator_key.verify(&domain, &digest, signature);
+        let is_signed =
+            host.network.settings.operator_keys.iter().any(|key| key.verify(&domain, &digest, signature));
         anyhow::ensure!(is_signed, "the plan lacks the signature of the operator's key");
         let plan: Plan = serde_json::from_slice(json).context("the plan is from another release")?;
         let manifest = plan.genesis.restores.last().into_iter().flat_map(|restore| &restore.manifest);

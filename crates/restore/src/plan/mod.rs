@@ -241,7 +241,7 @@ pub fn restore_network(
     let own = mojave_node::load_network(options.directory.get_genesis_path())?;
     let max_faulty = own.committee_size.max_faulty();
     ensure!(
-        credential.secret_key.public_key() == own.genesis.operator_key,
+        own.settings.is_operator_key(&credential.secret_key.public_key()),
         "a restore needs the operator's key"
     );
     ensure!(

@@ -8,6 +8,8 @@ const SEED_COUNT: u64 = 400;
 const CLOCK_COUNTERS: [Counter; 2] = [Counter::ClockLags, Counter::ClockLeads];
 const RESTORE_COUNTERS: [Counter; 2] = [Counter::Restores, Counter::RestoredUncertifiedBlocks];
 
+const PROPOSAL_COUNTERS: [Counter; 1] = [Counter::AppliedProposals];
+
 fn run_seed(seed: u64) -> RunSummary {
     simulate_seed(seed)
         .unwrap_or_else(|violation| panic!("seed {seed} failed: {violation}\n{:?}", Scenario::generate(seed)))
@@ -16,9 +18,9 @@ fn run_seed(seed: u64) -> RunSummary {
 #[test]
 fn first_seeds_pass_and_reach_every_counted_state() {
     let summary = (0..SEED_COUNT).par_bridge().map(run_seed).reduce(RunSummary::default, RunSummary::merge);
-    for counter in
-        Counter::ALL.iter().filter(|counter| ![CLOCK_COUNTERS, RESTORE_COUNTERS].concat().contains(counter))
-    {
+    for counter in Counter::ALL.iter().filter(|counter| {
+        ![&CLOCK_COUNTERS[..], &RESTORE_COUNTERS, &PROPOSAL_COUNTERS].concat().contains(counter)
+    }) {
         assert!(summary.get_count(*counter) > 0, "no seed reached {counter:?}:\n{summary}");
     }
     assert!(summary.get_count(Counter::Moves) > 2 * SEED_COUNT, "too few moves:\n{summary}");
@@ -36,6 +38,15 @@ fn first_seeds_with_clock_steps_pass() {
     assert!(
         CLOCK_COUNTERS.iter().all(|counter| summary.get_count(*counter) > 40),
         "too few steps:\n{summary}"
+    );
+}
+
+#[test]
+fn first_seeds_with_proposals_pass() {
+    let summary = run_matching_seeds(30, |scenario| scenario.has_proposals());
+    assert!(
+        PROPOSAL_COUNTERS.iter().all(|counter| summary.get_count(*counter) > 5),
+        "too few proposals:\n{summary}"
     );
 }
 

@@ -168,7 +168,7 @@ fn check_not_aborted(view: &ControlView, routes: &[BucketMove]) -> Result<()> {
 
 /// Returns `max_concurrent_moves` minus the moves in progress in `view`, and at least 1.
 fn compute_route_limit(session: &Session, view: &ControlView) -> usize {
-    let limit = session.client.network().genesis.parameters.max_concurrent_moves as usize;
+    let limit = session.client.network().settings.parameters.max_concurrent_moves as usize;
     limit.saturating_sub(view.moves.len()).max(1)
 }
 

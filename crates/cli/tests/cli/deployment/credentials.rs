@@ -7,14 +7,14 @@ use mojave_types::{AccountId, CredentialError, Query, ShardId};
 use super::{Deployment, HostProcess, SHARD_COUNT};
 use crate::support::*;
 
-fn connect_client(deployment: &Deployment, credential_path: Option<&str>) -> Client {
+pub(super) fn connect_client(deployment: &Deployment, credential_path: Option<&str>) -> Client {
     let root = deployment.root.path();
     let credential = credential_path.map(|path| load_credential(root.join(path)).unwrap());
     let config = ClientConfig { credential, ..ClientConfig::default() };
     Client::connect(load_network(root.join("h1/genesis.json")).unwrap(), config, None).unwrap()
 }
 
-fn is_refused_by_all_shards(client: &Client, cause: CredentialError) -> bool {
+pub(super) fn is_refused_by_all_shards(client: &Client, cause: CredentialError) -> bool {
     (0..SHARD_COUNT).all(|shard| {
         let query = Query::Account(AccountId(u128::from(shard).to_be_bytes()));
         client.read_shard(ShardId(shard), query).wait().err() == Some(ClientError::CredentialRefused(cause))
@@ -129,4 +129,5 @@ fn real_network_requires_a_valid_credential() {
     let _hosts = deployment.start_hosts();
     deployment.assert_command_fails(&format!("{show} h1 --credential shop.credential.key"), "has revoked");
     deployment.run_command(&format!("{show} h2"));
+    super::proposals::check_replacement_of_operator_key(&deployment);
 }

@@ -125,6 +125,7 @@ impl Batch {
     pub fn is_answered_by(&self, answers: &[Answer], network: &Network) -> bool {
         let is_match = |(query, answer): (&Query, &Answer)| match (query, answer) {
             (&Query::INHERITED_TIMES, Answer::InheritedTimes { .. }) => true,
+            (&Query::GOVERNANCE, _) => matches!(answer, Answer::Governance(_)),
             (&Query::SEGMENT_COUNTS, Answer::SegmentCounts(counts)) => counts.len() == network.shard_count(),
             (&Query::BOOKS, Answer::Books(books)) => {
                 books.channels.len() == network.shard_count()
