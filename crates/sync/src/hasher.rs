@@ -15,6 +15,11 @@ use crate::output::{JobQueue, JobResult, Outbox, Output};
 
 /// The reading of one job, so that no other job waits long on the bulk queue.
 const STEP_COST_BYTES: usize = 8 << 20;
+/// The first f+1 validators reach this rate even on a busy machine. The others wait that long, or their scans would add to the
+/// load that delays the first.
+const SLOW_SCAN_BYTES_PER_US: u64 = 10;
+/// It bounds the growth of logs while one of the first f+1 is down.
+const MAX_BACKUP_DELAY: Micros = 20_000_000;
 
 enum Progress {
     Scanning(Vec<ChunkInfo>),
@@ -78,7 +83,9 @@ impl Hasher {
             .filter(|height| status.needs_attestation && catalog.roots.find_root(*height).is_none());
         if let Some(snapshot) = attested_height.and_then(|height| catalog.snapshots.get(&height)) {
             let (header, config) = (&snapshot.record.certificate.header, &self.config);
-            let (size, backup_delay) = (config.network.committee_size, config.get_backup_export_delay());
+            let scan_time = (status.hashed_bytes / SLOW_SCAN_BYTES_PER_US).min(MAX_BACKUP_DELAY);
+            let backup_delay = config.get_backup_export_delay().max(scan_time);
+            let size = config.network.committee_size;
             let delay = compute_flush_delay(size, config.id.index, header.eligible, backup_delay);
             self.open_scan(header.height, now.saturating_add(delay));
         }

@@ -38,6 +38,8 @@ pub struct CheckpointStatus {
     pub pending_height: Option<Height>,
     /// Whether it lacks that of this validator.
     pub needs_attestation: bool,
+    /// An estimate of the rows to hash for that attestation, or 0 if none is needed.
+    pub hashed_bytes: u64,
     /// The Stage tasks whose attestation must have a root, each with its certified root once there is one.
     pub staged_roots: BTreeMap<MoveId, Option<Digest>>,
 }

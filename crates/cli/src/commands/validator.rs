@@ -98,8 +98,8 @@ pub struct Settings {
     #[arg(long, value_name = "COUNT", default_value_t = Limits::default().max_clients)]
     max_clients: usize,
     /// The shortest time between wake-ups for messages. It saves CPU, and adds half its value to each hop [default:
-    /// 3000 if genesis places more validators on this host than it has CPUs, otherwise 0].
-    // See journal/automatic-tuning.md.
+    /// 3000 to 24000, by the wait for a CPU, if genesis places more validators on this host than it has CPUs, otherwise 0].
+    // See journal/turn-pacing.md.
     #[arg(long, value_name = "MICROSECONDS")]
     min_turn_interval_us: Option<u32>,
     /// Sends everything over TCP, which is much slower under packet loss. Validators fall back to TCP by themselves

@@ -120,10 +120,12 @@ impl Executor {
     pub fn get_checkpoint_status(&self, validator: ValidatorIndex) -> CheckpointStatus {
         let Checkpoints { newest, staged_buckets, .. } = &self.checkpoints;
         let pending = newest.as_ref().filter(|(_, tally)| tally.certified_root.is_none());
+        let needs_attestation = pending.is_some_and(|(_, tally)| !tally.roots.contains_key(&validator));
         CheckpointStatus {
             certified_height: self.find_certified_height(),
             pending_height: pending.map(|(height, _)| *height),
-            needs_attestation: pending.is_some_and(|(_, tally)| !tally.roots.contains_key(&validator)),
+            needs_attestation,
+            hashed_bytes: if needs_attestation { self.estimate_state_bytes() } else { 0 },
             staged_roots: staged_buckets
                 .iter()
                 .map(|(id, bucket)| (*id, bucket.tally.certified_root))

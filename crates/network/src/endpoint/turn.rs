@@ -43,6 +43,11 @@ impl Endpoint {
         }
     }
 
+    /// Changes `Limits::min_turn_interval`.
+    pub fn set_min_turn_interval(&mut self, interval: Duration) {
+        self.sessions.set_min_turn_interval(interval);
+    }
+
     /// Returns whether a waker was called.
     fn wait_for_work(&mut self, caller_deadline: Option<Instant>, is_immediate: bool) -> io::Result<bool> {
         let has_backlog =

@@ -78,6 +78,10 @@ impl Sessions {
         &self.limits
     }
 
+    pub fn set_min_turn_interval(&mut self, interval: std::time::Duration) {
+        self.limits.min_turn_interval = interval;
+    }
+
     pub fn get_usage(&self, class: Class) -> Usage {
         self.usage[class as usize]
     }

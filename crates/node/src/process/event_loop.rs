@@ -22,6 +22,7 @@ use super::monitor::Monitor;
 use super::protocol::Protocol;
 use super::quorum_watch::QuorumWatch;
 use super::start_gate::StartGate;
+use super::turn_pacer::TurnPacer;
 
 /// The capacity that the encoding buffer keeps between messages.
 const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
@@ -80,10 +81,18 @@ impl EventLoop {
         }
     }
 
-    pub fn run(mut self, inputs: &Receiver<Input>, mut cleanup: CopyCleanup) -> Result<StopReason> {
+    pub fn run(
+        mut self,
+        inputs: &Receiver<Input>,
+        mut cleanup: CopyCleanup,
+        mut turn_pacer: Option<TurnPacer>,
+    ) -> Result<StopReason> {
         loop {
             let now = self.clock.now();
             self.follow_wall_clock(now);
+            if let Some(interval) = turn_pacer.as_mut().and_then(|pacer| pacer.poll_interval(now)) {
+                self.endpoint.set_min_turn_interval(interval);
+            }
             if let Some(space) = self.disk_watch.poll_space(now) {
                 self.protocol.get_validator().set_disk_space(space);
                 cleanup.poll(self.protocol.get_validator(), now);

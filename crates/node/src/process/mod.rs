@@ -14,6 +14,7 @@ mod quorum_watch;
 mod resources;
 mod sockets;
 mod start_gate;
+mod turn_pacer;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -41,6 +42,7 @@ use self::resources::Resources;
 pub use self::sockets::bind_listener;
 use self::sockets::{dial_regular_peers, fit_limits_to_descriptors};
 use self::start_gate::StartGate;
+use self::turn_pacer::TurnPacer;
 use crate::store::open_data_directory;
 use crate::{Behavior, ValidatorKeys};
 
@@ -104,7 +106,8 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
         .transpose()?
         .map(Archive::without_later_restores);
     let resources = Resources::detect(&network, id);
-    let min_turn_interval = options.min_turn_interval.unwrap_or_else(|| resources.choose_min_turn_interval());
+    let min_turn_interval = options.min_turn_interval.unwrap_or_default();
+    let paces_turns = options.min_turn_interval.is_none() && resources.shares_cpus();
     let mut endpoint = Endpoint::new(EndpointConfig {
         network: network.clone(),
         identity: Identity::Validator(id, secret_key.clone()),
@@ -185,7 +188,7 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     inputs.forward_signals()?;
     let jobs = JobThreads::spawn(&inputs)?;
     tracing::info!(address = %listen_address, network_id = %config.network.id, disk = ?condition,
-        is_first_start, ?min_turn_interval,
+        is_first_start, ?min_turn_interval, paces_turns,
         account_cache_mib = config.tuning.cache.account_bytes >> 20, "started");
 
     let start_gate = StartGate::start(&config.network, validator.awaits_first_block(), archive)?;
@@ -195,8 +198,11 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
         Box::new(validator)
     };
     let disk_watch = DiskWatch::open(&options.data_directory)?;
-    let reason = EventLoop::new(protocol, endpoint, clock, jobs, monitor, disk_watch, start_gate)
-        .run(&input_receiver, CopyCleanup(disk.damaged_copies))?;
+    let reason = EventLoop::new(protocol, endpoint, clock, jobs, monitor, disk_watch, start_gate).run(
+        &input_receiver,
+        CopyCleanup(disk.damaged_copies),
+        paces_turns.then(TurnPacer::open),
+    )?;
     tracing::info!("stopped");
     Ok(reason)
 }

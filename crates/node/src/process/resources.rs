@@ -2,7 +2,6 @@
 //! journal/large-state.md and journal/automatic-tuning.md.
 
 use std::path::Path;
-use std::time::Duration;
 
 use mojave_types::{Network, ValidatorId};
 
@@ -17,8 +16,6 @@ const PREFAULTED_BYTES_PER_ACCOUNT: u64 = 300;
 const MAX_PREFAULTED_BYTES: u64 = 512 << 20;
 /// Under load, the heap grows by this multiple of the log that is written before segments are recycled.
 const HEAP_TO_LOG_RATIO: u64 = 4;
-/// It adds half its value to each hop, and saves a third of the context switches.
-const SHARED_CPU_TURN_INTERVAL: Duration = Duration::from_millis(3);
 
 /// What one validator may assume of its host.
 pub(super) struct Resources {
@@ -53,8 +50,8 @@ impl Resources {
         self.compute_memory_share_bytes().clamp(MIN_ACCOUNT_CACHE_BYTES, MAX_ACCOUNT_CACHE_BYTES) as usize
     }
 
-    pub fn choose_min_turn_interval(&self) -> Duration {
-        if self.validator_count > self.cpu_count { SHARED_CPU_TURN_INTERVAL } else { Duration::ZERO }
+    pub fn shares_cpus(&self) -> bool {
+        self.validator_count > self.cpu_count
     }
 
     /// Returns the bytes of heap to prefault and of log to preallocate. A restart does neither, because its committee is
@@ -100,8 +97,7 @@ mod tests {
 
     #[test]
     fn turns_are_spaced_only_when_validators_outnumber_cpus() {
-        let intervals = [32, 33].map(|count| create_resources(128 << 30, count).choose_min_turn_interval());
-        assert_eq!(intervals, [Duration::ZERO, Duration::from_millis(3)]);
+        assert_eq!([32, 33].map(|count| create_resources(128 << 30, count).shares_cpus()), [false, true]);
     }
 
     #[test]

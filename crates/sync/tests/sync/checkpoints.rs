@@ -91,6 +91,22 @@ fn log_is_released_only_behind_a_checkpoint_whose_proof_is_durable() {
 }
 
 #[test]
+fn backup_hashes_a_large_checkpoint_only_after_the_time_of_a_slow_scan() {
+    let (mut cluster, height) = (Cluster::new(4, create_tuning(), 1), Height(5));
+    let ids = cluster.list_members(SOURCE);
+    let (pending_height, hashed_bytes) = (Some(height), 100_000_000);
+    let status =
+        CheckpointStatus { pending_height, needs_attestation: true, hashed_bytes, ..Default::default() };
+    set_status(&mut cluster, &ids, status);
+    cluster.flush_all(&ids, &Flush::new(height, &PARTITIONS, 50));
+    for (duration, expected_count) in [(8 * SECOND, 2), (12 * SECOND, 4)] {
+        cluster.run_for(duration);
+        let attesters = ids.iter().filter(|id| !cluster.get_node(**id).attestations.is_empty());
+        assert_eq!(attesters.count(), expected_count);
+    }
+}
+
+#[test]
 fn one_restarted_peer_serves_a_checkpoint_beside_a_silent_and_a_corrupt_one() {
     let mut cluster = Cluster::new(4, mojave_sync::Tuning { chunk_bytes: 1, ..create_tuning() }, 1);
     let ids = cluster.list_members(SOURCE);
