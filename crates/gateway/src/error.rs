@@ -232,6 +232,7 @@ impl From<IndexError> for ApiError {
     fn from(error: IndexError) -> Self {
         match error {
             IndexError::ForeignCursor => Self::new(Code::ForeignCursor, error),
+            IndexError::Pruned(_) => Self::new(Code::InvalidParameter, error),
             IndexError::OpenPeriod(period) if period.is_distant() => {
                 Self::new(Code::InvalidParameter, period)
             }

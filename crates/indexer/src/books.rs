@@ -2,7 +2,7 @@
 //!
 //! A migration applies the entries of an older release again from the first, by the same code as new ones.
 
-use mojave_types::{Entry, EventId, Network, Operation, Status, Step};
+use mojave_types::{Entry, Network, Operation, ReceiptBody, Status, Step};
 
 use crate::database::Connection;
 use crate::entry_facts::{DerivedFacts, find_event, insert_facts};
@@ -23,12 +23,11 @@ fn is_cancellation(entry: &Entry) -> bool {
         && entry.status == Status::Saved
 }
 
-pub(crate) fn has_cancellation(
+pub(crate) fn has_posting(
     connection: &mut Connection,
     progress: &Progress,
-    event: EventId,
+    key: PostingKey,
 ) -> Result<bool, IndexError> {
-    let key = PostingKey::for_cancellation(event);
     Ok(!progress.postings.find_sequences(connection, key, progress.cut.entry_count, 1)?.is_empty())
 }
 
@@ -45,12 +44,12 @@ impl Books {
         })
     }
 
-    /// Applies the next `entries`, which `requests` already reflects. Returns their postings, which the caller must insert.
+    /// Applies the next `entries`, which `requests` already reflects. It sets their facts, and returns their postings, which the caller must insert.
     pub fn apply_entries(
         &mut self,
         connection: &mut Connection,
         Progress { books: progress, .. }: &mut Progress,
-        entries: &[IndexedEntry],
+        entries: &mut [IndexedEntry],
         requests: &mut OpenRequests,
     ) -> Result<Vec<Posting>, IndexError> {
         let mut postings = self.shard_changes.examine_entries(connection, entries)?;
@@ -61,7 +60,7 @@ impl Books {
         }
         let mut holdings = ChangedHoldings::take_rows(connection, entries)?;
         let mut prices = SeatPrices::load_rows(connection, &self.genesis_prices, entries)?;
-        for indexed @ IndexedEntry { sequence, entry, .. } in entries {
+        for indexed @ IndexedEntry { sequence, entry, .. } in &*entries {
             let Some(event) = find_event(entry) else { continue };
             holdings.apply_entry(entry);
             prices.apply_entry(event, indexed);
@@ -71,11 +70,19 @@ impl Books {
             postings.extend(
                 is_cancellation(entry).then(|| PostingKey::for_cancellation(event).build_posting(*sequence)),
             );
+            if matches!(entry.step, Step::Receipt(ReceiptBody::Cancellation { .. })) {
+                postings.push(PostingKey::for_settled_cancellation(event).build_posting(*sequence));
+            }
         }
         holdings.insert_rows(connection)?;
         prices.save_changed_rows(connection)?;
         record_freezes(connection, entries)?;
         insert_facts(connection, &facts)?;
+        for (sequence, facts) in facts {
+            if let Some(index) = sequence.checked_sub(progress.applied_count) {
+                entries[index as usize].facts = Some(facts);
+            }
+        }
         progress.applied_count += entries.len() as u64;
         let snapshot_interval = ENTRIES_PER_SNAPSHOT_ROW * requests.count_requests().max(1);
         if progress.applied_count - progress.snapshot_entry_count >= snapshot_interval {

@@ -2,7 +2,8 @@
 
 use std::ops::Range;
 
-use mojave_types::{Entry, Height, RejectCode, ShardId, decode, encode_into};
+use mojave_types::{Entry, Height, RejectCode, ShardId, Status, Step, decode, encode_into};
+use serde_variant::to_variant_name;
 
 use crate::IndexError;
 use crate::database::{Connection, Parameter, Row, run_in_chunks};
@@ -33,8 +34,31 @@ fn convert_row(row: Row<'_>) -> Result<IndexedEntry, IndexError> {
     })
 }
 
+impl IndexedEntry {
+    /// Returns the name of the operation on the first hop, and of the receipt on later ones.
+    pub fn get_kind(&self) -> Option<&'static str> {
+        match &self.entry.step {
+            Step::Request { operation, .. } => to_variant_name(operation).ok(),
+            Step::Receipt(body) => to_variant_name(body).ok(),
+            Step::Replay => None,
+        }
+    }
+
+    /// Returns the name of the request's state after this hop, and the code of a rejection if it is known.
+    pub fn get_status(&self) -> (&'static str, Option<RejectCode>) {
+        match self.entry.status {
+            Status::Rejected(code) => ("rejected", Some(code)),
+            _ if self.is_returned() => ("rejected", self.return_code),
+            Status::Saved => ("saved", None),
+            Status::Settled => ("settled", None),
+        }
+    }
+}
+
+/// Appends `entries`, which have their facts, to `entries` or one of its partitions.
 pub(crate) fn insert_entries(
     connection: &mut Connection,
+    table: &str,
     entries: &[IndexedEntry],
 ) -> Result<(), IndexError> {
     let mut encoded = Vec::new();
@@ -44,7 +68,10 @@ pub(crate) fn insert_entries(
         encode_into(&indexed.entry, &mut encoded);
         ranges.push(start..encoded.len());
     }
-    let rows = entries.iter().zip(ranges).map(|(indexed @ IndexedEntry { entry, .. }, range)| {
+    let parties: Vec<_> =
+        entries.iter().map(|indexed| (indexed.get_counterparty(), indexed.get_event())).collect();
+    let rows = entries.iter().zip(ranges).zip(&parties).map(|((indexed, range), (counterparty, event))| {
+        let (entry, (status, rejection)) = (&indexed.entry, indexed.get_status());
         [
             Parameter::from_unsigned(indexed.sequence),
             Parameter::Integer(indexed.shard.0.into()),
@@ -53,9 +80,20 @@ pub(crate) fn insert_entries(
             Parameter::Bytes(&entry.account.0),
             Parameter::Integer(entry.balance_change),
             Parameter::Bytes(&encoded[range]),
+            Parameter::OptionalText(indexed.get_kind()),
+            Parameter::OptionalText(Some(status)),
+            Parameter::OptionalText(rejection.and_then(|code| to_variant_name(&code).ok())),
+            Parameter::Bytes(&entry.key.account.0),
+            Parameter::Bytes(&entry.key.id.0),
+            Parameter::OptionalBytes(counterparty.as_ref().map(|account| &account.0[..])),
+            Parameter::from_unsigned(entry.balance),
+            Parameter::OptionalBytes(event.as_ref().map(|event| &event.issuer.0[..])),
+            Parameter::OptionalInteger(event.map(|event| event.number.into())),
+            Parameter::OptionalBytes(entry.reference.as_ref().map(|reference| &reference.id.0[..])),
+            Parameter::OptionalInteger(entry.reference.map(|reference| reference.code.into())),
         ]
     });
-    connection.insert_rows("entries", rows)
+    connection.insert_rows(table, rows)
 }
 
 /// Returns the entries of `sequences`, newest first.
@@ -102,7 +140,7 @@ pub(crate) fn find_last_until(
 }
 
 /// Rows that were deleted or are hidden must not give a shorter history.
-fn require_count(count: usize, expected_count: usize) -> Result<(), IndexError> {
+pub(crate) fn require_count(count: usize, expected_count: usize) -> Result<(), IndexError> {
     if count == expected_count {
         return Ok(());
     }

@@ -10,7 +10,7 @@ use mojave_types::{Height, ShardId};
 use rusqlite::ErrorCode;
 use tokio_postgres::error::SqlState;
 
-use crate::{Gap, GapSpan, OpenPeriod};
+use crate::{Gap, GapSpan, OpenPeriod, RetainedRange};
 
 /// The `errno` of a failed device, which has no `io::ErrorKind`.
 const EIO: i32 = 5;
@@ -43,6 +43,12 @@ pub enum IndexError {
     SkippedBlocks(GapSpan),
     #[error("the index lacks an earlier entry that has the price, event or counterparty of entry {sequence}")]
     MissingFacts { sequence: u64 },
+    #[error(
+        "the index's retention has deleted entries that the answer needs; it has all from ledger time {} and sequence {} on",
+        .0.since_ms,
+        .0.first_sequence
+    )]
+    Pruned(RetainedRange),
     #[error("another indexer writes to this database")]
     ConcurrentWriter,
     #[error("the cursor is from another database, or from entries that a restore of this one has replaced")]

@@ -100,7 +100,9 @@ fn follow_logs(
         if !blocks.is_empty() {
             writer.commit_blocks(blocks, &mut sequencer)?;
         }
-        if result? < MAX_ENTRIES_PER_COMMIT {
+        let entry_count = result?;
+        let has_maintenance = writer.run_maintenance(&sequencer)?;
+        if entry_count < MAX_ENTRIES_PER_COMMIT && !has_maintenance {
             std::thread::sleep(COMMIT_INTERVAL.saturating_sub(started_at.elapsed()));
         }
     }

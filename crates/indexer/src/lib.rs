@@ -4,6 +4,7 @@
 //! postings and its progress in one transaction. [`IndexReader`] works on any database that a writer fills.
 
 mod archived_source;
+mod balances;
 mod books;
 mod chain;
 mod database;
@@ -16,10 +17,12 @@ mod gaps;
 mod holdings;
 mod key_search;
 mod open_requests;
+mod partitions;
 mod past_balances;
 mod postings;
 mod progress;
 mod reader;
+mod retention;
 mod returns;
 mod sale_amounts;
 mod sequencer;
@@ -28,6 +31,7 @@ mod watermark;
 mod writer;
 
 pub use archived_source::ArchivedSource;
+pub use balances::{BalanceSheet, SheetPosition, SheetRow};
 pub use chain::Cursor;
 pub use database::{DatabaseLocation, create_backup, restore_backup};
 pub use entries::IndexedEntry;
@@ -36,9 +40,11 @@ pub use fetcher::BlockSource;
 pub use follower::Indexer;
 pub use gaps::{Gap, GapSpan};
 pub use holdings::{Holding, HoldingState};
+pub use partitions::DEFAULT_PARTITION_ENTRY_COUNT;
 pub use postings::list_entry_tickets;
 pub use progress::ShardProgress;
 pub use reader::{EntryPage, FeedFilter, HoldingPage, IndexReader, IndexStatus, TimeRange};
+pub use retention::RetainedRange;
 pub use sale_amounts::SaleAmounts;
 pub use watermark::{OpenPeriod, compute_watermark_ms};
 pub use writer::IndexWriter;

@@ -16,6 +16,7 @@ pub(crate) fn find_balance(
     account: AccountId,
     time_ms: u64,
 ) -> Result<Option<Amount>, IndexError> {
+    progress.books.retained.require_end_time(time_ms)?;
     require_watermark(progress, time_ms)?;
     let mut search = KeySearch { connection, progress, key: PostingKey::for_account(account) };
     let boundary = search.find_time_boundary(account.bucket(), time_ms, 0, &[])?;

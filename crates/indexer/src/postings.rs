@@ -59,6 +59,10 @@ impl PostingKey {
         Self::new(5, &hash_value("mojave/event:", &event).0)
     }
 
+    pub fn for_settled_cancellation(event: EventId) -> Self {
+        Self::new(16, &hash_value("mojave/event:", &event).0)
+    }
+
     pub fn build_posting(self, sequence: u64) -> Posting {
         let mut posting = [0; POSTING_BYTES];
         posting[..KEY_BYTES].copy_from_slice(&self.0);
@@ -69,6 +73,11 @@ impl PostingKey {
 
 fn get_sequence(posting: &Posting) -> u64 {
     !u64::from_be_bytes(std::array::from_fn(|index| posting[KEY_BYTES + index]))
+}
+
+/// The postings of a cancellation are its only record, so they stay after their entries.
+fn is_retained(posting: &Posting, first_sequence: u64) -> bool {
+    matches!(posting[0], 5 | 16) || get_sequence(posting) >= first_sequence
 }
 
 /// Returns the tickets that `entry` names, carries or sells.
@@ -218,7 +227,12 @@ struct Merge {
 
 impl Merge {
     /// Moves the next key range from the inputs to the output, and returns the number of postings moved.
-    fn run_step(&mut self, connection: &mut Connection, page_count: usize) -> Result<usize, IndexError> {
+    fn run_step(
+        &mut self,
+        connection: &mut Connection,
+        page_count: usize,
+        first_sequence: u64,
+    ) -> Result<usize, IndexError> {
         let mut postings = Vec::new();
         let mut boundary = [u8::MAX; POSTING_BYTES];
         self.is_finished = true;
@@ -234,6 +248,10 @@ impl Merge {
         postings.sort();
         // A migration repeats postings.
         postings.dedup();
+        let moved_count = postings.len();
+        postings.retain(|posting| is_retained(posting, first_sequence));
+        self.output.posting_count =
+            self.output.posting_count.saturating_sub((moved_count - postings.len()) as u64);
         for input in &self.inputs {
             connection.execute_statement(
                 "DELETE FROM posting_pages WHERE run = $1 AND last_posting > $2 AND last_posting <= $3",
@@ -246,14 +264,19 @@ impl Merge {
         }
         self.output.write_pages(connection, &postings)?;
         self.boundary = boundary;
-        Ok(postings.len())
+        Ok(moved_count)
     }
 
-    fn advance(&mut self, connection: &mut Connection, posting_budget: usize) -> Result<(), IndexError> {
+    fn advance(
+        &mut self,
+        connection: &mut Connection,
+        posting_budget: usize,
+        first_sequence: u64,
+    ) -> Result<(), IndexError> {
         let page_count = (posting_budget / POSTINGS_PER_PAGE / MERGE_FAN_IN).clamp(2, MAX_PAGES_PER_STEP);
         let mut moved_count = 0;
         while !self.is_finished && moved_count < posting_budget {
-            moved_count += self.run_step(connection, page_count)?;
+            moved_count += self.run_step(connection, page_count, first_sequence)?;
         }
         Ok(())
     }
@@ -266,6 +289,9 @@ pub(crate) struct PostingIndex {
     /// The runs that are not part of a merge.
     runs: Vec<Run>,
     merges: Vec<Merge>,
+    /// Queries skip the postings of earlier entries, and merges drop them. The books store it.
+    #[borsh(skip)]
+    pub first_sequence: u64,
 }
 
 impl PostingIndex {
@@ -290,7 +316,7 @@ impl PostingIndex {
         self.runs.push(run);
         self.start_merges();
         for merge in &mut self.merges {
-            merge.advance(connection, 2 * postings.len())?;
+            merge.advance(connection, 2 * postings.len(), self.first_sequence)?;
         }
         self.runs.extend(self.merges.extract_if(.., |merge| merge.is_finished).map(|merge| merge.output));
         Ok(())
@@ -300,10 +326,19 @@ impl PostingIndex {
         self.runs.sort_by_key(|run| run.posting_count);
         let is_one_class = |runs: &[Run]| runs[0].get_size_class() == runs[MERGE_FAN_IN - 1].get_size_class();
         while let Some(start) = self.runs.windows(MERGE_FAN_IN).position(is_one_class) {
-            let inputs: Vec<_> = self.runs.drain(start..start + MERGE_FAN_IN).collect();
-            let output = self.create_run(inputs.iter().map(|run| run.posting_count).sum());
-            self.merges.push(Merge { inputs, output, boundary: [0; POSTING_BYTES], is_finished: false });
+            self.start_merge(start..start + MERGE_FAN_IN);
         }
+    }
+
+    fn start_merge(&mut self, run_indexes: Range<usize>) {
+        let inputs: Vec<_> = self.runs.drain(run_indexes).collect();
+        let output = self.create_run(inputs.iter().map(|run| run.posting_count).sum());
+        self.merges.push(Merge { inputs, output, boundary: [0; POSTING_BYTES], is_finished: false });
+    }
+
+    /// The largest runs would otherwise keep the postings of deleted entries for several retentions.
+    pub fn merge_all_runs(&mut self) {
+        self.start_merge(0..self.runs.len());
     }
 
     fn list_run_ids(&self) -> Vec<i64> {
@@ -327,7 +362,10 @@ impl PostingIndex {
             (self.list_run_ids(), key.build_posting(range.end), key.build_posting(range.start));
         let parameters = [Parameter::Integers(&run_ids), Parameter::Bytes(&after), Parameter::Bytes(&last)];
         let pages = connection.query_rows(sql, &parameters, |row| decode_page(row.get_bytes(0)?, &after))?;
-        let postings = pages.iter().flatten().filter(|posting| **posting <= last);
+        let postings = pages
+            .iter()
+            .flatten()
+            .filter(|posting| **posting <= last && is_retained(posting, self.first_sequence));
         Ok(postings.map(get_sequence).collect::<BTreeSet<_>>().into_iter().collect())
     }
 
@@ -379,11 +417,12 @@ impl PostingIndex {
         let mut postings = BTreeSet::new();
         // The last posting read and the id of each run that may have more of `key`.
         let mut open_runs = BTreeSet::new();
+        let is_listed =
+            |posting: &Posting| posting.starts_with(&key.0) && is_retained(posting, self.first_sequence);
         loop {
             for (run_id, page) in pages {
-                open_runs
-                    .extend(page.last().filter(|last| last.starts_with(&key.0)).map(|last| (*last, run_id)));
-                postings.extend(page.into_iter().take_while(|posting| posting.starts_with(&key.0)));
+                open_runs.extend(page.last().filter(|last| is_listed(last)).map(|last| (*last, run_id)));
+                postings.extend(page.into_iter().take_while(is_listed));
             }
             match open_runs.pop_first() {
                 Some((last, run_id)) if postings.range(..=last).count() < limit => {

@@ -10,7 +10,9 @@ use crate::IndexError;
 use crate::chain::{Cursor, FeedChain};
 use crate::database::{Connection, Parameter};
 use crate::gaps::{Gap, GapSpans};
+use crate::partitions::Partitions;
 use crate::postings::PostingIndex;
+use crate::retention::RetainedRange;
 
 /// Version 1, of release 0.1.0, ends after `Progress::postings`, and version 2 before `Progress::books`.
 const INDEX_VERSION: u16 = 3;
@@ -54,6 +56,12 @@ pub(crate) struct BooksProgress {
     /// The number of entries that table `open_requests` reflects.
     pub snapshot_entry_count: u64,
     pub gap_spans: GapSpans,
+    pub retained: RetainedRange,
+    /// The entries below it are deleted. It follows the start of `retained`.
+    pub deleted_count: u64,
+    /// The start of `retained` when the last merge of all postings began.
+    pub purged_sequence: u64,
+    pub partitions: Partitions,
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -78,8 +86,15 @@ impl Progress {
     fn new((format_version, network_id, index_id, cut, postings): CommonFields) -> Self {
         let hashes = cut.shards.iter().map(|shard| (shard.height == Height(0)).then_some(network_id));
         let chain = FeedChain::new(hashes.collect(), cut.entry_count, hash_value("mojave/feed-start:", &cut));
-        let books =
-            BooksProgress { applied_count: 0, snapshot_entry_count: 0, gap_spans: GapSpans::new(&cut) };
+        let books = BooksProgress {
+            applied_count: 0,
+            snapshot_entry_count: 0,
+            gap_spans: GapSpans::new(&cut),
+            retained: RetainedRange::default(),
+            deleted_count: 0,
+            purged_sequence: 0,
+            partitions: Partitions::default(),
+        };
         let backfill_end_sequence = cut.entry_count;
         Self { format_version, network_id, index_id, cut, postings, chain, backfill_end_sequence, books }
     }
@@ -134,6 +149,7 @@ impl Progress {
 
     /// Returns the sequence number of `cursor`, if the entries before it are those that its holder has seen.
     pub fn resolve_cursor(&self, connection: &mut Connection, cursor: Cursor) -> Result<u64, IndexError> {
+        self.books.retained.require_sequence(cursor.sequence)?;
         let is_own = cursor.sequence <= self.cut.entry_count
             && self.build_cursor(connection, cursor.sequence)? == cursor;
         is_own.then_some(cursor.sequence).ok_or(IndexError::ForeignCursor)
@@ -159,6 +175,7 @@ impl Progress {
         if progress.network_id != network.id {
             return Err(IndexError::WrongNetwork { expected: network.id, actual: progress.network_id });
         }
+        progress.postings.first_sequence = progress.books.retained.first_sequence;
         for (shard, tip) in network.shards().zip(&progress.cut.shards) {
             let ShardProgress { height, epoch, ledger_time_ms } = *tip;
             // Older releases compared the next block with that outdated hash, and recorded a loss that was none.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use mojave_types::{AccountId, Amount, EventId, Network, TicketId};
 
-use crate::books::has_cancellation;
+use crate::books::has_posting;
 use crate::chain::Cursor;
 use crate::database::{Connection, ConnectionPool};
 use crate::entries::{IndexedEntry, read_entry_range};
@@ -17,7 +17,7 @@ use crate::postings::{PostingKey, is_in_ticket_history};
 use crate::progress::{LogCut, Progress};
 use crate::returns::{attach_return_codes, remove_returned_recalls};
 use crate::watermark::{require_final_codes, require_watermark};
-use crate::{DatabaseLocation, Gap, IndexError, ShardProgress};
+use crate::{DatabaseLocation, Gap, IndexError, RetainedRange, ShardProgress};
 
 const READ_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -61,13 +61,14 @@ pub struct IndexStatus {
     /// Indexed by shard.
     pub shards: Vec<ShardProgress>,
     pub gaps: Vec<Gap>,
+    pub retained: RetainedRange,
 }
 
 /// Holds one connection per concurrent caller, so callers bound their concurrency.
 #[derive(Clone)]
 pub struct IndexReader {
     location: Arc<DatabaseLocation>,
-    network: Arc<Network>,
+    pub(crate) network: Arc<Network>,
     idle_connections: ConnectionPool,
     caller: Option<Weak<()>>,
 }
@@ -101,7 +102,7 @@ impl IndexReader {
         }
     }
 
-    fn read_snapshot<T>(
+    pub(crate) fn read_snapshot<T>(
         &self,
         action: impl FnOnce(&mut Connection, Progress) -> Result<T, IndexError>,
     ) -> Result<T, IndexError> {
@@ -129,15 +130,16 @@ impl IndexReader {
         self.read_snapshot(|connection, progress| {
             let end_cursor = progress.build_cursor(connection, progress.cut.entry_count)?;
             let LogCut { shards, gaps, .. } = progress.cut;
-            Ok(IndexStatus { end_cursor, shards, gaps })
+            Ok(IndexStatus { end_cursor, shards, gaps, retained: progress.books.retained })
         })
     }
 
-    /// Lists the entries of all shards from `cursor`, or from the start, oldest first.
+    /// Lists the entries of all shards from `cursor`, or from the first retained one, oldest first.
     pub fn list_changes(&self, cursor: Option<Cursor>, limit: usize) -> Result<EntryPage, IndexError> {
         self.read_snapshot(|connection, progress| {
-            let first_sequence =
-                cursor.map_or(Ok(0), |cursor| progress.resolve_cursor(connection, cursor))?;
+            let first_sequence = cursor.map_or(Ok(progress.books.retained.first_sequence), |cursor| {
+                progress.resolve_cursor(connection, cursor)
+            })?;
             let sequence = first_sequence.saturating_add(limit as u64).min(progress.cut.entry_count);
             let entries = read_entry_range(connection, first_sequence..sequence)?;
             progress.books.gap_spans.require_sequences(first_sequence..sequence)?;
@@ -159,7 +161,9 @@ impl IndexReader {
                     progress.require_current_books().map(|()| PostingKey::for_event(event))?
                 }
             };
-            let start = cursor.map_or(Ok(0), |cursor| progress.resolve_cursor(connection, cursor))?;
+            let start = cursor.map_or(Ok(progress.books.retained.first_sequence), |cursor| {
+                progress.resolve_cursor(connection, cursor)
+            })?;
             let (entries, end) =
                 KeySearch { connection, progress: &progress, key }.read_oldest(start, limit)?;
             progress.books.gap_spans.require_sequences(start..end)?;
@@ -188,6 +192,11 @@ impl IndexReader {
     ) -> Result<EntryPage, IndexError> {
         self.read_snapshot(|connection, progress| {
             let end = progress.resolve_end_cursor(connection, cursor)?;
+            range
+                .since_ms
+                .into_iter()
+                .chain(range.until_ms)
+                .try_for_each(|time_ms| progress.books.retained.require_start_time(time_ms))?;
             let before_ms = range.since_ms.and_then(|since_ms| since_ms.checked_sub(1));
             match range.until_ms.or(before_ms).map(|time_ms| require_watermark(&progress, time_ms)) {
                 Some(Err(IndexError::OpenPeriod(period)))
@@ -267,6 +276,14 @@ impl IndexReader {
         })
     }
 
+    /// Returns whether every shard has applied the cancellation of `event`.
+    pub fn has_settled_cancellation(&self, event: EventId) -> Result<bool, IndexError> {
+        self.read_snapshot(|connection, progress| {
+            require_all_entries(&progress)?;
+            has_posting(connection, &progress, PostingKey::for_settled_cancellation(event))
+        })
+    }
+
     /// Lists the events of `issuer` that have ever sold a ticket, in ascending order.
     pub fn list_sold_events(&self, issuer: AccountId) -> Result<Vec<EventId>, IndexError> {
         self.read_snapshot(|connection, progress| {
@@ -284,7 +301,7 @@ impl IndexReader {
         limit: usize,
     ) -> Result<HoldingPage, IndexError> {
         self.read_holding_page(limit, |connection, progress, limit| {
-            if has_cancellation(connection, progress, event)? {
+            if has_posting(connection, progress, PostingKey::for_cancellation(event))? {
                 return Ok(Vec::new());
             }
             read_listings(connection, event, after, limit)

@@ -1,20 +1,22 @@
 //! Commits blocks: their entries, their postings and the new progress, all or nothing.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use mojave_types::{BlockHeader, CertifiedBlock, Height, Network, ShardId};
 
 use crate::books::Books;
 use crate::chain::insert_digests;
-use crate::database::{Connection, WriterLock};
+use crate::database::{Connection, Parameter, WriterLock};
 use crate::entries::{insert_entries, read_entry_range};
 use crate::fetcher::ChainTip;
 use crate::open_requests::OpenRequests;
 use crate::postings::list_posting_keys;
 use crate::progress::Progress;
+use crate::retention::Maintenance;
 use crate::returns::insert_returns;
 use crate::sequencer::Sequencer;
-use crate::{DatabaseLocation, IndexError, IndexedEntry};
+use crate::{DEFAULT_PARTITION_ENTRY_COUNT, DatabaseLocation, IndexError, IndexedEntry};
 
 /// The number of entries that a restart or a migration reads at a time.
 const SCAN_PAGE_SIZE: u64 = 50_000;
@@ -28,6 +30,8 @@ pub struct IndexWriter {
     revision: u64,
     progress: Progress,
     books: Books,
+    maintenance: Maintenance,
+    partition_entry_count: u64,
     _lock: WriterLock,
 }
 
@@ -37,7 +41,32 @@ impl IndexWriter {
         let (mut connection, lock) = Connection::open_locked(location, WRITE_TIMEOUT)?;
         let (revision, progress) = Progress::prepare_database(&mut connection, network)?;
         let books = connection.read_snapshot(|connection| Books::load(connection, network))?;
-        Ok(Self { connection, revision, progress, books, _lock: lock })
+        let maintenance = connection.read_snapshot(|connection| Maintenance::load(connection, &progress))?;
+        let partition_entry_count = DEFAULT_PARTITION_ENTRY_COUNT;
+        Ok(Self { connection, revision, progress, books, maintenance, partition_entry_count, _lock: lock })
+    }
+
+    /// Deletes the entries that are older than `retention`. By default, all are kept.
+    pub fn set_retention(&mut self, retention: Option<Duration>) {
+        self.maintenance.retention = retention;
+    }
+
+    /// Sets the size of the next partitions in PostgreSQL.
+    pub fn set_partition_entry_count(&mut self, entry_count: NonZeroU64) {
+        self.partition_entry_count = entry_count.get();
+    }
+
+    /// Runs one step of a snapshot of the balances or of the retention. Returns false if neither has work.
+    pub(crate) fn run_maintenance(&mut self, sequencer: &Sequencer) -> Result<bool, IndexError> {
+        let has_work = self
+            .connection
+            .read_snapshot(|connection| self.maintenance.plan_step(connection, &self.progress))?;
+        if has_work {
+            self.commit_change(|connection, progress, _, maintenance| {
+                maintenance.run_step(connection, progress, &sequencer.requests)
+            })?;
+        }
+        Ok(has_work)
     }
 
     /// Rebuilds the sequencer as it was at the last commit.
@@ -74,11 +103,16 @@ impl IndexWriter {
     /// After an error the writer must be opened again.
     fn commit_change(
         &mut self,
-        change: impl FnOnce(&mut Connection, &mut Progress, &mut Books) -> Result<(), IndexError>,
+        change: impl FnOnce(
+            &mut Connection,
+            &mut Progress,
+            &mut Books,
+            &mut Maintenance,
+        ) -> Result<(), IndexError>,
     ) -> Result<(), IndexError> {
         self.connection.write_atomically(|connection| {
             Progress::lock_revision(connection, self.revision)?;
-            change(connection, &mut self.progress, &mut self.books)?;
+            change(connection, &mut self.progress, &mut self.books, &mut self.maintenance)?;
             self.progress.save(connection)
         })?;
         self.revision += 1;
@@ -112,19 +146,33 @@ impl IndexWriter {
                 });
             }
         }
-        self.commit_change(|connection, progress, books| {
+        let partition_entry_count = self.partition_entry_count;
+        self.commit_change(|connection, progress, books, _| {
             progress.cut = cut;
-            insert_entries(connection, &entries)?;
             insert_returns(connection, &entries)?;
             insert_digests(connection, &digests)?;
-            postings.extend(books.apply_entries(connection, progress, &entries, &mut sequencer.requests)?);
+            postings.extend(books.apply_entries(
+                connection,
+                progress,
+                &mut entries,
+                &mut sequencer.requests,
+            )?);
+            let mut remaining = &entries[..];
+            while let Some(&IndexedEntry { sequence, .. }) = remaining.first() {
+                let (table, end) =
+                    progress.books.partitions.prepare_table(connection, sequence, partition_entry_count)?;
+                let (inserted, rest) =
+                    remaining.split_at(remaining.partition_point(|indexed| indexed.sequence < end));
+                insert_entries(connection, &table, inserted)?;
+                remaining = rest;
+            }
             progress.postings.insert_postings(connection, postings)
         })
     }
 
     /// Makes every reader refuse the database, until the ledger continues the chain of `shard` after all.
     pub(crate) fn record_lost_block(&mut self, shard: ShardId, height: Height) -> Result<(), IndexError> {
-        self.commit_change(|_, progress, _| {
+        self.commit_change(|_, progress, _, _| {
             progress.chain.lost_block = Some((shard, height));
             Ok(())
         })
@@ -137,8 +185,8 @@ impl IndexWriter {
         if sequences.is_empty() {
             return Ok(false);
         }
-        self.commit_change(|connection, progress, books| {
-            let entries = read_entry_range(connection, sequences)?;
+        self.commit_change(|connection, progress, books, _| {
+            let mut entries = read_entry_range(connection, sequences.clone())?;
             for indexed in &entries {
                 sequencer.requests.apply_entry(indexed.sequence, &indexed.entry);
                 progress.books.gap_spans.narrow_spans(indexed);
@@ -149,7 +197,13 @@ impl IndexWriter {
             progress.cut = sequencer.get_cut();
             let count = entries.partition_point(|indexed| indexed.sequence < progress.backfill_end_sequence);
             insert_returns(connection, &entries[..count])?;
-            let postings = books.apply_entries(connection, progress, &entries, &mut sequencer.requests)?;
+            let postings =
+                books.apply_entries(connection, progress, &mut entries, &mut sequencer.requests)?;
+            // The rows of an older release lack the decoded columns.
+            let range = [sequences.start, sequences.end].map(Parameter::from_unsigned);
+            connection
+                .execute_statement("DELETE FROM entries WHERE sequence >= $1 AND sequence < $2", &range)?;
+            insert_entries(connection, "entries", &entries)?;
             progress.postings.insert_postings(connection, postings)
         })?;
         Ok(true)

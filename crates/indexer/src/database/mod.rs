@@ -76,8 +76,21 @@ impl Connection {
         if let Backend::Sqlite(_, file) = &self.backend { file.require_same_file() } else { Ok(()) }
     }
 
+    pub fn is_postgres(&self) -> bool {
+        matches!(self.backend, Backend::Postgres(_))
+    }
+
+    /// Drops a PostgreSQL table and returns true, unless another transaction uses it. A wait would stop the indexer.
+    pub fn try_drop_table(&mut self, table: &str) -> Result<bool, IndexError> {
+        self.run_script(&format!(
+            "DO $$ BEGIN LOCK TABLE {table} NOWAIT; DROP TABLE {table}; \
+             EXCEPTION WHEN lock_not_available OR dependent_objects_still_exist THEN END $$"
+        ))?;
+        Ok(!self.has_table(table)?)
+    }
+
     pub fn select_dialect(&self, sqlite: &'static str, postgres: &'static str) -> &'static str {
-        if matches!(self.backend, Backend::Sqlite(..)) { sqlite } else { postgres }
+        if self.is_postgres() { postgres } else { sqlite }
     }
 
     fn run_script(&mut self, script: &str) -> Result<(), IndexError> {
@@ -174,7 +187,7 @@ impl Connection {
     /// Appends `rows`, which have a value for every column of `table`.
     pub fn insert_rows<'a, const COLUMN_COUNT: usize>(
         &mut self,
-        table: &'static str,
+        table: &str,
         rows: impl Iterator<Item = [Parameter<'a>; COLUMN_COUNT]>,
     ) -> Result<(), IndexError> {
         match &self.backend {

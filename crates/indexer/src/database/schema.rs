@@ -38,12 +38,29 @@ const MIGRATIONS: [(&str, &str); 4] = [
         CREATE TABLE seat_prices (event BYTEA PRIMARY KEY, terms BYTEA NOT NULL);
         CREATE TABLE frozen_accounts (account BYTEA PRIMARY KEY) WITHOUT ROWID;
         CREATE TABLE open_requests (request BYTEA PRIMARY KEY, state BYTEA NOT NULL) WITHOUT ROWID;
+        CREATE TABLE balance_snapshots (
+            end_sequence BIGINT PRIMARY KEY, min_time_ms BIGINT NOT NULL, max_time_ms BIGINT NOT NULL,
+            account_count BIGINT NOT NULL, in_flight BYTEA NOT NULL);
+        CREATE TABLE balance_pages (
+            end_sequence BIGINT NOT NULL, bucket BIGINT NOT NULL, balances BYTEA NOT NULL,
+            PRIMARY KEY (end_sequence, bucket));
+        ALTER TABLE entries ADD COLUMN kind TEXT;
+        ALTER TABLE entries ADD COLUMN status TEXT;
+        ALTER TABLE entries ADD COLUMN rejection TEXT;
+        ALTER TABLE entries ADD COLUMN sender BYTEA;
+        ALTER TABLE entries ADD COLUMN request_id BYTEA;
+        ALTER TABLE entries ADD COLUMN counterparty BYTEA;
+        ALTER TABLE entries ADD COLUMN balance BIGINT;
+        ALTER TABLE entries ADD COLUMN event_issuer BYTEA;
+        ALTER TABLE entries ADD COLUMN event_number BIGINT;
+        ALTER TABLE entries ADD COLUMN reference BYTEA;
+        ALTER TABLE entries ADD COLUMN reference_code BIGINT;
         DELETE FROM progress WHERE id > 0;",
     ),
 ];
 
 impl Connection {
-    fn has_table(&mut self, table: &str) -> Result<bool, IndexError> {
+    pub(super) fn has_table(&mut self, table: &str) -> Result<bool, IndexError> {
         let sql = self.select_dialect(
             "SELECT 1 FROM sqlite_schema WHERE name = CAST($1 AS TEXT)",
             "SELECT 1 FROM pg_tables WHERE schemaname = current_schema() AND tablename = convert_from($1, 'UTF8')",

@@ -9,6 +9,9 @@ use crate::IndexError;
 pub(crate) enum Parameter<'a> {
     Integer(i64),
     Bytes(&'a [u8]),
+    OptionalInteger(Option<i64>),
+    OptionalBytes(Option<&'a [u8]>),
+    OptionalText(Option<&'a str>),
     /// An array in PostgreSQL, and JSON text in SQLite.
     Integers(&'a [i64]),
     /// An array in PostgreSQL, and JSON text with hexadecimal strings in SQLite.
@@ -25,6 +28,9 @@ impl Parameter<'_> {
         match self {
             Self::Integer(value) => value,
             Self::Bytes(bytes) => bytes,
+            Self::OptionalInteger(value) => value,
+            Self::OptionalBytes(bytes) => bytes,
+            Self::OptionalText(text) => text,
             Self::Integers(values) => values,
             Self::ByteStrings(values) => values,
         }
@@ -32,8 +38,9 @@ impl Parameter<'_> {
 
     pub(super) fn get_postgres_type(&self) -> Type {
         match self {
-            Self::Integer(_) => Type::INT8,
-            Self::Bytes(_) => Type::BYTEA,
+            Self::Integer(_) | Self::OptionalInteger(_) => Type::INT8,
+            Self::Bytes(_) | Self::OptionalBytes(_) => Type::BYTEA,
+            Self::OptionalText(_) => Type::TEXT,
             Self::Integers(_) => Type::INT8_ARRAY,
             Self::ByteStrings(_) => Type::BYTEA_ARRAY,
         }
@@ -45,6 +52,9 @@ impl rusqlite::ToSql for Parameter<'_> {
         match self {
             Self::Integer(value) => rusqlite::ToSql::to_sql(value, target),
             Self::Bytes(bytes) => rusqlite::ToSql::to_sql(bytes, target),
+            Self::OptionalInteger(value) => rusqlite::ToSql::to_sql(value, target),
+            Self::OptionalBytes(bytes) => rusqlite::ToSql::to_sql(bytes, target),
+            Self::OptionalText(text) => rusqlite::ToSql::to_sql(text, target),
             Self::Integers(values) => rusqlite::ToSql::to_sql(&format!("{values:?}"), target),
             Self::ByteStrings(values) => {
                 let texts: Vec<_> = values.iter().map(const_hex::encode).collect();

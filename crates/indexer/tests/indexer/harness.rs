@@ -164,7 +164,13 @@ impl Harness {
     }
 
     pub fn start_indexer(&self) -> Indexer {
-        Indexer::start(self.logs.clone(), IndexWriter::open(&self.location, &self.network).unwrap())
+        self.start_indexer_with(|_| {})
+    }
+
+    pub fn start_indexer_with(&self, configure: impl FnOnce(&mut IndexWriter)) -> Indexer {
+        let mut writer = IndexWriter::open(&self.location, &self.network).unwrap();
+        configure(&mut writer);
+        Indexer::start(self.logs.clone(), writer)
     }
 
     /// Appends an empty block with `time_ms` to every shard.
@@ -184,14 +190,19 @@ impl Harness {
         let sql = "SELECT state FROM progress WHERE id = 0";
         let mut state: Vec<u8> = connection.query_row(sql, [], |row| row.get(0)).unwrap();
         state[0] = 2;
-        state.truncate(state.len() - encode(&(0_u64, 0_u64, 0_u32)).len());
+        state.truncate(state.len() - encode(&([0_u64; 6], [0_u32; 2])).len());
         let gaps_offset = encode(&((0_u16, self.network.id, 0_u32), (0_u64, 0_u64, shards, 0_u32))).len();
         state.splice(gaps_offset..gaps_offset + 4, encode(&gaps));
         connection.execute("UPDATE progress SET state = ? WHERE id = 0", [state]).unwrap();
         let sql = "DELETE FROM progress WHERE id > 0; DROP TABLE entry_facts; DROP TABLE seat_prices; \
                    DROP TABLE frozen_accounts; DROP TABLE open_requests; \
+                   DROP TABLE balance_snapshots; DROP TABLE balance_pages; \
                    CREATE TABLE sale_parts (request); CREATE TABLE books_progress (id)";
         connection.execute_batch(sql).unwrap();
+        let columns = "kind status rejection sender request_id counterparty balance event_issuer event_number reference reference_code";
+        for column in columns.split(' ') {
+            connection.execute_batch(&format!("ALTER TABLE entries DROP COLUMN {column}")).unwrap();
+        }
     }
 
     pub fn open_reader(&self) -> IndexReader {

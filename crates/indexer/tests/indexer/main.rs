@@ -3,6 +3,7 @@
 #![allow(clippy::unwrap_used)]
 
 mod backups;
+mod balances;
 mod books;
 mod facts;
 mod following;

@@ -4,27 +4,15 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use mojave_client::Client;
-use mojave_indexer::{FeedFilter, IndexReader};
-use mojave_types::{EventId, MAX_PAGE_SIZE, Query, ReceiptBody, Step};
+use mojave_indexer::IndexReader;
+use mojave_types::{EventId, Query};
 
 use crate::commands::index_wait::{poll_until, wait_for_block};
 
 pub fn wait_for_final_prices(client: &Client, index: &IndexReader, event: EventId) -> Result<()> {
     let timeout = Duration::from_micros(client.get_timeout());
-    let (mut cursor, cancellation) = (None, Step::Receipt(ReceiptBody::Cancellation { event }));
     // A shard may resell until the cancellation has settled, which the ledger's row of the event does not show.
-    let has_settled = poll_until(timeout, || {
-        loop {
-            let page = index.list_filtered_changes(FeedFilter::Event(event), cursor, MAX_PAGE_SIZE.into())?;
-            if page.entries.iter().any(|indexed| indexed.entry.step == cancellation) {
-                return Ok(true);
-            }
-            cursor = page.next_cursor;
-            if page.entries.is_empty() {
-                return Ok(false);
-            }
-        }
-    })?;
+    let has_settled = poll_until(timeout, || Ok(index.has_settled_cancellation(event)?))?;
     ensure!(
         has_settled,
         "the index lacks the settled cancellation after {timeout:?}, so it may lack resales; nothing was refunded. Check \

@@ -24,6 +24,10 @@ pub fn list_paid_recipients(
     let (mut recipients, mut cursor) = (BTreeSet::new(), None);
     loop {
         let page = index.list_account_entries(payer, cursor, MAX_PAGE_SIZE.into())?;
+        ensure!(
+            index.get_status()?.retained.first_sequence == 0,
+            "the index's retention has deleted entries"
+        );
         recipients.extend(page.entries.into_iter().filter_map(|indexed| {
             let Step::Request { operation, .. } = indexed.entry.step else { return None };
             match operation {
