@@ -10,8 +10,8 @@ use mojave_network::{
     read_wall_clock,
 };
 use mojave_types::{
-    CLOCK_WIRE_VERSION, ClientMessage, CredentialError, Lane, Micros, Network, ShardId, TICK_WIRE_VERSION,
-    ValidatorId, encode,
+    CLOCK_WIRE_VERSION, ClientMessage, CredentialError, HANDOVER_WIRE_VERSION, Lane, Micros, Network,
+    ShardId, TICK_WIRE_VERSION, ValidatorId, encode,
 };
 
 use crate::credential_file::load_environment_credential;
@@ -137,7 +137,7 @@ impl Driver {
         let deadline = if self.core.has_events() { Some(0) } else { self.core.next_deadline() };
         let timer_wait = deadline.map(|deadline| Duration::from_micros(deadline.saturating_sub(self.now())));
         let Self { core, endpoint, clock, reports_clock, last_disconnected, refused_shards } = self;
-        let (mut turn_time, mut connected_peers) = (None, Vec::new());
+        let (mut turn_time, mut connected_validators) = (None, Vec::new());
         endpoint.poll(Some(timer_wait.map_or(max_wait, |wait| wait.min(max_wait))), &mut |event| {
             let now = *turn_time.get_or_insert_with(|| clock.now());
             match event {
@@ -148,9 +148,7 @@ impl Driver {
                     *last_disconnected = Some(validator);
                     core.handle_disconnect(validator, now);
                 }
-                Event::Connected(validator) if *reports_clock => {
-                    connected_peers.push(Peer::Validator(validator))
-                }
+                Event::Connected(validator) => connected_validators.push(validator),
                 Event::Refused(validator) => {
                     *last_disconnected = Some(validator);
                     refused_shards.insert(validator.shard);
@@ -158,7 +156,15 @@ impl Driver {
                 _ => {}
             }
         })?;
-        connected_peers.into_iter().for_each(|peer| report_clock(endpoint, peer));
+        for validator in connected_validators {
+            let peer = Peer::Validator(validator);
+            if *reports_clock {
+                report_clock(endpoint, peer);
+            }
+            if endpoint.get_wire_version(peer, Lane::Data) >= Some(HANDOVER_WIRE_VERSION) {
+                core.follow_handovers(validator);
+            }
+        }
         let now = clock.now();
         core.observe_partial_frames(|validator| {
             let age = endpoint.get_partial_frame_time(validator, Lane::Data)?.elapsed();

@@ -27,6 +27,12 @@ pub(crate) struct SigningState {
     pub is_recovering: bool,
 }
 
+impl SigningState {
+    pub fn get_recovery_round(&self) -> Round {
+        if self.is_recovering { Round::MAX } else { self.min_round }
+    }
+}
+
 struct Query {
     nonce: [u8; 16],
     timer: RetryTimer,

@@ -68,6 +68,11 @@ pub fn encode_first_position(network: &Network) -> Vec<u8> {
     encode(&Position::create_genesis(network.committee_size, network.genesis.protocol_version))
 }
 
+/// Returns the first undecided round of a `Commit::position`, or 0 if this release does not support its version.
+pub fn decode_position_round(position: &[u8]) -> Round {
+    Position::decode_supported(position).map_or(Round(0), |position| position.round)
+}
+
 impl BorshSerialize for Position {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { activation, round, floor, miss_scores, committed, unscored_links } = self;

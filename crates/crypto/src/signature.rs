@@ -13,6 +13,7 @@ use curve25519_dalek::constants::ED25519_BASEPOINT_COMPRESSED;
 use curve25519_dalek::edwards::CompressedEdwardsY;
 use rand::{CryptoRng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
+use std::borrow::Cow;
 
 use crate::lanes::{self, Group};
 use crate::{Digest, Work};
@@ -58,7 +59,7 @@ fn decode_array<T: DecodeExt<()>>(bytes: &[u8]) -> T {
 impl PublicKey {
     pub fn verify(&self, domain: &Domain, digest: &Digest, signature: &Signature) -> bool {
         Work::SingleVerification.add_count(1);
-        Claim { domain, digest: *digest, key: *self, signature: *signature }
+        Claim { domain: Cow::Borrowed(domain), digest: *digest, key: *self, signature: *signature }
             .verify(VerificationBackend::default())
     }
 
@@ -130,7 +131,7 @@ impl Default for VerificationBackend {
 }
 
 struct Claim<'a> {
-    domain: &'a Domain,
+    domain: Cow<'a, Domain>,
     digest: Digest,
     key: PublicKey,
     signature: Signature,
@@ -142,7 +143,7 @@ impl Claim<'_> {
     }
 
     fn encode_challenge_input(&self) -> Vec<u8> {
-        let Domain(domain) = self.domain;
+        let Domain(domain) = &*self.domain;
         [&self.signature.0[..32], &self.key.0, &[domain.len() as u8], domain, &self.digest.0].concat()
     }
 
@@ -174,6 +175,17 @@ impl<'a> BatchVerifier<'a> {
     }
 
     pub fn push(&mut self, key: &PublicKey, domain: &'a Domain, digest: Digest, signature: &Signature) {
+        self.push_in_domain(key, Cow::Borrowed(domain), digest, signature);
+    }
+
+    /// Like [`Self::push`], for a domain that may not outlive the call.
+    pub fn push_in_domain(
+        &mut self,
+        key: &PublicKey,
+        domain: Cow<'a, Domain>,
+        digest: Digest,
+        signature: &Signature,
+    ) {
         self.claims.push(Claim { domain, digest, key: *key, signature: *signature });
     }
 

@@ -30,7 +30,7 @@ mod version_reports;
 
 pub use block::{BlockInput, EntryList, ExecutedBlock, Execution, ExecutionError, RefusedItem};
 pub use channels::{ChannelProgress, MAX_SEGMENTS_IN_FLIGHT, Message as ChannelMessage, parse_segment};
-pub use executor::Executor;
+pub use executor::{CommitteeRegistry, Executor};
 pub use mojave_state::{CacheConfig, StoreReads};
 pub use mojave_types::VerifiedItem;
 pub use prefetch::{PrefetchPlan, Prefetched};

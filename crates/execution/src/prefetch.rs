@@ -77,9 +77,12 @@ impl PrefetchPlan {
                     add_account(signed.request.key.account);
                     signed.request.operation.get_counterparty().into_iter().for_each(&mut add_account);
                 }
-                Item::Bundle(bundle) => visit_addressees(channels, bundle, &mut add_account),
+                Item::Bundle(bundle) | Item::RecordedBundle(bundle, _) => {
+                    visit_addressees(channels, bundle, &mut add_account)
+                }
                 Item::Prove { .. }
                 | Item::Proposal(_)
+                | Item::Handover(_)
                 | Item::Plan(_)
                 | Item::Attestation(_)
                 | Item::Witness(_)
@@ -104,6 +107,8 @@ impl PrefetchPlan {
                 }
                 Item::Bundle(_)
                 | Item::Proposal(_)
+                | Item::RecordedBundle(..)
+                | Item::Handover(_)
                 | Item::Plan(_)
                 | Item::Attestation(_)
                 | Item::Tick

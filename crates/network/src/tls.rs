@@ -121,6 +121,12 @@ impl TlsContext {
         })
     }
 
+    /// Iterates over the validators whose key `newer` does not accept at the same index.
+    pub fn list_replaced_validators<'a>(&'a self, newer: &'a Self) -> impl Iterator<Item = ValidatorId> {
+        let validators = self.verifier.validators.iter();
+        validators.filter(|(key, id)| newer.verifier.validators.get(*key) != Some(*id)).map(|(_, id)| *id)
+    }
+
     pub fn start_dial(&self, lane: Lane) -> Result<Connection, ConnectionError> {
         let lane = self.server_config.is_some().then_some(lane);
         let protocols = self.protocols.iter().filter(|protocol| protocol.lane == lane);

@@ -14,6 +14,8 @@ use crate::files::{Access, FormatVersion, read_json, write_json};
 pub struct ValidatorKeys {
     pub secret_key: SecretKey,
     pub coin_secret: CoinSecret,
+    /// Its shares of the coins of later committees.
+    pub later_coin_secrets: Vec<CoinSecret>,
 }
 
 /// 32 bytes in hexadecimal. Unlike `Digest`, it is never printed, not even in a parse error.
@@ -29,9 +31,34 @@ pub(crate) struct KeyFile {
     pub secret_key: SecretBytes,
     /// `None` until the ceremony has finished.
     pub coin_secret: Option<SecretBytes>,
+    /// One for each ceremony of a handover, whether or not that took place.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub later_coin_secrets: Vec<SecretBytes>,
+    /// Present if the key was made to replace a member.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub candidacy: Option<Candidacy>,
+}
+
+/// The member that a key is to replace, and where it listens for that handover.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Candidacy {
+    pub validator: ValidatorId,
+    pub address: String,
 }
 
 impl KeyFile {
+    pub fn new(secret_key: SecretBytes) -> Self {
+        Self {
+            format_version: FormatVersion,
+            is_test_key: false,
+            secret_key,
+            coin_secret: None,
+            later_coin_secrets: Vec::new(),
+            candidacy: None,
+        }
+    }
+
     pub fn load(path: &Path) -> Result<Self> {
         read_json(path, Access::Private)
     }
@@ -49,9 +76,16 @@ impl KeyFile {
         let coin_secret = self
             .coin_secret
             .with_context(|| format!("{path} has no coin_secret; finish `mojave ceremony`"))?;
-        let coin_secret = CoinSecret::from_bytes(&coin_secret.0)
-            .with_context(|| format!("the coin_secret in {path} is not a canonical scalar"))?;
-        Ok(ValidatorKeys { secret_key: self.get_secret_key(), coin_secret })
+        let parse_secret = |bytes: &SecretBytes| {
+            CoinSecret::from_bytes(&bytes.0)
+                .with_context(|| format!("the coin_secret in {path} is not a canonical scalar"))
+        };
+        let later_coin_secrets = self.later_coin_secrets.iter().map(parse_secret).collect::<Result<_>>()?;
+        Ok(ValidatorKeys {
+            secret_key: self.get_secret_key(),
+            coin_secret: parse_secret(&coin_secret)?,
+            later_coin_secrets,
+        })
     }
 }
 
@@ -64,10 +98,14 @@ impl ValidatorKeys {
     /// Writes the keys with mode 0600, marked as test keys. Only the ceremony makes keys for a real network.
     pub fn save(&self, path: impl AsRef<Path>) -> Result<()> {
         let file = KeyFile {
-            format_version: FormatVersion,
             is_test_key: true,
-            secret_key: SecretBytes(self.secret_key.to_seed()),
             coin_secret: Some(SecretBytes(self.coin_secret.to_bytes())),
+            later_coin_secrets: self
+                .later_coin_secrets
+                .iter()
+                .map(|secret| SecretBytes(secret.to_bytes()))
+                .collect(),
+            ..KeyFile::new(SecretBytes(self.secret_key.to_seed()))
         };
         file.save(path.as_ref())
     }
@@ -76,7 +114,18 @@ impl ValidatorKeys {
         KeyFile::load(path.as_ref())?.to_keys(path.as_ref())
     }
 
-    /// Loads the keys, and finds the validator of `network` to which they belong.
+    pub fn load_candidacy(path: &Path) -> Result<Option<Candidacy>> {
+        Ok(KeyFile::load(path)?.candidacy)
+    }
+
+    pub fn find_coin_secret(&self, coin_key: &[u8; 32]) -> Option<&CoinSecret> {
+        [&self.coin_secret]
+            .into_iter()
+            .chain(&self.later_coin_secrets)
+            .find(|secret| secret.public_key() == *coin_key)
+    }
+
+    /// Loads the keys, and finds the validator of `network` that they are, were or wait to become.
     pub fn load_for_network(path: &Path, network: &Network) -> Result<(ValidatorId, Self)> {
         let file = KeyFile::load(path)?;
         let keys = file.to_keys(path)?;
@@ -85,13 +134,23 @@ impl ValidatorKeys {
             network.genesis.is_test_network || !file.is_test_key,
             "{path} holds test keys, but {name:?} is not a test network; use `mojave keygen` and `mojave ceremony`"
         );
-        let (id, info) = network
-            .validators()
-            .filter_map(|id| Some((id, network.get_validator(id)?)))
-            .find(|(_, info)| info.public_key == public_key)
-            .with_context(|| format!("the genesis of {name:?} does not list key {public_key} from {path}"))?;
+        let list_members = |id: ValidatorId| {
+            let terms = network.get_first_term(id.shard).iter_terms();
+            terms.map(move |term| (id, &term.committee.validators[id.index.index()]))
+        };
+        let members = network.validators().flat_map(list_members);
+        let Some((id, info)) = members.filter(|(_, info)| info.public_key == public_key).last() else {
+            let id = file
+                .candidacy
+                .map(|candidacy| candidacy.validator)
+                .filter(|id| network.get_validator(*id).is_some());
+            let id = id.with_context(|| {
+                format!("the genesis of {name:?} does not list key {public_key} from {path}")
+            })?;
+            return Ok((id, keys));
+        };
         ensure!(
-            info.coin_key == keys.coin_secret.public_key(),
+            keys.find_coin_secret(&info.coin_key).is_some(),
             "the coin_secret in {path} does not match the coin_key of validator {id} in genesis"
         );
         Ok((id, keys))

@@ -16,7 +16,7 @@ pub use exit_code::{HALT_EXIT_CODE, choose_exit_code};
 pub use fault::FaultCommand;
 pub use files::{load_network, save_genesis};
 pub use interrupt::Interrupt;
-pub use keys::{ValidatorKeys, load_validator_secret_key};
+pub use keys::{Candidacy, ValidatorKeys, load_validator_secret_key};
 pub use markers::Marker;
 pub use mojave_byzantine::Behavior;
 pub use mojave_validator::Tuning;
@@ -25,7 +25,8 @@ pub use own_process::{
     restore_process_name,
 };
 pub use process::{
-    ProcessOptions, StandardInput, StopReason, bind_listener, measure_disk_space, run_validator,
+    ProcessOptions, StandardInput, StopReason, bind_listener, load_handovers, measure_disk_space,
+    run_validator,
 };
 pub use store::{
     build_genesis_store, build_missing_genesis_store, initialize_data_directory,

@@ -63,6 +63,7 @@ impl Cluster {
                 id,
                 secret_key: derive_validator_key(id),
                 coin_secret: coin_secrets[id.shard.index()][id.index.index()].clone(),
+                later_coin_secrets: Vec::new(),
                 tuning,
                 seed: [0; 32],
             };

@@ -286,6 +286,10 @@ impl RowKey {
         Self::for_shard_state().get_successor()
     }
 
+    pub fn for_committees() -> Self {
+        Self::for_checkpoints().get_successor()
+    }
+
     pub fn for_lead_certificate() -> Self {
         Self::for_shard_timer().get_successor()
     }

@@ -150,7 +150,7 @@ impl Flusher {
     }
 
     /// Makes the submitted flushes finish without delay or pause.
-    fn expedite_flushes(&mut self, outbox: &mut Outbox) {
+    pub fn expedite_flushes(&mut self, outbox: &mut Outbox) {
         self.start_delayed_flush(outbox);
         if self.pending_count > 0 {
             self.urgent_height = Some(self.submitted_height);

@@ -133,7 +133,13 @@ impl SyncService {
     /// Stores the changes atomically with their certificate, and keeps a snapshot.
     pub fn flush(&mut self, request: FlushRequest, now: Micros) {
         let (proofs_row, id) = (self.catalog.roots.encode_row(), self.catalog.allocate_checkpoint_id());
+        let (shard, next_height) = (self.config.id.shard, request.changes.height + 1);
         self.flusher.submit_flush(request, proofs_row, id, now, &mut self.outbox);
+        // The next committee starts once its predecessor's last block is flushed.
+        let term = self.config.network.get_term(shard, next_height);
+        if term.index > 0 && term.first_height == next_height {
+            self.flusher.expedite_flushes(&mut self.outbox);
+        }
         self.outbox.schedule_poll(now);
     }
 

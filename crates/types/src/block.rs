@@ -1,13 +1,15 @@
 //! Block headers, certificates and the proof of an outcome.
 
+use std::borrow::Cow;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{BatchVerifier, Digest, Domain, MerklePath, MerkleTree, Signature, hash_leaf};
 use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Entry, Epoch, HeaderPath, Height, Network, ShardEvent, ShardId, ValidatorId, ValidatorSet, encode,
-    hash_value,
+    Committee, CommitteeRecord, Entry, Epoch, HeaderPath, Height, Network, ShardEvent, ShardId, Term,
+    ValidatorIndex, ValidatorSet, encode, hash_value,
 };
 
 /// A quantity of money and tickets. Cumulative flows wrap around.
@@ -108,6 +110,8 @@ pub enum ProofError {
         "the block precedes a restore, so its proof needs a path to the headers that the newest restore has kept"
     )]
     MissingPath,
+    #[error("the block is dated after the handover that has retired its signers")]
+    RetiredCommittee,
 }
 
 /// The most `Certificate::descendants` that a validator creates, or accepts from a peer. Verification itself has no
@@ -125,10 +129,22 @@ pub struct Certificate {
     pub signatures: Vec<Signature>,
 }
 
+fn borrow_signers(term: &Term) -> (&Committee, Cow<'_, Domain>) {
+    (&term.committee, Cow::Borrowed(&term.block_domain))
+}
+
 impl Certificate {
     /// Returns the generation of the committee that must have signed it.
     pub fn get_signing_generation(&self) -> usize {
         self.header.epoch.max(self.descendants.last().unwrap_or(&self.header).epoch).get_generation()
+    }
+
+    /// Returns the known committee that must have signed it.
+    #[inline]
+    pub fn find_term<'a>(&self, network: &'a Network) -> Result<&'a Term, ProofError> {
+        // Retired keys can sign a descendant with a lower height.
+        let height = self.header.height.max(self.descendants.last().unwrap_or(&self.header).height);
+        Ok(network.find_first_term(self.header.shard, self.get_signing_generation())?.find_by_height(height))
     }
 
     /// Checks everything but the signatures, which it adds to `verifier`. On an error it adds none.
@@ -137,8 +153,47 @@ impl Certificate {
         network: &'a Network,
         verifier: &mut BatchVerifier<'a>,
     ) -> Result<(), ProofError> {
+        let term = self.find_term(network);
+        if let Some(handover) = term.ok().and_then(|term| term.get_successor()?.get_handover())
+            && self.header.ledger_time_ms > handover.certificate.header.ledger_time_ms
+        {
+            return Err(ProofError::RetiredCommittee);
+        }
+        self.prepare_signatures(network, term.map(borrow_signers), verifier)
+    }
+
+    /// Like [`Self::prepare_verification`], for the committee of `record`, or else the first one of the generation. The result
+    /// does not depend on the handovers that `network` knows.
+    pub(crate) fn prepare_under_record<'a>(
+        &self,
+        network: &'a Network,
+        record: Option<&CommitteeRecord>,
+        verifier: &mut BatchVerifier<'a>,
+    ) -> Result<(), ProofError> {
+        let signers = match record {
+            Some(record) => Ok((&record.committee, Cow::Owned(record.create_block_domain()))),
+            None => {
+                network.find_first_term(self.header.shard, self.get_signing_generation()).map(borrow_signers)
+            }
+        };
+        self.prepare_signatures(network, signers, verifier)
+    }
+
+    /// Like [`Self::verify`], for the committee of `term` and without randomness.
+    pub(crate) fn verify_signers(&self, network: &Network, term: &Term) -> Result<(), ProofError> {
+        let mut verifier = BatchVerifier::default();
+        self.prepare_signatures(network, Ok(borrow_signers(term)), &mut verifier)?;
+        let is_valid = self.count_signatures_of(&term.committee, &[&term.block_domain]) >= verifier.len();
+        is_valid.then_some(()).ok_or(ProofError::BadSignature)
+    }
+
+    fn prepare_signatures<'a>(
+        &self,
+        network: &Network,
+        signers: Result<(&Committee, Cow<'a, Domain>), ProofError>,
+        verifier: &mut BatchVerifier<'a>,
+    ) -> Result<(), ProofError> {
         let shard = self.header.shard;
-        let committee = network.get_committee(shard).ok_or(ProofError::UnknownShard(shard))?;
         if network.is_discarded(&self.header) {
             return Err(ProofError::Discarded);
         }
@@ -149,11 +204,10 @@ impl Certificate {
         {
             return Ok(());
         }
-        let generation = self.get_signing_generation();
-        let domain =
-            network.find_block_domain(shard, generation).ok_or(ProofError::UnknownCommittee(generation))?;
+        let (committee, domain) = signers?;
         let expected = network.committee_size.quorum();
         if self.signatures.len() != expected
+            || committee.validators.len() != network.committee_size.0
             || self.signers.len() != expected
             || !self.signers.is_subset(network.committee_size.members())
         {
@@ -170,7 +224,12 @@ impl Certificate {
             hash = descendant.compute_hash();
         }
         for (signer, signature) in self.signers.iter().zip(&self.signatures) {
-            verifier.push(&committee.validators[signer.index()].public_key, domain, hash, signature);
+            verifier.push_in_domain(
+                &committee.validators[signer.index()].public_key,
+                domain.clone(),
+                hash,
+                signature,
+            );
         }
         Ok(())
     }
@@ -189,10 +248,13 @@ impl Certificate {
 
     /// Returns how many of its signers have signed its last header in one of `domains`. It checks nothing else.
     pub fn count_valid_signatures(&self, network: &Network, domains: &[&Domain]) -> usize {
-        let header = self.descendants.last().unwrap_or(&self.header);
-        let (hash, shard) = (header.compute_hash(), header.shard);
-        let is_valid = |(index, signature): &(_, &Signature)| {
-            network.get_validator(ValidatorId { shard, index: *index }).is_some_and(|info| {
+        self.find_term(network).map_or(0, |term| self.count_signatures_of(&term.committee, domains))
+    }
+
+    fn count_signatures_of(&self, committee: &Committee, domains: &[&Domain]) -> usize {
+        let hash = self.descendants.last().unwrap_or(&self.header).compute_hash();
+        let is_valid = |(index, signature): &(ValidatorIndex, &Signature)| {
+            committee.validators.get(index.index()).is_some_and(|info| {
                 domains.iter().any(|domain| info.public_key.verify(domain, &hash, signature))
             })
         };
@@ -217,7 +279,7 @@ impl PreparedCertificate {
 
     /// Returns whether its headers are a chain whose end 2f+1 validators have signed.
     pub fn is_valid(&self, network: &Network) -> bool {
-        let block_domain = network.find_block_domain(self.0.header.shard, self.0.get_signing_generation());
+        let block_domain = self.0.find_term(network).ok().map(|term| &term.block_domain);
         let domains = Vec::from_iter(block_domain.into_iter().chain([&network.prepare_domain]));
         self.iter_headers()
             .zip(&self.0.descendants)

@@ -1,13 +1,18 @@
 //! Committee records. A committee signs its votes and blocks under the hash of its record, and a verifier knows only the
-//! records that follow from its genesis file. `docs/restore.md` has the rules.
+//! records that follow from its genesis file. `docs/committees.md` has the rules.
+
+use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, Domain};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Committee, CommitteeSize, Genesis, HeaderTree, Height, Network, ShardId, ValidatorIndex, hash_value,
+    Committee, CommitteeSize, Handover, HeaderTree, Height, Network, ProofError, ShardId, ValidatorIndex,
+    hash_value,
 };
+
+const BLOCK_DOMAIN_TAG: &str = "mojave/block";
 
 /// A random value that a validator has drawn for one restore. It takes restored state only under a manifest with that value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -46,45 +51,213 @@ pub struct CommitteeRecord {
     pub first_height: Height,
     /// The hash of the previous committee's record, or the network id if it has none.
     pub previous: Digest,
-    /// The tagged hash of the authority by which it follows that committee, which is the manifest of a restore.
+    /// The tagged hash of that committee's last header, or of the manifest of a restore.
     pub link: Digest,
 }
 
-/// What one committee signs its blocks under.
-#[derive(Clone, Debug)]
-pub(crate) struct CommitteeIdentity {
-    record_hash: Option<Digest>,
-    block_domain: Domain,
+impl CommitteeRecord {
+    pub fn compute_hash(&self) -> Digest {
+        hash_value("mojave/committee:", self)
+    }
+
+    pub(crate) fn create_block_domain(&self) -> Domain {
+        Domain::new(BLOCK_DOMAIN_TAG, &self.compute_hash())
+    }
 }
 
-/// Returns the identities of the committees of `shard`, indexed by generation.
-pub(crate) fn derive_identities(
-    genesis: &Genesis,
-    network_id: Digest,
-    shard: ShardId,
-) -> Vec<CommitteeIdentity> {
-    let mut record_hashes = vec![None];
-    for restore in &genesis.restores {
-        let record = CommitteeRecord {
-            shard,
-            committee: genesis.committees[shard.index()].clone(),
-            first_height: restore.heights[shard.index()].saturating_add(1),
-            previous: record_hashes[record_hashes.len() - 1].unwrap_or(network_id),
-            link: hash_value("mojave/manifest:", &restore.manifest),
-        };
-        record_hashes.push((!restore.manifest.is_empty()).then(|| hash_value("mojave/committee:", &record)));
+/// One committee of a shard, from its first block to the handover or restore that ends it.
+///
+/// The terms of one generation are an append-only list. So a reference stays valid while another thread adds a handover.
+#[derive(Clone, Debug)]
+pub struct Term {
+    /// The number of handovers since the start of its generation.
+    pub index: u32,
+    pub committee: Committee,
+    pub first_height: Height,
+    /// `None` if it signs under the network id.
+    pub record_hash: Option<Digest>,
+    pub block_domain: Domain,
+    /// Both are absent in the first term of a generation.
+    start: Option<(Arc<CommitteeRecord>, Handover)>,
+    successor: OnceLock<Arc<Term>>,
+}
+
+impl Term {
+    fn create_first(
+        committee: Committee,
+        first_height: Height,
+        record_hash: Option<Digest>,
+        id: Digest,
+    ) -> Self {
+        let block_domain = Domain::new(BLOCK_DOMAIN_TAG, &record_hash.unwrap_or(id));
+        let successor = OnceLock::new();
+        Self { index: 0, committee, first_height, record_hash, block_domain, start: None, successor }
     }
-    let build_identity = |record_hash: Option<Digest>| CommitteeIdentity {
-        record_hash,
-        block_domain: Domain::new("mojave/block", &record_hash.unwrap_or(network_id)),
-    };
-    record_hashes.into_iter().map(build_identity).collect()
+
+    /// Returns its record if a handover has started it. Bundles carry that record.
+    pub fn get_handover_record(&self) -> Option<&Arc<CommitteeRecord>> {
+        self.start.as_ref().map(|(record, _)| record)
+    }
+
+    /// Returns the handover that has started it.
+    pub fn get_handover(&self) -> Option<&Handover> {
+        self.start.as_ref().map(|(_, handover)| handover)
+    }
+
+    #[inline]
+    pub fn get_successor(&self) -> Option<&Self> {
+        self.successor.get().map(|term| &**term)
+    }
+
+    /// Iterates over this term and the known later ones of its generation.
+    #[inline]
+    pub fn iter_terms(&self) -> impl Iterator<Item = &Self> {
+        std::iter::successors(Some(self), |term| term.get_successor())
+    }
+
+    #[inline]
+    pub fn get_newest(&self) -> &Self {
+        self.iter_terms().last().unwrap_or(self)
+    }
+
+    /// Returns the one of [`Self::iter_terms`] that signs the block at `height`.
+    #[inline]
+    pub fn find_by_height(&self, height: Height) -> &Self {
+        self.iter_terms().take_while(|term| term.first_height <= height).last().unwrap_or(self)
+    }
+
+    /// Returns false if another thread has appended one first.
+    pub(crate) fn append_successor(
+        &self,
+        network: &Network,
+        handover: &Handover,
+    ) -> Result<bool, ProofError> {
+        handover.verify_contents(network.committee_size)?;
+        let Handover { certificate, members } = handover;
+        certificate.verify_signers(network, self)?;
+        let previous = self.record_hash.unwrap_or(network.id);
+        let record = CommitteeRecord::for_handover(previous, &certificate.header, members);
+        let mut committee = Committee::from_members(members);
+        // The address of a member that stays may have been edited in this copy of genesis.
+        for (new, old) in committee.validators.iter_mut().zip(&self.committee.validators) {
+            if new.public_key == old.public_key {
+                new.address.clone_from(&old.address);
+            }
+        }
+        let successor = Self {
+            index: self.index + 1,
+            committee,
+            first_height: record.first_height,
+            record_hash: Some(record.compute_hash()),
+            block_domain: record.create_block_domain(),
+            start: Some((Arc::new(record), handover.clone())),
+            successor: OnceLock::new(),
+        };
+        Ok(self.successor.set(Arc::new(successor)).is_ok())
+    }
 }
 
 impl Network {
+    /// Returns the first term of `shard` in each generation, with the handovers in genesis that no restore has discarded.
+    /// `first` is that of generation `first_generation`, and earlier generations repeat it.
+    fn derive_terms(
+        &self,
+        shard: ShardId,
+        first: Term,
+        first_generation: usize,
+    ) -> Result<Vec<Arc<Term>>, ProofError> {
+        let mut terms = Vec::from_iter(std::iter::repeat_n(Arc::new(first), first_generation + 1));
+        for generation in first_generation.. {
+            let first = terms[generation].clone();
+            for handover in &self.genesis.handovers {
+                let header = &handover.certificate.header;
+                if (header.shard, header.epoch.get_generation()) == (shard, generation)
+                    && !self.is_discarded(header)
+                {
+                    first.get_newest().append_successor(self, handover)?;
+                }
+            }
+            let Some(restore) = self.genesis.restores.get(generation) else { break };
+            let last = first.get_newest();
+            let record = CommitteeRecord {
+                shard,
+                committee: last.committee.clone(),
+                first_height: restore.heights[shard.index()].saturating_add(1),
+                previous: last.record_hash.unwrap_or(self.id),
+                link: hash_value("mojave/manifest:", &restore.manifest),
+            };
+            let record_hash = (!restore.manifest.is_empty()).then(|| record.compute_hash());
+            terms.push(Arc::new(Term::create_first(
+                record.committee,
+                record.first_height,
+                record_hash,
+                self.id,
+            )));
+        }
+        Ok(terms)
+    }
+
+    pub(crate) fn derive_genesis_terms(&mut self) -> Result<(), ProofError> {
+        for (shard, committee) in (0..).map(ShardId).zip(&self.genesis.committees) {
+            let first = Term::create_first(committee.clone(), Height(1), None, self.id);
+            self.terms.push(self.derive_terms(shard, first, 0)?);
+        }
+        Ok(())
+    }
+
+    /// Appends a shard that `link` has added in `generation`. Later restores must list it.
+    pub fn push_shard(
+        &mut self,
+        committee: Committee,
+        link: Digest,
+        generation: usize,
+    ) -> Result<(), ProofError> {
+        let shard = ShardId(self.terms.len() as u16);
+        let record = CommitteeRecord { shard, committee, first_height: Height(1), previous: self.id, link };
+        let record_hash = Some(record.compute_hash());
+        let first = Term::create_first(record.committee, record.first_height, record_hash, self.id);
+        self.terms.push(self.derive_terms(shard, first, generation)?);
+        Ok(())
+    }
+
+    /// Returns a copy in which `term` stays the newest one of `shard`, whatever this network learns later.
+    pub fn pin_term(&self, shard: ShardId, term: &Term) -> Self {
+        let mut network = self.clone();
+        network.terms[shard.index()][self.get_generation()] =
+            Arc::new(Term { successor: OnceLock::new(), ..term.clone() });
+        network
+    }
+
+    /// Returns the first term of `generation`. Only restores without a manifest keep the domain of genesis, and none follows
+    /// one with a manifest. So any generation beyond a known record is unknown.
+    #[inline]
+    pub fn find_first_term(&self, shard: ShardId, generation: usize) -> Result<&Term, ProofError> {
+        let terms = self.terms.get(shard.index()).ok_or(ProofError::UnknownShard(shard))?;
+        let newest = terms.last().filter(|term| term.get_newest().record_hash.is_none());
+        terms.get(generation).or(newest).map(|term| &**term).ok_or(ProofError::UnknownCommittee(generation))
+    }
+
+    /// Returns the first term of the newest generation.
+    #[inline]
+    pub fn get_first_term(&self, shard: ShardId) -> &Term {
+        &self.terms[shard.index()][self.get_generation()]
+    }
+
+    /// Returns the newest term that this process knows. Execution must not depend on it.
+    #[inline]
+    pub fn get_newest_term(&self, shard: ShardId) -> &Term {
+        self.get_first_term(shard).get_newest()
+    }
+
+    /// Returns the known term that signs the block at `height` in the newest generation.
+    #[inline]
+    pub fn get_term(&self, shard: ShardId, height: Height) -> &Term {
+        self.get_first_term(shard).find_by_height(height)
+    }
+
     /// Returns the hash of the record of the newest committee of `shard`, if that has one.
     pub fn find_record_hash(&self, shard: ShardId) -> Option<Digest> {
-        self.identities[shard.index()][self.get_generation()].record_hash
+        self.get_newest_term(shard).record_hash
     }
 
     /// Returns what the newest committee of `shard` signs its votes and derives its coin under.
@@ -95,16 +268,7 @@ impl Network {
     /// Returns the domain in which the newest committee of `shard` signs blocks.
     #[inline]
     pub fn get_block_domain(&self, shard: ShardId) -> &Domain {
-        &self.identities[shard.index()][self.get_generation()].block_domain
-    }
-
-    /// Returns the domain of the blocks of `generation`. Only restores without a manifest keep the domain of genesis, and
-    /// none follows one with a manifest. So `None` is the result for any generation beyond a known record.
-    #[inline]
-    pub fn find_block_domain(&self, shard: ShardId, generation: usize) -> Option<&Domain> {
-        let identities = self.identities.get(shard.index())?;
-        let newest = identities.last().filter(|identity| identity.record_hash.is_none());
-        identities.get(generation).or(newest).map(|identity| &identity.block_domain)
+        &self.get_newest_term(shard).block_domain
     }
 }
 

@@ -251,6 +251,8 @@ pub enum ShardEvent {
     TimerLeadChanged { lead_ms: u64 },
     /// On every shard, in its first block of the proposal's epoch.
     ProposalApplied(Box<crate::SignedProposal>),
+    /// The only event of the last block of a committee, which has no entries. These members sign the next block.
+    CommitteeEnded(Vec<crate::Member>),
 }
 
 /// Release 0.1.0 identified the chunk list of an exported bucket by it. Later releases attest to zeros.

@@ -6,12 +6,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, Domain, PublicKey};
 use serde::{Deserialize, Serialize};
 
-use crate::committee::{CommitteeIdentity, derive_identities};
 use crate::parameters::Strictness;
 use crate::restore::compute_generation_id;
 use crate::{
-    AccountId, Amount, BUCKET_COUNT, CommitteeSize, DOCUMENT_VERSION, Governance, MAX_COMMITTEE_SIZE,
-    Parameters, Population, ProtocolVersion, Restore, Settings, ShardId, ValidatorId, hash_value,
+    AccountId, Amount, BUCKET_COUNT, CommitteeSize, DOCUMENT_VERSION, Governance, Handover,
+    MAX_COMMITTEE_SIZE, Parameters, Population, ProtocolVersion, Restore, Settings, ShardId, Term,
+    ValidatorId, hash_value,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -74,6 +74,10 @@ pub struct Genesis {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub governance: Option<Governance>,
+    /// Each shard's in order. They verify by themselves, and are not part of the network id.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub handovers: Vec<Handover>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -213,8 +217,8 @@ pub struct Network {
     pub id: Digest,
     pub committee_size: CommitteeSize,
     pub request_domain: Domain,
-    /// Indexed by shard and then by generation.
-    pub(crate) identities: Vec<Vec<CommitteeIdentity>>,
+    /// The first committees, indexed by shard and then by generation. Clones share them, and so the handovers after them.
+    pub(crate) terms: Vec<Vec<Arc<Term>>>,
     pub plan_domain: Domain,
     pub proposal_domain: Domain,
     /// That of an `UncertifiedSignature`, which therefore counts in no certificate.
@@ -241,13 +245,11 @@ impl Network {
         };
         validate_settings(&genesis.parameters, strictness, genesis.created_at_ms, MAX_REQUEST_TIME_MS)?;
         let id = hash_value("mojave/genesis:", &genesis);
-        let shards = (0..genesis.committees.len() as u16).map(ShardId);
-        let identities = shards.map(|shard| derive_identities(&genesis, id, shard)).collect();
         let has_manifest = genesis.restores.last().is_some_and(|restore| !restore.manifest.is_empty());
         let restore_id = if has_manifest { compute_generation_id(id, &genesis.restores) } else { id };
         let governance =
             Arc::new(genesis.governance.clone().unwrap_or_else(|| Governance::for_genesis(&genesis)));
-        Ok(Self {
+        let mut network = Self {
             settings: governance.settings.clone(),
             known_governance: Arc::new(RwLock::new(governance.clone())),
             governance,
@@ -255,16 +257,20 @@ impl Network {
             id,
             committee_size,
             request_domain: Domain::new("mojave/request", &id),
-            identities,
+            terms: Vec::new(),
             plan_domain: Domain::new("mojave/plan", &id),
             proposal_domain: crate::proposal::create_proposal_domain(&id),
             uncertified_block_domain: Domain::new("mojave/uncertified", &restore_id),
             prepare_domain: Domain::new("mojave/prepare", &restore_id),
-        })
+        };
+        network
+            .derive_genesis_terms()
+            .map_err(|error| GenesisError(format!("one of handovers is invalid: {error}")))?;
+        Ok(network)
     }
 
     pub fn shard_count(&self) -> usize {
-        self.genesis.committees.len()
+        self.terms.len()
     }
 
     pub fn shards(&self) -> impl Iterator<Item = ShardId> + Clone + use<> {
@@ -277,8 +283,9 @@ impl Network {
         self.shards().flat_map(move |shard| members.iter().map(move |index| ValidatorId { shard, index }))
     }
 
+    /// Returns the newest committee that this process knows. Execution must not depend on it.
     pub fn get_committee(&self, shard: ShardId) -> Option<&Committee> {
-        self.genesis.committees.get(shard.index())
+        (shard.index() < self.shard_count()).then(|| &self.get_newest_term(shard).committee)
     }
 
     pub fn get_validator(&self, id: ValidatorId) -> Option<&ValidatorInfo> {

@@ -28,15 +28,34 @@ pub enum Item {
     Demand(Box<DemandReport>),
     /// Only the control shard executes it.
     Proposal(Box<crate::SignedProposal>),
+    /// Replaces `Bundle` for a committee that a handover has started. It is valid if the committee of the record has signed it,
+    /// and execution ignores it unless that is the source's current record.
+    RecordedBundle(Box<Bundle>, std::sync::Arc<crate::CommitteeRecord>),
+    /// Of another shard.
+    Handover(Box<crate::OrderedHandover>),
 }
 
 impl Item {
+    /// Returns the item that orders `bundle`, with the record of the committee that must have signed it.
+    pub fn for_bundle(bundle: Box<Bundle>, network: &crate::Network) -> Self {
+        match bundle.certificate.find_term(network).ok().and_then(crate::Term::get_handover_record) {
+            Some(record) => Self::RecordedBundle(bundle, record.clone()),
+            None => Self::Bundle(bundle),
+        }
+    }
+
+    pub fn get_bundle(&self) -> Option<&Bundle> {
+        if let Self::Bundle(bundle) | Self::RecordedBundle(bundle, _) = self { Some(bundle) } else { None }
+    }
+
     /// Returns the first protocol version under which a batch may hold it. Under an earlier one that batch is skipped,
     /// as it is by a release that cannot decode the item.
     pub fn get_min_version(&self) -> ProtocolVersion {
         match self {
             Self::Witness(_) | Self::Attestation(Attestation::Sealed { .. }) => ProtocolVersion::V2,
-            Self::Demand(_) | Self::Proposal(_) => ProtocolVersion::V5,
+            Self::Demand(_) | Self::Proposal(_) | Self::RecordedBundle(..) | Self::Handover(_) => {
+                ProtocolVersion::V5
+            }
             Self::Attestation(
                 Attestation::Checkpoint(_)
                 | Attestation::StagedWithRoot { .. }

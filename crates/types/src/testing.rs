@@ -8,6 +8,9 @@ use crate::{
     Parameters, ProtocolVersion, ValidatorId, ValidatorIndex, ValidatorInfo, ValidatorSet, VerifiedItem,
 };
 
+/// [`certify_in_term`] finds the keys of this many handovers.
+const MAX_TEST_TERM_INDEX: u32 = 16;
+
 /// Returns the key named `name`. [`build_genesis`] uses `planner`, `operator` and `registrar`.
 pub fn derive_key(name: &str) -> SecretKey {
     SecretKey::from_seed(&hash_parts(&[b"mojave/named-test-key:", name.as_bytes()]).0)
@@ -49,16 +52,52 @@ pub fn build_genesis(shard_count: u16, committee_size: u8) -> Genesis {
         population: None,
         restores: Vec::new(),
         governance: None,
+        handovers: Vec::new(),
     }
+}
+
+/// Returns the key of the member that replaces `id` at the start of the term with `term_index`.
+pub fn derive_successor_key(id: ValidatorId, term_index: u32) -> SecretKey {
+    derive_key(&format!("validator {id} from term {term_index}"))
+}
+
+/// Returns the members of the newest committee of `id.shard`, with a new key for `id`.
+pub fn replace_member(network: &Network, id: ValidatorId) -> Vec<crate::Member> {
+    let term = network.get_newest_term(id.shard);
+    let mut members = term.committee.to_members();
+    members[id.index.index()].public_key = derive_successor_key(id, term.index + 1).public_key();
+    members
+}
+
+/// Returns the certified last block of the newest committee of `header.shard`, which names `members`.
+pub fn build_handover(
+    network: &Network,
+    header: BlockHeader,
+    members: Vec<crate::Member>,
+) -> crate::Handover {
+    let events_hash = crate::hash_events(&[crate::ShardEvent::CommitteeEnded(members.clone())]);
+    crate::Handover { certificate: certify_header(network, BlockHeader { events_hash, ..header }), members }
 }
 
 /// Signs `header` with the lowest 2f+1 validators of a network from [`build_genesis`].
 pub fn certify_header(network: &Network, header: BlockHeader) -> Certificate {
+    let first = network.find_first_term(header.shard, header.epoch.get_generation());
+    let term = first.expect("the committee is known").find_by_height(header.height);
+    certify_in_term(network, term, header)
+}
+
+/// Like [`certify_header`], with the members of `term`. Their keys are derived, or come from [`replace_member`].
+pub fn certify_in_term(network: &Network, term: &crate::Term, header: BlockHeader) -> Certificate {
     let (shard, hash) = (header.shard, header.compute_hash());
     let signers = ValidatorSet::full(network.committee_size.quorum());
-    let domain =
-        network.find_block_domain(shard, header.epoch.get_generation()).expect("the committee is known");
-    let sign = |index| derive_validator_key(ValidatorId { shard, index }).sign(domain, &hash);
+    let sign = |index: ValidatorIndex| {
+        let (id, public_key) =
+            (ValidatorId { shard, index }, term.committee.validators[index.index()].public_key);
+        let successor_keys = (1..=MAX_TEST_TERM_INDEX).map(|term_index| derive_successor_key(id, term_index));
+        let mut keys = std::iter::once(derive_validator_key(id)).chain(successor_keys);
+        let key = keys.find(|key| key.public_key() == public_key).unwrap_or_else(|| derive_validator_key(id));
+        key.sign(&term.block_domain, &hash)
+    };
     Certificate { header, descendants: Vec::new(), signers, signatures: signers.iter().map(sign).collect() }
 }
 

@@ -41,7 +41,12 @@ pub(crate) fn attach_digest(item: Item) -> VerifiedItem {
 /// Returns `None` if `item` has a signature or a proof, and so needs an [`ItemVerifier`].
 pub fn accept_unsigned(item: Item) -> Option<VerifiedItem> {
     match item {
-        Item::Request(_) | Item::Plan(_) | Item::Proposal(_) | Item::Bundle(_) => None,
+        Item::Request(_)
+        | Item::Plan(_)
+        | Item::Proposal(_)
+        | Item::Bundle(_)
+        | Item::RecordedBundle(..)
+        | Item::Handover(_) => None,
         Item::Prove { .. }
         | Item::Attestation(_)
         | Item::Tick
@@ -121,7 +126,16 @@ impl<'a> ItemVerifier<'a> {
             }
             Item::Bundle(bundle) => {
                 bundle.verify_contents(self.shard).is_ok()
-                    && bundle.certificate.prepare_verification(network, signatures).is_ok()
+                    && bundle.certificate.prepare_under_record(network, None, signatures).is_ok()
+            }
+            Item::RecordedBundle(bundle, record) => {
+                bundle.verify_contents(self.shard).is_ok()
+                    && bundle.certificate.prepare_under_record(network, Some(record), signatures).is_ok()
+            }
+            Item::Handover(ordered) => {
+                let (handover, signers) = (&ordered.handover, ordered.signers.as_deref());
+                handover.verify_contents(network.committee_size).is_ok()
+                    && handover.certificate.prepare_under_record(network, signers, signatures).is_ok()
             }
             Item::Prove { .. }
             | Item::Attestation(_)

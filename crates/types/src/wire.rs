@@ -70,6 +70,11 @@ pub enum ClientMessage {
     },
     /// Orders a proposal that the control shard would apply. It has no reply. Send it only from protocol 5.
     SubmitProposal(Box<crate::SignedProposal>),
+    /// Asks for [`ServerMessage::Handovers`] beyond `counts`, the result of `Network::count_handovers`, until the connection
+    /// closes. From [`crate::HANDOVER_WIRE_VERSION`].
+    FollowHandovers {
+        counts: Vec<u32>,
+    },
 }
 
 /// The first wire version in which clients and peers report their clocks.
@@ -138,6 +143,8 @@ pub enum ServerMessage {
         id: u64,
     },
     TentativeEntries(Box<TentativeEntries>),
+    /// Each precedes every reply that depends on it.
+    Handovers(Vec<crate::Handover>),
 }
 
 /// A block with watched entries that its sender has signed. It proves nothing until the client has 2f+1 signatures on

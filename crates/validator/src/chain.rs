@@ -77,6 +77,11 @@ impl Chain {
         self.blocks.mark_unchecked(self.get_height());
     }
 
+    /// Makes watches order new proofs. A client accepts no outcome from a committee that has ended.
+    pub fn forget_recent_blocks(&mut self) {
+        self.recent.clear();
+    }
+
     /// Writes a block unless the disk has it, and returns the part of its encoding between the certificate and the entries.
     pub fn write_block(
         &mut self,

@@ -16,6 +16,8 @@ pub struct Config {
     pub id: ValidatorId,
     pub secret_key: SecretKey,
     pub coin_secret: CoinSecret,
+    /// Its shares of the coins of later committees, in any order.
+    pub later_coin_secrets: Vec<CoinSecret>,
     pub tuning: Tuning,
     /// Secret and fresh in each process: it randomizes batch verification and the recovery nonce.
     pub seed: [u8; 32],

@@ -84,6 +84,8 @@ pub(crate) enum FileResult {
     ClientReply(ClientId, ServerMessage),
     /// A reply to a member of the committee, once the log is durable up to the position.
     PeerReply(PeerMessage, LogPosition),
+    /// The same from the consensus of the term with this index.
+    ConsensusReply(u32, mojave_consensus::Message, LogPosition),
     /// The disk lacks the block, and the shared archive must answer.
     MissingBlock(ClientId, ArchiveQuery),
     NotFound,

@@ -15,7 +15,12 @@ pub struct BlockSignature {
 
 impl BlockSignature {
     pub(crate) fn new(config: &Config, height: Height, header_hash: Digest) -> Self {
-        Self::sign_in_domain(config, config.network.get_block_domain(config.id.shard), height, header_hash)
+        Self::sign_in_domain(
+            config,
+            &config.network.get_term(config.id.shard, height).block_domain,
+            height,
+            header_hash,
+        )
     }
 
     pub(crate) fn sign_in_domain(
@@ -92,6 +97,8 @@ pub enum PeerMessage {
     /// Asks for `ValidHeights`. Both need wire version 4.
     GetValidHeights,
     ValidHeights(ValidHeights),
+    /// From any validator. No older release takes part in a network with a handover.
+    Handovers(Box<crate::HandoverExchange>),
 }
 
 impl PeerMessage {
@@ -108,7 +115,7 @@ impl PeerMessage {
             | Self::GetCertificate { .. }
             | Self::Certificate(_) => is_from_member,
             Self::Bundle { .. } | Self::ChannelPull(_) | Self::BundleSignature(_) => !is_from_member,
-            Self::Sync(_) | Self::Volume(_) => true,
+            Self::Sync(_) | Self::Volume(_) | Self::Handovers(_) => true,
         }
     }
 
@@ -134,7 +141,9 @@ impl PeerMessage {
             | Self::ValidHeights(_)
             | Self::GetCertificate { .. }
             | Self::Certificate(_) => Lane::Control,
-            Self::Bundle { .. } | Self::ChannelPull(_) | Self::BundleSignature(_) => Lane::Data,
+            Self::Bundle { .. } | Self::ChannelPull(_) | Self::BundleSignature(_) | Self::Handovers(_) => {
+                Lane::Data
+            }
             Self::Sync(message) => message.get_lane(),
         }
     }

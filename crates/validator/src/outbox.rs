@@ -92,6 +92,16 @@ impl Outbox {
         self.held.len() < held_count
     }
 
+    /// Drops the messages of a consensus instance that has ended, since a shell would send them in the next term.
+    pub fn discard_consensus_messages(&mut self) {
+        self.held.retain(|(.., message)| !matches!(message, PeerMessage::Consensus(_)));
+        if self.valid_effect_count.is_none() {
+            self.effects.retain(|effect| {
+                !matches!(effect, Effect::SendPeer { message: PeerMessage::Consensus(_), .. })
+            });
+        }
+    }
+
     /// Returns whether a message waits for the log.
     pub fn has_held(&self) -> bool {
         !self.held.is_empty()

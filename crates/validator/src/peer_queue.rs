@@ -28,6 +28,7 @@ pub(crate) enum MessageKind {
     Offer,
     Transfer,
     Volume,
+    Handovers,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -47,6 +48,7 @@ impl FairClass for PeerClass {
             | MessageKind::Certificate
             | MessageKind::ChannelPull
             | MessageKind::Offer
+            | MessageKind::Handovers
             | MessageKind::Volume => 1,
         }
     }
@@ -75,6 +77,7 @@ impl PeerClass {
             PeerMessage::Sync(SyncMessage::GetOffer { .. } | SyncMessage::Offer { .. }) => MessageKind::Offer,
             PeerMessage::Sync(_) => MessageKind::Transfer,
             PeerMessage::Volume(_) => MessageKind::Volume,
+            PeerMessage::Handovers(_) => MessageKind::Handovers,
         };
         Self { peer, kind }
     }

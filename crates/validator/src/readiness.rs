@@ -39,6 +39,7 @@ impl Readiness {
         let has_executed_all = status.has_replayed
             && status.pending_commit_count == 0
             && !pipeline.has_commit()
+            && pipeline.is_in_term()
             && !pipeline.executor().is_before_restore();
         self.has_caught_up |= status.has_caught_up && has_executed_all;
         self.can_report_height |= status.is_ready && has_executed_all;

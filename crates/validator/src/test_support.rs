@@ -33,6 +33,7 @@ pub fn create_config() -> Arc<Config> {
         network: Arc::new(Network::new(build_genesis(2, 4)).unwrap()),
         id,
         secret_key: derive_validator_key(id),
+        later_coin_secrets: Vec::new(),
         coin_secret: deal(4, 3, &mut create_rng()).swap_remove(1),
         tuning: Tuning::default(),
         seed: [1; 32],

@@ -213,7 +213,7 @@ export const genesis = codec.defineStruct({
   fee_account: accountId,
   accounts: codec.defineList(genesisAccount),
   population: codec.defineOption(population),
-}, ["format_version", "restores", "governance"]);
+}, ["format_version", "restores", "governance", "handovers"]);
 export type Genesis = codec.Decoded<typeof genesis>;
 
 export const shardId = codec.u16;

@@ -7,6 +7,7 @@ mod calls;
 mod certificates;
 mod context;
 mod follower;
+mod handovers;
 mod header_paths;
 mod health;
 mod latency;
@@ -75,12 +76,18 @@ pub struct ClientCore {
     rerouting_deadlines: BTreeMap<ShardId, (Micros, Micros)>,
     /// The shards that have refused the credential at any time.
     refusing_shards: BTreeSet<ShardId>,
+    /// The term of each shard on which it has acted, unless that is the first.
+    term_indexes: BTreeMap<ShardId, u32>,
+    /// The counts in the last request for a further page of handovers to each validator.
+    handover_requests: BTreeMap<ValidatorId, Vec<u32>>,
 }
 
 impl ClientCore {
     /// `seed` must be unpredictable outside of simulations: it yields request ids and verifies signatures.
     pub fn new(network: Arc<Network>, config: ClientConfig, seed: [u8; 32]) -> Self {
         Self {
+            term_indexes: network.shards().zip(network.count_handovers()).collect(),
+            handover_requests: BTreeMap::new(),
             context: Context::new(network, config, seed),
             call_count: 0,
             submissions: Submissions::default(),
@@ -297,6 +304,7 @@ impl ClientCore {
                     context.events.push_back(ClientEvent::HeaderPath { call, result });
                 }
             }
+            ServerMessage::Handovers(handovers) => self.handle_handovers(from, &handovers, now),
             ServerMessage::Malformed | ServerMessage::Archive(_) => {}
         }
     }
@@ -332,6 +340,7 @@ impl ClientCore {
     /// Verifies the certificates received since the last poll, runs the timers and sends the reads.
     pub fn poll(&mut self, now: Micros) {
         self.set_time(now);
+        self.adopt_handovers(now);
         self.submissions.verify_replies(&mut self.context);
         for timers in self.context.timers.take_due(self.context.now).chunks(TIMER_BATCH_SIZE) {
             self.submissions.load_into_cache(timers.iter().filter_map(Timer::get_submission));

@@ -193,6 +193,17 @@ impl Consensus {
         self.context.request_poll();
     }
 
+    /// Returns 0 unless the log was ever lost. Then the result is above the round of every commit that preceded the loss.
+    pub fn get_recovery_round(&self) -> Round {
+        self.store.fence.state.get_recovery_round()
+    }
+
+    /// Continues with the clock and the round trips of `previous`, which must not run any more.
+    pub fn take_measurements(&mut self, previous: &mut Self) {
+        std::mem::swap(&mut self.clock, &mut previous.clock);
+        std::mem::swap(&mut self.context.timeouts, &mut previous.context.timeouts);
+    }
+
     /// Returns the last argument of [`crate::log_prepared_certificate`] before the start, if the log has retained it.
     pub fn take_replayed_certificate(&mut self) -> Option<PreparedCertificate> {
         self.store.replayed_certificate.take().map(|certificate| *certificate)

@@ -49,6 +49,7 @@ impl Keys {
             population: None,
             restores: Vec::new(),
             governance: None,
+            handovers: Vec::new(),
         };
         Self { network: Arc::new(Network::new(genesis).unwrap()), secret_keys, coin_secrets }
     }

@@ -195,7 +195,7 @@ impl Executor {
         let Checkpoints { newest, uncertified_count, input_bytes, .. } = &self.checkpoints;
         let is_due = (newest.is_some() || self.find_certified_height().is_some())
             && input_bytes.unbounded_shr(*uncertified_count) >= interval_bytes;
-        if is_due || self.needs_first_checkpoint() {
+        if is_due || self.needs_first_checkpoint() || self.has_ended_term() {
             self.checkpoints.newest = Some((self.get_height(), Tally::new()));
             self.checkpoints.uncertified_count += 1;
             self.checkpoints.input_bytes = 0;

@@ -41,6 +41,7 @@ impl Executor {
         self.position = Some(position);
         // It may be of a discarded block. The next bundle of that shard replaces it.
         self.lead_certificate = None;
+        self.committees.begin_generation();
         self.state.seals.forget_attestations();
         self.source.forget_attestations();
         self.destination

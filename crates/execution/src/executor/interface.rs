@@ -63,6 +63,8 @@ impl Executor {
     /// stands still, only its distance from the newest header's time has a meaning.
     pub fn get_tick_deadline_ms(&self) -> Option<u64> {
         if self.awaits_first_block()
+            || self.has_ended_term()
+            || self.is_handover_due()
             || !self.restored_receipts.is_empty()
             || self.channels.has_work()
             || self.source.has_work(&self.channels, &self.network.settings.parameters)

@@ -1,6 +1,7 @@
 //! The executor: turns each commit into blocks.
 
 mod checkpoints;
+mod committees;
 mod generation;
 mod interface;
 mod messages;
@@ -24,6 +25,7 @@ use mojave_types::{
 };
 
 use self::checkpoints::Checkpoints;
+pub use self::committees::CommitteeRegistry;
 pub(crate) use self::proposals::build_governance_view;
 use crate::block::{BlockInput, ExecutedBlock, Execution, ExecutionError, RefusedItem};
 use crate::block_builder::BlockBuilder;
@@ -84,6 +86,7 @@ pub struct Executor {
     lead_certificate: Option<Arc<Certificate>>,
     snapshots: SnapshotSchedule,
     checkpoints: Checkpoints,
+    committees: CommitteeRegistry,
     history: VersionHistory,
     preloads: PreloadQueue,
 
@@ -120,6 +123,7 @@ impl Executor {
             ledger_leads: load_optional_row(&*store, RowKey::for_ledger_leads()),
             restored_receipts: load_optional_row(&*store, RowKey::for_restored_receipt_range()),
             checkpoints: load_optional_row(&*store, RowKey::for_checkpoints()),
+            committees: load_optional_row(&*store, RowKey::for_committees()),
             system_config: system.config,
             protocol: ProtocolVersion::LATEST.get_config(),
             supported_version: ProtocolVersion::LATEST,
@@ -224,6 +228,7 @@ impl Executor {
             self.count_inputs(input.summary, input.items.len());
         }
         self.finish_block();
+        self.end_term_if_due();
         self.proven_records.clear();
         Ok(())
     }
@@ -311,7 +316,9 @@ impl Executor {
                     self.block.refusals.push(RefusedItem { key, account, signature: None, refusal });
                 }
             }
-            Item::Bundle(bundle) => self.execute_bundle(bundle)?,
+            Item::Bundle(bundle) => self.execute_signed_bundle(bundle, None)?,
+            Item::RecordedBundle(bundle, record) => self.execute_signed_bundle(bundle, Some(record))?,
+            Item::Handover(ordered) => self.execute_handover(ordered),
             Item::Plan(plan) => self.execute_plan(plan)?,
             Item::Attestation(attestation) => self.execute_attestation(author, *attestation),
             Item::Witness(witness) => {

@@ -59,6 +59,7 @@ impl Executor {
         write_optional_row(&mut self.state, RowKey::for_restored_receipt_range(), &self.restored_receipts);
         write_optional_row(&mut self.state, RowKey::for_lead_certificate(), &self.lead_certificate);
         write_optional_row(&mut self.state, RowKey::for_checkpoints(), &self.checkpoints);
+        write_optional_row(&mut self.state, RowKey::for_committees(), &self.committees);
         self.block.expiry_ticks.write_row(&mut self.state);
         self.timer.write_row(&mut self.state);
         let State { buckets, journal, seals, .. } = &mut self.state;

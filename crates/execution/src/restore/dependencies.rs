@@ -54,6 +54,7 @@ impl Replay {
             | ShardEvent::OrderRateReceived { .. }
             | ShardEvent::TimerLeadChanged { .. }
             | ShardEvent::ProposalApplied(_)
+            | ShardEvent::CommitteeEnded(_)
             | ShardEvent::SystemConfigChanged(_) => true,
         }
     }

@@ -192,6 +192,7 @@ impl Replay {
             | ShardEvent::OrderRateReceived { .. }
             | ShardEvent::TimerLeadChanged { .. }
             | ShardEvent::ProposalApplied(_)
+            | ShardEvent::CommitteeEnded(_)
             | ShardEvent::EventCancelled { .. } => {}
         }
     }

@@ -70,7 +70,7 @@ pub async fn get_network(services: State) -> Json<Network> {
         restores: restores.collect(),
         committee_records: network
             .shards()
-            .filter_map(|shard| network.find_record_hash(shard))
+            .filter_map(|shard| network.get_first_term(shard).record_hash)
             .map(Digest)
             .collect(),
     })

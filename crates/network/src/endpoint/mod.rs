@@ -1,5 +1,6 @@
 //! The endpoint, which composes the components, and the methods that send. `turn` has those that receive.
 
+mod committees;
 mod datagrams;
 mod handshake;
 mod turn;
@@ -30,6 +31,9 @@ use crate::tls::TlsContext;
 /// All connections of one validator or client. One thread alternates between `poll`, `send` and `flush`.
 pub struct Endpoint {
     network: Arc<Network>,
+    /// The handovers of `network` whose members `tls` accepts.
+    handover_counts: Vec<u32>,
+    identity: Identity,
     local_id: Option<ValidatorId>,
     /// A client's first frame on each connection.
     greeting: Option<Vec<u8>>,
@@ -83,6 +87,7 @@ impl Endpoint {
                 (None, Some(encode(&credential.as_ref().and_then(|credential| credential.signed.as_ref()))))
             }
         };
+        let handover_counts = network.count_handovers();
         let kernel = KernelSockets::new()?;
         let waker = kernel.get_waker();
         let mut endpoint = Self {
@@ -100,6 +105,8 @@ impl Endpoint {
             ready_streams: Vec::new(),
             turn_start: Instant::now(),
             statistics: Statistics::default(),
+            handover_counts,
+            identity,
             network,
             local_id,
             greeting,

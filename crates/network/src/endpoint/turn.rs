@@ -20,6 +20,7 @@ const MAX_ACCEPTS_PER_TURN: usize = 16;
 impl Endpoint {
     /// Passes events to `handle`. It returns after a turn with events, a call of a waker or `timeout`.
     pub fn poll(&mut self, timeout: Option<Duration>, handle: &mut dyn FnMut(Event<'_>)) -> io::Result<()> {
+        self.follow_committees();
         let deadline = timeout.and_then(|timeout| Instant::now().checked_add(timeout));
         loop {
             let is_woken = self.wait_for_work(deadline, timeout == Some(Duration::ZERO))?;

@@ -24,7 +24,7 @@ use crate::tls::TlsContext;
 const MAX_STALLED_QUEUE_BYTES: usize = 16 << 10;
 
 pub(crate) struct Links {
-    network: Arc<Network>,
+    pub network: Arc<Network>,
     local_id: Option<ValidatorId>,
     limits: Limits,
     links: HashMap<LinkKey, Link>,
@@ -224,6 +224,18 @@ impl Links {
         let frames = self.end_dial(key, sessions);
         if let Some(session) = sessions.get_mut(token) {
             session.connection.plaintext.extend(frames);
+        }
+    }
+
+    /// Closes the link to a member that has left, and drops its frames. The next dial reaches its successor at once.
+    pub fn reset_link(&mut self, key: LinkKey, sessions: &mut Sessions) {
+        if self.links.contains_key(&key) {
+            self.end_dial(key, sessions);
+            for token in Vec::from_iter(self.list_tokens(key)) {
+                sessions.close_session(token, ConnectionError::Replaced);
+            }
+            self.links.remove(&key);
+            self.events.push(Event::Disconnected(Peer::Validator(key.0)));
         }
     }
 

@@ -44,8 +44,9 @@ fn another_validator_at_the_address_receives_nothing() {
 fn start_impostor(fixture: &Fixture, index: u8) -> Recorder {
     let mut config = fixture.make_config(Some(index));
     let key = derive_key("impostor");
-    let network = std::sync::Arc::get_mut(&mut config.network).expect("the network is not shared");
-    network.genesis.committees[0].validators[usize::from(index)].public_key = key.public_key();
+    let mut term = config.network.get_newest_term(make_id(index).shard).clone();
+    term.committee.validators[usize::from(index)].public_key = key.public_key();
+    config.network = config.network.pin_term(make_id(index).shard, &term).into();
     config.identity = Identity::Validator(make_id(index), key);
     Recorder::new(config)
 }

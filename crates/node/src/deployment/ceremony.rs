@@ -137,9 +137,7 @@ pub fn generate_validator_keys(
             roster: None,
         };
         write_json(&secret_path, &secret, Access::Private)?;
-        let secret_key = SecretBytes(rand::random());
-        KeyFile { format_version: FormatVersion, is_test_key: false, secret_key, coin_secret: None }
-            .save(&key_path)?;
+        KeyFile::new(SecretBytes(rand::random())).save(&key_path)?;
     }
     let key_file = KeyFile::load(&key_path)?;
     ensure!(

@@ -83,7 +83,11 @@ pub fn rederive_test_network(
     for assignments in &placement.committees {
         let keys: Vec<_> = coin::deal(size.0, size.quorum(), &mut rng)
             .into_iter()
-            .map(|coin_secret| ValidatorKeys { secret_key: SecretKey::from_seed(&rng.random()), coin_secret })
+            .map(|coin_secret| ValidatorKeys {
+                secret_key: SecretKey::from_seed(&rng.random()),
+                coin_secret,
+                later_coin_secrets: Vec::new(),
+            })
             .collect();
         let validators = assignments.iter().zip(&keys).map(|(assignment, keys)| ValidatorInfo {
             address: assignment.address.clone(),

@@ -162,6 +162,7 @@ impl HostsFile {
             population: self.population.clone(),
             restores: Vec::new(),
             governance: None,
+            handovers: Vec::new(),
         })
     }
 }

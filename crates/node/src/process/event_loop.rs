@@ -15,6 +15,7 @@ use mojave_validator::{Effect, HaltCause, MAX_POLL_INTERVAL};
 use super::channel_watch::ChannelWatch;
 use super::copy_cleanup::CopyCleanup;
 use super::disk_watch::DiskWatch;
+use super::handovers::HandoverWatch;
 use super::input::Input;
 use super::jobs::JobThreads;
 use super::metrics::Sample;
@@ -86,6 +87,7 @@ impl EventLoop {
         inputs: &Receiver<Input>,
         mut cleanup: CopyCleanup,
         mut turn_pacer: Option<TurnPacer>,
+        mut handovers: HandoverWatch,
     ) -> Result<StopReason> {
         loop {
             let now = self.clock.now();
@@ -105,7 +107,9 @@ impl EventLoop {
                     Input::Stop => return Ok(StopReason::Requested),
                 }
             }
-            if let Err(reason) = self.apply_effects(now) {
+            let effects = self.protocol.poll_effects(now);
+            handovers.poll(self.protocol.get_validator(), &mut self.endpoint, now)?;
+            if let Err(reason) = self.apply_effects(effects, now) {
                 return Ok(reason);
             }
             // After a restart, the log may hold the first block.
@@ -181,10 +185,11 @@ impl EventLoop {
             let now = *arrival_time.get_or_insert_with(|| clock.now());
             match event {
                 Event::Frame { from: Peer::Validator(_), .. } if !start_gate.is_open() => {}
-                Event::Frame { from: Peer::Validator(from), bytes } => match decode(bytes) {
-                    Ok(message) => protocol.handle_peer_message(from, message, now),
-                    Err(error) => tracing::debug!(%from, %error, "dropped a frame"),
-                },
+                Event::Frame { from: Peer::Validator(from), bytes } => {
+                    if let Some(message) = protocol.get_validator().decode_peer_frame(from, bytes, now) {
+                        protocol.handle_peer_message(from, message, now);
+                    }
+                }
                 Event::Frame { from: Peer::Client(client), bytes } => match decode(bytes) {
                     Ok(ClientMessage::Archive(ArchiveRequest::Announce(announcement))) => {
                         announcements.push((client, announcement))
@@ -251,8 +256,8 @@ impl EventLoop {
         Ok(())
     }
 
-    fn apply_effects(&mut self, now: Micros) -> Result<(), StopReason> {
-        for effect in self.protocol.poll_effects(now) {
+    fn apply_effects(&mut self, effects: Vec<Effect>, now: Micros) -> Result<(), StopReason> {
+        for effect in effects {
             match effect {
                 Effect::SendPeer { .. } if !self.start_gate.is_open() => {}
                 Effect::SendPeer { shard, mut to, message } => {
@@ -261,7 +266,8 @@ impl EventLoop {
                         let get_version = |index| self.endpoint.get_wire_version(get_peer(index), Lane::Data);
                         to = to.iter().filter(|index| get_version(*index) >= Some(version)).collect();
                     }
-                    self.send_message(to.iter().map(get_peer), message.lane(), &message);
+                    self.protocol.get_validator().encode_peer_frame(&message, &mut self.buffer);
+                    self.send_buffer(to.iter().map(get_peer), message.lane());
                 }
                 Effect::SendClient { to, mut message } => {
                     if let ServerMessage::Status { status, .. } = &mut message {
@@ -289,6 +295,10 @@ impl EventLoop {
         message: &impl BorshSerialize,
     ) {
         encode_into(message, &mut self.buffer);
+        self.send_buffer(peers, lane);
+    }
+
+    fn send_buffer(&mut self, peers: impl IntoIterator<Item = Peer>, lane: Lane) {
         for peer in peers {
             self.endpoint.send(peer, lane, &self.buffer);
         }

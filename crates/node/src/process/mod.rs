@@ -5,6 +5,7 @@ mod copy_cleanup;
 mod disk_watch;
 mod event_loop;
 mod faults;
+mod handovers;
 mod input;
 mod jobs;
 mod metrics;
@@ -34,6 +35,8 @@ pub use self::disk_watch::measure_disk_space;
 use self::event_loop::EventLoop;
 pub use self::event_loop::StopReason;
 use self::faults::FaultyValidator;
+pub use self::handovers::load_handovers;
+use self::handovers::{HandoverWatch, pin_own_committee, wait_for_handover};
 use self::input::InputSender;
 use self::jobs::JobThreads;
 use self::monitor::Monitor;
@@ -97,7 +100,8 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
         "--max-protocol-version requires a test network, but {:?} is a real one",
         network.genesis.name
     );
-    let (id, ValidatorKeys { secret_key, coin_secret }) =
+    load_handovers(&network, &options.data_directory);
+    let (id, ValidatorKeys { secret_key, coin_secret, later_coin_secrets }) =
         ValidatorKeys::load_for_network(&options.key_path, &network)?;
     let _span = tracing::error_span!("validator", %id).entered();
     let archive = options
@@ -108,8 +112,12 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     let resources = Resources::detect(&network, id);
     let min_turn_interval = options.min_turn_interval.unwrap_or_default();
     let paces_turns = options.min_turn_interval.is_none() && resources.shares_cpus();
+    let key = secret_key.public_key();
+    let candidacy = ValidatorKeys::load_candidacy(&options.key_path)?;
+    let own_view =
+        pin_own_committee(&network, id, key, candidacy.as_ref().map_or("", |candidacy| &candidacy.address));
     let mut endpoint = Endpoint::new(EndpointConfig {
-        network: network.clone(),
+        network: own_view.clone(),
         identity: Identity::Validator(id, secret_key.clone()),
         listener: None,
         emulation: options.emulation,
@@ -170,7 +178,20 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     let mut tuning = options.tuning;
     tuning.cache.account_bytes =
         options.account_cache_bytes.unwrap_or_else(|| resources.choose_account_cache_bytes());
-    let config = Config { network, id, secret_key, coin_secret, tuning, seed: rand::random() };
+    let start_listening = |endpoint: &mut Endpoint| -> Result<SocketAddr> {
+        let listener = bind_listener(&own_view.find_address(id).unwrap_or_default(), options.listen_address)?;
+        let address = listener.local_addr()?;
+        endpoint.start_listening(listener)?;
+        inputs.forward_signals()?;
+        Ok(address)
+    };
+    let is_candidate = mojave_validator::choose_term(&network, id, key, Default::default()).is_none();
+    let early_address = is_candidate.then(|| start_listening(&mut endpoint)).transpose()?;
+    if is_candidate && !wait_for_handover(&network, (id, key), &mut endpoint, &input_receiver)? {
+        return Ok(StopReason::Requested);
+    }
+    let config =
+        Config { network, id, secret_key, coin_secret, later_coin_secrets, tuning, seed: rand::random() };
     let clock = Clock::new();
     let mut validator = Validator::open(config.clone(), storage, clock.now());
     let archive = archive.map(Arc::new);
@@ -180,12 +201,10 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     }
     prefault_heap(options.prefaulted_heap_bytes.unwrap_or(heap_bytes));
 
-    let genesis_address = config.network.find_address(id).unwrap_or_default();
-    let listener = bind_listener(&genesis_address, options.listen_address)?;
-    let listen_address = listener.local_addr()?;
-    endpoint.start_listening(listener)?;
+    let mut handover_watch = HandoverWatch::new(options.key_path, data_directory);
+    handover_watch.poll(&mut validator, &mut endpoint, clock.now())?;
+    let listen_address = early_address.map_or_else(|| start_listening(&mut endpoint), Ok)?;
     dial_regular_peers(&mut endpoint, &config.network, id);
-    inputs.forward_signals()?;
     let jobs = JobThreads::spawn(&inputs)?;
     tracing::info!(address = %listen_address, network_id = %config.network.id, disk = ?condition,
         is_first_start, ?min_turn_interval, paces_turns,
@@ -202,6 +221,7 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
         &input_receiver,
         CopyCleanup(disk.damaged_copies),
         paces_turns.then(TurnPacer::open),
+        handover_watch,
     )?;
     tracing::info!("stopped");
     Ok(reason)

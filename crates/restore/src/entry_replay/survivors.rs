@@ -105,7 +105,7 @@ impl Survivor {
         id: ValidatorId,
         mut disk: DataDirectory,
     ) -> Result<Option<Self>> {
-        let (_, ValidatorKeys { secret_key, coin_secret }) =
+        let (_, ValidatorKeys { secret_key, coin_secret, .. }) =
             ValidatorKeys::load_for_network(&directory.get_key_path(id), &network)?;
         let cache = CacheConfig { account_bytes: 0, row_bytes: 0, ..CacheConfig::default() };
         let executor = Executor::open(network.clone(), id.shard, disk.store.clone(), cache);

@@ -186,7 +186,7 @@ impl Server {
         }
     }
 
-    /// Returns the reply to a request for an offer. Once the shard has a certified checkpoint, no other snapshot is offered.
+    /// Returns the reply to a request for an offer. Once the committee has a certified checkpoint, no other snapshot is offered.
     fn lease_offer(
         &mut self,
         from: ValidatorId,
@@ -195,7 +195,12 @@ impl Server {
         catalog: &Catalog,
         now: Micros,
     ) -> Message {
-        if catalog.roots.status.certified_height.is_none() && catalog.find_checkpoint_height().is_none() {
+        // A new member may be needed to certify the first checkpoint of its committee.
+        let term = self.config.network.get_term(self.config.id.shard, catalog.get_flushed_height() + 1);
+        let checkpoint_height = catalog.find_checkpoint_height();
+        if catalog.roots.status.certified_height.is_none() && checkpoint_height.is_none()
+            || term.index > 0 && checkpoint_height.is_none_or(|height| height + 1 < term.first_height)
+        {
             let height =
                 self.leases.lease_offer(from, search_id, min_height, catalog.get_flushed_height(), now);
             return Message::Offer { search_id, offer: create_offer(catalog, height, base, above) };

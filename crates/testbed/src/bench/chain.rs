@@ -149,6 +149,7 @@ impl Chain {
             | ShardEvent::OrderRateReceived { .. }
             | ShardEvent::TimerLeadChanged { .. }
             | ShardEvent::ProposalApplied(_)
+            | ShardEvent::CommitteeEnded(_)
             | ShardEvent::EventCancelled { .. } => {}
         }
     }

@@ -2,6 +2,7 @@ use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use super::*;
+use crate::Genesis;
 use crate::testing::{build_genesis, build_restore, certify_header};
 use crate::{BlockHeader, Certificate, ProofError, Restore};
 

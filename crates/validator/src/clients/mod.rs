@@ -182,6 +182,7 @@ impl ClientService {
             ClientMessage::GetBlocks { id, first_height } => {
                 self.queries.push(client, ClientQuery::Blocks { id, height: first_height }, now);
             }
+            ClientMessage::FollowHandovers { .. } => {}
             ClientMessage::RequestTick { min_time_ms } => {
                 let is_due = context.executor.get_header().ledger_time_ms < min_time_ms
                     && min_time_ms <= context.clock_time_ms;

@@ -35,8 +35,10 @@ impl VerifiedCommit {
     /// Returns the blocks of `generation` whose bundles execution applies under `protocol`.
     pub fn list_source_blocks(&self, protocol: &ProtocolConfig, generation: usize) -> Vec<BlockId> {
         let find_source = |item: &VerifiedItem| {
-            let Item::Bundle(bundle) = item.item() else { return None };
-            let header = &bundle.certificate.header;
+            let header = match item.item() {
+                Item::Handover(ordered) => &ordered.handover.certificate.header,
+                item => &item.get_bundle()?.certificate.header,
+            };
             (header.epoch.get_generation() == generation).then(|| header.compute_id())
         };
         self.list_valid_items(protocol)

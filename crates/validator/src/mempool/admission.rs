@@ -9,7 +9,7 @@ use mojave_crypto::Digest;
 
 use mojave_types::{
     AccountId, Attestation, ClientId, Item, Micros, OverloadCause, RateLimiters, Refusal, SignedRequest,
-    VerifiedItem,
+    VerifiedItem, VerifiedItems, accept_unsigned,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -252,6 +252,35 @@ impl Admission {
         let Some(batch) = self.take_batch(digest) else { return Vec::new() };
         batch.origins.iter().for_each(|origin| self.release(origin));
         batch.attestations
+    }
+
+    /// Queues the requests of all proposed batches again, since none will be committed. Returns their other items.
+    pub fn restore_proposals(
+        &mut self,
+        find_items: impl Fn(&Digest) -> Option<VerifiedItems>,
+    ) -> Vec<VerifiedItem> {
+        let (mut requests, mut others) = (VecDeque::new(), Vec::new());
+        for batch in std::mem::take(&mut self.proposed) {
+            let Some(items) = find_items(&batch.digest) else {
+                batch.origins.iter().for_each(|origin| self.release(origin));
+                others.extend(
+                    batch.attestations.into_iter().map(Item::Attestation).filter_map(accept_unsigned),
+                );
+                continue;
+            };
+            let mut origins = batch.origins.into_iter();
+            for item in items.iter().cloned() {
+                match item.item() {
+                    Item::Request(_) => requests.extend(origins.next().map(|origin| (origin, item))),
+                    // A proposal adds the witnesses that it needs.
+                    Item::Witness(_) => {}
+                    _ => others.push(item),
+                }
+            }
+        }
+        requests.append(&mut self.verified);
+        self.verified = requests;
+        others
     }
 
     /// Forgets all proposed batches, whose commits a state sync may have skipped.

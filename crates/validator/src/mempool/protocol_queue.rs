@@ -57,6 +57,10 @@ impl ProtocolQueue {
         }
     }
 
+    pub fn has_handover(&self) -> bool {
+        self.items.iter().any(|queued| matches!(queued.item(), Item::Handover(_)))
+    }
+
     pub fn push_tick(&mut self) {
         if self.items.is_empty() {
             self.items.push_back(create_unsigned(Item::Tick));

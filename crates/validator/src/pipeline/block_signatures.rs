@@ -84,7 +84,8 @@ impl BlockSignatures {
         rng: &mut ChaCha20Rng,
     ) -> Option<Certificate> {
         let network = &config.network;
-        let (quorum, committee) = (network.committee_size.quorum(), network.get_committee(config.id.shard)?);
+        let (quorum, term) =
+            (network.committee_size.quorum(), network.get_term(config.id.shard, header.height));
         // The own signature needs no verification.
         self.valid.insert(config.id.index);
         while self.by_signer.len() >= quorum {
@@ -99,11 +100,11 @@ impl BlockSignatures {
             let unverified: Vec<_> = signers.iter().filter(|signer| !self.valid.contains(*signer)).collect();
             let mut verifier = BatchVerifier::default();
             for signer in &unverified {
-                let public_key = &committee.validators[signer.index()].public_key;
+                let public_key = &term.committee.validators[signer.index()].public_key;
                 let domain = if self.preparing.contains(*signer) {
                     &network.prepare_domain
                 } else {
-                    network.get_block_domain(config.id.shard)
+                    &term.block_domain
                 };
                 verifier.push(public_key, domain, *hash, &self.by_signer[signer].signature);
             }

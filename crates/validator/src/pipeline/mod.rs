@@ -50,6 +50,8 @@ pub(crate) struct Pipeline {
     pub commit_index: CommitIndex,
     /// The certified snapshots whose commits are not durable yet, each with the end of its decision in the log.
     pub waiting_flushes: VecDeque<(LogPosition, FlushRequest)>,
+    /// The first height of the committee whose commits it takes, if a handover has started that.
+    pub term_start: Option<Height>,
     /// The next commit to execute, while it waits for verification or for the next turn.
     commit: Option<Commit>,
     /// When to try executing `commit` again, even without an event.
@@ -81,6 +83,7 @@ impl Pipeline {
             config,
             commit_index: CommitIndex::default(),
             waiting_flushes: VecDeque::new(),
+            term_start: None,
             commit: None,
             execute_at: None,
             postponed_until: None,
@@ -97,6 +100,31 @@ impl Pipeline {
         self.waiting_flushes.clear();
         self.discard_commit(now);
         self.certification.restart(self.executor().get_height());
+    }
+
+    /// Continues with the commits of the committee that signs from `term_start`.
+    pub fn start_term(&mut self, term_start: Option<Height>, now: Micros) {
+        self.term_start = term_start;
+        self.discard_commit(now);
+        // A leaving member may have sent these, and its index now belongs to another.
+        self.verification.forget_verdicts();
+        if self.chain.get_height() == self.executor().get_height() {
+            self.certification.restart(self.executor().get_height());
+        }
+        self.chain.forget_recent_blocks();
+    }
+
+    /// Returns whether consensus runs a later term than the state has reached, so that only a snapshot can continue it.
+    pub fn has_skipped_blocks(&self) -> bool {
+        self.term_start > Some(self.get_decided_height() + 1)
+    }
+
+    /// Returns whether the next commit of consensus follows the decided state.
+    pub fn is_in_term(&self) -> bool {
+        let record = self.executor().get_committees().find_record(self.config.id.shard);
+        let is_undecided = self.speculation.find_decided_height().is_some();
+        !self.has_skipped_blocks()
+            && (is_undecided || record.map(|record| record.first_height) == self.term_start)
     }
 
     pub fn discard_commit(&mut self, now: Micros) {
@@ -184,6 +212,7 @@ impl Pipeline {
         (self.executor().get_error().is_none() || self.speculation.get_tentative().is_some())
             && !matches!(self.speculation.stage, Stage::Refuted(_))
             && !self.executor().is_before_restore()
+            && self.is_in_term()
             && (is_stalled || !self.certification.is_full())
             && !sync.is_execution_blocked()
             && self.count_pending_flushes(sync) + self.certification.count_excess_snapshots()
@@ -246,6 +275,8 @@ impl Pipeline {
         let (previous_header, previous_position) =
             (executor.get_header().clone(), executor.get_position().map(<[u8]>::to_vec));
         let (items, blocks) = self.run_commit(&commit, false, outbox, now)?;
+        // f+1 correct members must have decided the last block of a committee, since its consensus ends there.
+        let is_signable = is_signable && !self.executor().has_ended_term();
         self.speculation.start(Tentative {
             commit,
             items,

@@ -69,11 +69,11 @@ impl Assembly {
     pub fn restore_bundle(&mut self, bundle: Box<Bundle>, network: &Network) -> bool {
         let certificate = &bundle.certificate;
         let hash = certificate.header.compute_hash();
-        let Some(committee) = network.get_committee(bundle.source()) else { return false };
+        let Ok(term) = certificate.find_term(network) else { return false };
         let mut has_invalid_signature = false;
         for (signer, signature) in certificate.signers.iter().zip(&certificate.signatures) {
-            let public_key = &committee.validators[signer.index()].public_key;
-            if !public_key.verify(network.get_block_domain(bundle.source()), &hash, signature) {
+            let public_key = &term.committee.validators[signer.index()].public_key;
+            if !public_key.verify(&term.block_domain, &hash, signature) {
                 self.signatures[signer.index()].retain(|signature| signature.header_hash != hash);
                 self.suspects.insert(signer);
                 has_invalid_signature = true;

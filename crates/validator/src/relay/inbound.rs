@@ -163,8 +163,13 @@ impl InboundRelay {
         executor: &Executor,
         now: Micros,
     ) -> bool {
-        // Execution ignores an earlier generation, whose segments have the sequence numbers of current ones.
+        let term = self.config.network.get_term(from.shard, bundle.certificate.header.height);
+        let record = executor.get_committees().find_record(from.shard);
+        // Execution ignores any other committee than the one in its registry, and an earlier generation, whose segments have
+        // the sequence numbers of current ones.
         bundle.certificate.header.epoch.get_generation() == self.config.network.get_generation()
+            && term.get_handover_record().map(|record| record.first_height)
+                == record.map(|record| record.first_height)
             && self.invalid_bundles.has_credit(&from, now)
             && is_useful(bundle, &executor.get_channel_progress(from.shard))
     }
@@ -186,7 +191,8 @@ impl InboundRelay {
         }
         self.trim_bundle(&mut bundle, BundlePurpose::Uncertified, executor, now);
         let size_bytes = borsh::object_length(&bundle).unwrap_or(0);
-        for item in self.config.get_item_verifier().verify_each(vec![Item::Bundle(bundle)], &mut self.rng) {
+        let items = vec![Item::for_bundle(bundle, &self.config.network)];
+        for item in self.config.get_item_verifier().verify_each(items, &mut self.rng) {
             let item = item?;
             if self.claim_proposal(&item, executor, now) {
                 self.verified.push_back(item);
@@ -344,7 +350,7 @@ impl InboundRelay {
                     }
                     size_bytes += borsh::object_length(&piece).unwrap_or(0);
                     senders.push(sender);
-                    bundles.push(Item::Bundle(Box::new(piece)));
+                    bundles.push(Item::for_bundle(Box::new(piece), &self.config.network));
                 }
             }
             let results = self.config.get_item_verifier().verify_each(bundles, &mut self.rng);
@@ -373,7 +379,7 @@ impl InboundRelay {
     /// Returns whether this validator can propose the bundle in `item` and has not recently proposed all of it, and notes
     /// that it now has.
     fn claim_proposal(&mut self, item: &VerifiedItem, executor: &Executor, now: Micros) -> bool {
-        let Item::Bundle(bundle) = item.item() else { return false };
+        let Some(bundle) = item.item().get_bundle() else { return false };
         // Assembly and trimming change the size, so only this one counts. A bundle that no batch takes must claim nothing.
         if !fits_in_batch(item.item()) {
             return false;

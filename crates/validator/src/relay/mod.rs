@@ -37,10 +37,6 @@ pub(crate) struct Relay {
     outbound: OutboundRelay,
 }
 
-fn get_bundle(item: &Item) -> Option<&Bundle> {
-    if let Item::Bundle(bundle) = item { Some(bundle) } else { None }
-}
-
 impl Relay {
     pub fn new(config: Arc<Config>, rng: ChaCha20Rng) -> Self {
         Self {
@@ -120,7 +116,7 @@ impl Relay {
         while let Some(bundle) = assembly.take_signed_bundle(network) {
             total_cost += cost::estimate_verification(&bundle.certificate);
             if let Err(item) = self.inbound.queue_assembled_bundle(bundle, executor, now)
-                && let Item::Bundle(bundle) = *item
+                && let Item::Bundle(bundle) | Item::RecordedBundle(bundle, _) = *item
                 && !assembly.restore_bundle(bundle, network)
             {
                 self.inbound.penalize_sender(ValidatorId { shard: source, index: self.config.id.index }, now);
@@ -142,12 +138,12 @@ impl Relay {
 
     /// Notes the bundles in an unverified batch of this committee.
     pub fn observe_proposed<'a>(&mut self, items: impl Iterator<Item = &'a Item>, executor: &Executor) {
-        items.filter_map(get_bundle).for_each(|bundle| self.inbound.observe_proposal(bundle, executor));
+        items.filter_map(Item::get_bundle).for_each(|bundle| self.inbound.observe_proposal(bundle, executor));
     }
 
     pub fn observe_executed<'a>(&mut self, items: impl Iterator<Item = &'a VerifiedItem>) {
         items
-            .filter_map(|item| get_bundle(item.item()))
+            .filter_map(|item| item.item().get_bundle())
             .for_each(|bundle| self.outbound.observe_bundle(bundle));
     }
 

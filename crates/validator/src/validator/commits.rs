@@ -3,7 +3,7 @@
 use mojave_consensus::Commit;
 use mojave_execution::ExecutedBlock;
 use mojave_sync::FlushRequest;
-use mojave_types::storage::allow_blocking_reads;
+use mojave_types::storage::{Log, allow_blocking_reads};
 use mojave_types::{Certificate, Micros};
 
 use super::Validator;
@@ -38,7 +38,7 @@ impl Validator {
 
     /// Abandons the chosen snapshot if the log continues from the executed state.
     pub(super) fn resume_from_log(&mut self, now: Micros) {
-        if self.consensus.rewind_position(self.pipeline.get_position()) {
+        if self.pipeline.is_in_term() && self.consensus.rewind_position(self.pipeline.get_position()) {
             tracing::info!("peers refuse the chosen snapshot; executing the log instead");
             self.abandon_snapshot(now);
         }
@@ -73,6 +73,7 @@ impl Validator {
         }
         self.relay.set_commit_time(self.commit_time);
         self.pipeline.verification.commit_time = self.commit_time;
+        self.terms.observe_commit(commit.round);
         self.pipeline.push_commit(commit);
         true
     }
@@ -116,6 +117,9 @@ impl Validator {
 
     fn roll_back_if_refuted(&mut self, now: Micros) {
         let Self { pipeline, consensus, .. } = self;
+        if pipeline.has_skipped_blocks() {
+            return;
+        }
         // A round in which the leaders with payload were skipped yields no commit to compare with.
         if !pipeline.has_commit()
             && !self.sync.is_execution_blocked()
@@ -206,6 +210,7 @@ impl Validator {
 
     /// Shows a certified block to other shards and to clients, archives it, and flushes its snapshot.
     fn publish_block(&mut self, certificate: Certificate, pending: PendingBlock, now: Micros) {
+        self.observe_handover(&certificate, &pending.block.events, now);
         if self.readiness.is_ready && !self.sync.is_replacing_store() {
             let (block, executor) = ((&pending.block, &certificate), &mut self.pipeline.state.executor);
             self.relay.push_certified_block(block, pending.is_pushed, executor, &mut self.outbox);

@@ -26,8 +26,11 @@ impl Validator {
                 let index = &self.pipeline.commit_index;
                 let digests = index.list_digests(height);
                 if needs_contents && can_start_job && !digests.is_empty() {
-                    let read_contents = index
-                        .prepare_read(height, |digest| self.consensus.prepare_batch_read(digest, &*self.log));
+                    let read_contents = index.prepare_read(height, |digest| {
+                        let mut instances =
+                            [&self.consensus].into_iter().chain(&self.terms.previous_consensus);
+                        instances.find_map(|consensus| consensus.prepare_batch_read(digest, &*self.log))
+                    });
                     let job = move || Some(InputReply::Commits { digests, contents: read_contents() });
                     return self.start_input_job(JobQueue::Archive, (client, request), job);
                 }

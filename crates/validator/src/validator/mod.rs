@@ -5,12 +5,13 @@ mod disk;
 mod input_requests;
 mod reads;
 mod snapshot_requests;
+mod terms;
 mod turn;
 mod uncertified_blocks;
 
 use std::sync::Arc;
 
-use mojave_consensus::Consensus;
+use mojave_consensus::{Consensus, TermLog};
 use mojave_execution::ChannelProgress;
 use mojave_execution::StoreReads;
 use mojave_sync::SyncService;
@@ -24,6 +25,8 @@ use mojave_volume::VolumeService;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
+use self::terms::Terms;
+pub use self::terms::choose_term;
 use self::uncertified_blocks::CertificationStall;
 use crate::clients::{ClientContext, ClientService};
 use crate::commit_time::CommitTime;
@@ -38,7 +41,6 @@ use crate::message::PeerMessage;
 use crate::outbox::Outbox;
 use crate::peer_queue::{PeerClass, PeerQueue};
 use crate::pipeline::Pipeline;
-use crate::prepared_batch::compute_batch_weight;
 use crate::readiness::{Readiness, StallTimer};
 use crate::relay::Relay;
 use crate::sealed_records::SealedRecords;
@@ -49,7 +51,8 @@ use crate::statistics::Statistics;
 /// files while idle, it polls at least every [`crate::MAX_POLL_INTERVAL`].
 pub struct Validator {
     config: Arc<Config>,
-    log: Box<dyn Log>,
+    log: Box<TermLog>,
+    terms: Terms,
     outbox: Outbox,
 
     consensus: Consensus,
@@ -81,7 +84,7 @@ pub struct Validator {
 impl Validator {
     pub fn open(config: Config, storage: Storage, now: Micros) -> Self {
         let config = Arc::new(config);
-        let Storage { condition, mut log, store, archive, volumes } = storage;
+        let Storage { condition, log, store, archive, volumes } = storage;
         let sealed =
             SealedRecords::new(VolumeService::open(&config.network, config.id, store.clone(), volumes));
         let mut rng = ChaCha20Rng::from_seed(config.seed);
@@ -91,20 +94,14 @@ impl Validator {
             tuning: config.tuning.sync.clone(),
             seed: rng.random(),
         };
-        let consensus_config = mojave_consensus::Config {
-            network: config.network.clone(),
-            id: config.id,
-            secret_key: config.secret_key.clone(),
-            coin_secret: config.coin_secret.clone(),
-            timing: config.tuning.consensus.clone(),
-            compute_batch_weight,
-            seed: rng.random(),
-        };
+        let consensus_seed = rng.random();
         let mut pipeline = Pipeline::open(config.clone(), store.clone(), archive, &mut rng);
         config.network.observe_governance(pipeline.executor().get_governance());
         let position = pipeline.executor().get_position();
         let sync = SyncService::open(sync_config, store, position, now);
-        let mut consensus = Consensus::open(consensus_config, position, condition, &mut *log, now);
+        let (terms, mut consensus, log) =
+            Terms::open(&config, pipeline.executor(), (log, condition), consensus_seed, now);
+        pipeline.term_start = terms.get_start(&config);
         pipeline.certification.prepare_phase.set_replayed_certificate(consensus.take_replayed_certificate());
         consensus.observe_snapshot_time(pipeline.executor().get_header().ledger_time_ms, now);
         let mut validator = Self {
@@ -130,6 +127,7 @@ impl Validator {
             last_polled_at: now,
             config,
             log,
+            terms,
             sync,
             pipeline,
             sealed,
@@ -239,6 +237,9 @@ impl Validator {
                     false => 0,
                 }
             }
+            PeerMessage::Handovers(exchange) => {
+                self.terms.gossip.handle_exchange(&self.config.network, from, &exchange, outbox, now)
+            }
             PeerMessage::ChannelPull(pull) => self.serve_pull(from, pull, StoreReads::default(), now),
         }
     }
@@ -247,6 +248,10 @@ impl Validator {
         match &message {
             ClientMessage::Submit(signed) => {
                 self.consensus.observe_id_time(signed.request.key.id.timestamp_ms(), now)
+            }
+            ClientMessage::FollowHandovers { counts } => {
+                let network = &self.config.network;
+                return self.terms.gossip.subscribe_client(network, (client, counts), &mut self.outbox, now);
             }
             ClientMessage::ReportClock { time_ms } => self.consensus.observe_client_clock(*time_ms, now),
             // The connection may have another key than the plan. A revocation of the operator's key has no effect.
@@ -312,6 +317,7 @@ impl Validator {
     pub fn handle_client_closed(&mut self, client: ClientId) {
         self.clients.remove_client(client);
         self.sealed.remove_client(client);
+        self.terms.gossip.remove_client(client);
         self.outbox.disk_reads.remove_client(client);
     }
 

@@ -1,6 +1,7 @@
 //! Starts the jobs that read the disk for peers and clients, and continues with their results.
 
 use mojave_execution::StoreReads;
+use mojave_types::storage::Log;
 use mojave_types::{ClientMessage, Micros, OverloadCause, ValidatorId, ValidatorSet};
 
 use super::Validator;
@@ -9,6 +10,7 @@ use crate::cost::{self, Cost};
 use crate::disk_reads::{FileResult, FinishedRead, ReadResult, Reader, StateTask};
 use crate::effect::{JobQueue, JobResult};
 use crate::message::ChannelPull;
+use crate::message::PeerMessage;
 use crate::peer_queue::MessageKind;
 use crate::pipeline::Pipeline;
 use crate::relay::build_pull_reply;
@@ -80,6 +82,15 @@ impl Validator {
             (FileResult::ClientReply(client, reply), _) => {
                 self.clients.send_reply(client, reply, &mut self.outbox, now)
             }
+            (FileResult::ConsensusReply(term_index, message, after), _)
+                if term_index == self.get_term().index =>
+            {
+                self.send_file_result(
+                    reader,
+                    FileResult::PeerReply(PeerMessage::Consensus(message), after),
+                    now,
+                )
+            }
             (FileResult::PeerReply(message, after), Reader::Peer(class)) => {
                 let work = cost::estimate_message(&message);
                 if after <= self.log.get_durable_end() {
@@ -97,7 +108,7 @@ impl Validator {
                 self.clients.archive_queries.push_archive_query(client, query, now);
                 0
             }
-            (FileResult::PeerReply(..) | FileResult::NotFound, _) => 0,
+            (FileResult::PeerReply(..) | FileResult::ConsensusReply(..) | FileResult::NotFound, _) => 0,
         }
     }
 

@@ -34,6 +34,7 @@ impl Validator {
         self.submit_durable_flushes(now);
         self.sync.poll(now);
         self.process_sync_outputs(now);
+        self.poll_terms(now);
         let was_behind = self.readiness.is_behind;
         self.poll_consensus(now);
         let had_protocol_items = !self.mempool.protocol_queue.is_empty();
@@ -57,7 +58,12 @@ impl Validator {
         self.process_sync_outputs(now);
         self.inspect_decoded_batches();
 
-        self.mempool.poll(self.readiness.is_ready, &self.consensus, &mut self.outbox, now);
+        self.mempool.poll(
+            self.readiness.is_ready && self.pipeline.is_in_term(),
+            &self.consensus,
+            &mut self.outbox,
+            now,
+        );
         if self.readiness.is_ready {
             self.relay.poll(self.pipeline.executor(), &mut self.outbox, now);
         }
@@ -110,6 +116,7 @@ impl Validator {
             self.outbox.halt(HaltCause::OutdatedRelease, error.to_string());
         }
         self.readiness.update(&status, self.consensus.get_clock_state(), &self.pipeline, &self.sync);
+        self.readiness.is_ready &= !self.is_retired() && !self.pipeline.has_skipped_blocks();
         self.consensus.set_execution_lag(self.readiness.is_behind);
         self.relay.set_active_round(status.is_active.then_some(status.round));
         self.pipeline.observe_backlog(status.pending_commit_count, &mut self.outbox, now);
@@ -119,13 +126,15 @@ impl Validator {
                 self.pipeline.certification.prefetcher.stop();
             }
         }
-        if self.stall_timer.poll(
-            &status,
-            &self.pipeline,
-            Duration::from_micros(self.config.tuning.stall_timeout),
-            &mut self.outbox,
-            now,
-        ) || self.pipeline.executor().is_before_restore()
+        if !self.is_retired()
+            && self.stall_timer.poll(
+                &status,
+                &self.pipeline,
+                Duration::from_micros(self.config.tuning.stall_timeout),
+                &mut self.outbox,
+                now,
+            )
+            || self.pipeline.executor().is_before_restore()
         {
             self.sync.start_state_sync(self.pipeline.get_decided_height(), now);
         }
@@ -174,16 +183,17 @@ impl Validator {
     }
 
     fn poll_consensus(&mut self, now: Micros) {
-        if self.readiness.is_ready {
+        if self.readiness.is_ready && self.pipeline.is_in_term() {
             self.mempool.push_due_tick(&self.consensus, self.commit_time, now);
         }
+        let allows_requests = !self.readiness.is_behind && self.pipeline.is_in_term();
         let mut payload = Payload {
             mempool: &mut self.mempool,
             relay: &mut self.relay,
             verification: &mut self.pipeline.verification,
             executor: &self.pipeline.state.executor,
             outbox: &mut self.outbox,
-            allows_requests: !self.readiness.is_behind,
+            allows_requests,
             now,
         };
         self.consensus.poll(&mut payload, &mut *self.log, now);
@@ -209,8 +219,8 @@ impl Validator {
                     size_bytes,
                 } => {
                     let peer = ValidatorId { index: to, ..self.config.id };
-                    let create_reply =
-                        move |message| FileResult::PeerReply(PeerMessage::Consensus(message), after);
+                    let term_index = self.get_term().index;
+                    let create_reply = move |message| FileResult::ConsensusReply(term_index, message, after);
                     self.outbox.disk_reads.push_file_read(
                         Reader::for_peer(peer, MessageKind::ConsensusRequest),
                         record_count as Cost * cost::FILE_READ + cost::estimate_bytes(size_bytes),
@@ -259,7 +269,9 @@ impl Validator {
             }
             mojave_sync::Output::SnapshotChosen { position, height } => {
                 self.pipeline.certification.prefetcher.start(height);
-                allow_blocking_reads(|| self.consensus.install_position(&position, &mut *self.log, now))
+                if self.is_in_term(height) {
+                    allow_blocking_reads(|| self.consensus.install_position(&position, &mut *self.log, now))
+                }
             }
             mojave_sync::Output::SnapshotStalled => self.resume_from_log(now),
             mojave_sync::Output::StateReplaced => allow_blocking_reads(|| self.handle_state_replaced(now)),

@@ -83,7 +83,10 @@ fn estimate_work(batch: &Batch) -> usize {
 fn count_signatures(items: &UnverifiedItems) -> usize {
     items
         .iter()
-        .map(|item| if let Item::Bundle(bundle) = item { bundle.certificate.signatures.len() } else { 1 })
+        .map(|item| match item {
+            Item::Handover(ordered) => ordered.handover.certificate.signatures.len(),
+            _ => item.get_bundle().map_or(1, |bundle| bundle.certificate.signatures.len()),
+        })
         .sum()
 }
 
@@ -141,6 +144,16 @@ impl Verification {
 
     fn get_prepared(&self, digest: &Digest) -> Option<&PreparedBatch> {
         self.slots.get(digest)?.prepared.as_ref()
+    }
+
+    /// Returns the items of a valid batch that is not released yet.
+    pub fn find_verified_items(&self, digest: &Digest) -> Option<VerifiedItems> {
+        if let PreparedBatch::Valid(items) = self.get_prepared(digest)? { Some(items.clone()) } else { None }
+    }
+
+    pub fn forget_verdicts(&mut self) {
+        let size = self.config.network.committee_size;
+        (self.verdicts, self.range_verdicts) = (Verdicts::new(size), RangeVerdicts::new(size));
     }
 
     /// Returns the items and the arrival time of a batch that is decoded, not verified and in no job.

@@ -489,7 +489,7 @@ class CommitteeRecord:
     previous: Digest
     """The hash of the previous committee's record, or the network id if it has none."""
     link: Digest
-    """The tagged hash of the authority by which it follows that committee, which is the manifest of a restore."""
+    """The tagged hash of that committee's last header, or of the manifest of a restore."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -136,6 +136,18 @@ impl Reads {
         self.calls.restart(moved, context);
     }
 
+    /// Starts the linearizable reads of `shard` again, with a new probe.
+    pub fn restart_shard(&mut self, shard: ShardId, context: &mut Context) {
+        let probes = self.probes.extract_if(.., |_, probe| probe.shard == shard);
+        let mut reads: Vec<_> = probes.flat_map(|(_, probe)| probe.reads).collect();
+        self.unanswered_probes.retain(|(probed_shard, _)| *probed_shard != shard);
+        let batches = self.batches.values().filter(|batch| batch.shard == shard && batch.probe.is_some());
+        for id in Vec::from_iter(batches.map(|batch| batch.id)) {
+            reads.extend(self.remove_batch(id).into_iter().flat_map(|batch| batch.reads));
+        }
+        self.calls.restart(reads, context);
+    }
+
     /// Sends the reads that wait for probe `id`. The probe lives on while it has batches, to lower their height.
     fn release_reads(&mut self, id: u64, height: Height, context: &mut Context) {
         let Some(mut probe) = self.probes.remove(&id) else { return };

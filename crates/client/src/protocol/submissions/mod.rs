@@ -188,6 +188,16 @@ impl Submissions {
         if context.network.verify_kept(&certificate.header, None).is_err() {
             return context.report_invalid_reply(from);
         }
+        // Retired keys can sign an old height, so only the current committee proves an outcome.
+        if context.network.is_superseded(certificate.header.shard, certificate.header.height) {
+            for call in entries.iter().filter_map(|entry| self.by_key.get(&entry.key)) {
+                self.calls
+                    .get_mut(*call)
+                    .into_iter()
+                    .for_each(|call| call.reroute(|validator| validator == from, context));
+            }
+            return;
+        }
         context.observe_header(&certificate.header);
         let Some(verified) = VerifiedEntries::verify(certificate, entries, proof) else {
             return context.report_invalid_reply(from);
