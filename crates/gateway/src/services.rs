@@ -21,6 +21,7 @@ use crate::error::{ApiError, Code};
 use crate::long_polls::LongPolls;
 use crate::overview::{Freshness, Monitor};
 use crate::page_reads::{LightPageReads, LightReadSlot};
+use crate::routes::balance_sheet::SheetCache;
 use crate::signatures::SharedVerifier;
 
 /// Requests that need no slot in a window have clients of their own, since a client's backlog and a validator's limits
@@ -58,6 +59,7 @@ pub struct Services {
     pub batch_read_slots: Semaphore,
     index: Option<IndexReader>,
     index_slots: Arc<Semaphore>,
+    pub sheets: SheetCache,
     /// For each caller's first waiting calls, and for its further ones.
     pub long_polls: [LongPolls; 2],
     pub light_long_polls: LightPageReads,
@@ -85,11 +87,17 @@ impl Services {
             light_page_reads: LightPageReads::default(),
             batch_read_slots: Semaphore::new(MAX_BATCH_READS),
             index,
+            sheets: SheetCache::default(),
             index_slots: Arc::new(Semaphore::new(MAX_INDEX_QUERIES)),
             long_polls: [(); 2].map(|()| LongPolls::new(MAX_INDEX_QUERIES * 3 / 16, INDEX_POLL_INTERVAL)),
             light_long_polls: LightPageReads::default(),
             max_index_lag,
         }
+    }
+
+    pub fn get_index(&self) -> Result<&IndexReader, ApiError> {
+        let message = "history needs `mojave indexer` and the gateway's --database";
+        self.index.as_ref().ok_or_else(|| ApiError::new(Code::IndexNotConfigured, message))
     }
 
     pub fn has_index(&self) -> bool {
@@ -151,12 +159,7 @@ impl Services {
         query: impl FnOnce(&IndexReader) -> Result<T, IndexError> + Send + 'static,
     ) -> Result<T, ApiError> {
         let caller = Arc::new(());
-        let index = self.index.as_ref().map(|index| index.bind_to_caller(&caller)).ok_or_else(|| {
-            ApiError::new(
-                Code::IndexNotConfigured,
-                "history needs `mojave indexer` and the gateway's --database",
-            )
-        })?;
+        let index = self.get_index()?.bind_to_caller(&caller);
         let timeout = index.get_timeout();
         let run_query = async {
             let slot = self.index_slots.clone().acquire_owned().await;

@@ -1,4 +1,4 @@
-//! Measures ordering and storage without validators, and then the statement of a busy account.
+//! Measures ordering and storage without validators, and then the statement of a busy account and all balances.
 //!
 //! Usage: `cargo run --release -p mojave-indexer --example measure_index -- NEW_DATABASE TRANSFER_COUNT`
 //!
@@ -16,7 +16,8 @@ use mojave_types::*;
 const SHARD_COUNT: u64 = 16;
 const TRANSFERS_PER_BLOCK: u64 = 200;
 const BLOCKS_PER_PAGE: u64 = 8;
-const WALLET_COUNT: u64 = 30_000_000;
+static POPULATION: Population =
+    Population { seed: 1, wallet_count: 30_000_000, initial_balance: 100, promoter_accounts: Vec::new() };
 const HOT_ACCOUNT: AccountId = AccountId([7; 16]);
 
 /// Block h of a shard debits its transfers and credits those of block h-1 of the previous shard.
@@ -28,11 +29,7 @@ struct GeneratedLogs {
 
 fn derive_wallet(seed: u64) -> AccountId {
     let index = u128::from(seed).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 20;
-    AccountId(
-        (index % u128::from(WALLET_COUNT))
-            .wrapping_mul(0xd6e8_feb8_6659_fd93_2545_f491_4f6c_dd1d)
-            .to_be_bytes(),
-    )
+    POPULATION.get_wallet_id((index % u128::from(POPULATION.wallet_count)) as u32)
 }
 
 fn generate_entries(shard: u64, height: Height, is_credit: bool) -> impl Iterator<Item = Entry> {
@@ -122,7 +119,10 @@ fn main() -> Result<(), Box<dyn Error>> {
     let location: DatabaseLocation = database.parse()?;
     let block_count = transfer_count.parse::<u64>()?.div_ceil(SHARD_COUNT * TRANSFERS_PER_BLOCK);
     let transfer_count = block_count * SHARD_COUNT * TRANSFERS_PER_BLOCK;
-    let network = Network::new(testing::build_genesis(SHARD_COUNT as u16, 4))?;
+    let network = Network::new(Genesis {
+        population: Some(POPULATION.clone()),
+        ..testing::build_genesis(SHARD_COUNT as u16, 4)
+    })?;
     let writer = IndexWriter::open(&location, &network)?;
     let reader = IndexReader::open(location, &network)?;
     let logs = Arc::new(GeneratedLogs {
@@ -148,5 +148,16 @@ fn main() -> Result<(), Box<dyn Error>> {
     assert_eq!(entry_count, transfer_count / 8);
     let [p50, p99, maximum] = [50, 99, 100].map(|percent| durations[(durations.len() - 1) * percent / 100]);
     println!("pages of 100 of {entry_count} entries: p50 {p50:.1?}, p99 {p99:.1?}, maximum {maximum:.1?}");
+
+    for time_ms in [block_count / 2, block_count] {
+        let started_at = Instant::now();
+        let sheet = reader.compute_balance_sheet(time_ms)?;
+        let (mut row_count, mut position) = (0, Some(SheetPosition::default()));
+        while let Some(start) = position {
+            let (rows, next) = reader.list_sheet_rows(&sheet, start, 200_000)?;
+            (row_count, position) = (row_count + rows.len(), next);
+        }
+        println!("{row_count} balances at time {time_ms}: {:.1?}", started_at.elapsed());
+    }
     Ok(())
 }

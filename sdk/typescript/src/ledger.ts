@@ -29,6 +29,7 @@ import { type Query, Transport } from "./transport.js";
 import { describeMalformedOperation, describeUnusableId } from "./validity.js";
 import type {
   Account,
+  BalanceRow,
   Buyer,
   ChangePage,
   Entry,
@@ -393,6 +394,11 @@ export class Ledger {
     requireKnownKeys(options, ["pageSize", "sinceMs", "untilMs"], "option");
     const { pageSize = 100, sinceMs, untilMs } = options;
     return this.#listItems(["accounts", account, "statement"], pageSize, { since_ms: sinceMs, until_ms: untilMs });
+  }
+
+  /** Yields every balance at that ledger time and the money in flight, which add up to the supply. */
+  listBalances(timeMs: number, options: PageOptions = {}): AsyncGenerator<BalanceRow> {
+    return this.#listItems(["balances"], getPageSize(options, 1000), { time_ms: timeMs });
   }
 
   /** Returns the balance after the account's entries up to that ledger time, once no shard can add one. */

@@ -99,6 +99,13 @@ export interface Listing {
   price: Amount;
 }
 
+/** The balance of `account`, or with a `request_id`, the money in flight of that request of it. */
+export interface BalanceRow {
+  account: AccountId;
+  request_id: RequestId | null;
+  amount: Amount;
+}
+
 export interface Holding {
   seat: number;
   holder: AccountId;

@@ -1,13 +1,18 @@
 //! `mojave indexer`.
 
+use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use mojave_archive::{Archive, ArchiveLocation};
 use mojave_client::Client;
 use mojave_gateway::Role;
-use mojave_indexer::{ArchivedSource, DatabaseLocation, IndexWriter, Indexer, create_backup, restore_backup};
+use mojave_indexer::{
+    ArchivedSource, DEFAULT_PARTITION_ENTRY_COUNT, DatabaseLocation, IndexWriter, Indexer, create_backup,
+    restore_backup,
+};
 
 use super::gateway::ServerArguments;
 use crate::session::{load_network, locate_network};
@@ -33,6 +38,12 @@ pub struct Arguments {
     /// Read old blocks straight from this archive, a directory or s3://BUCKET/PREFIX, instead of through validators
     #[arg(long, value_name = "DIR|URL", env = "MOJAVE_ARCHIVE")]
     archive: Option<ArchiveLocation>,
+    /// Delete older entries, and keep the balances at the first remaining one [default: keep all]
+    #[arg(long, value_name = "DAYS", env = "MOJAVE_INDEX_RETENTION_DAYS", value_parser = parse_retention)]
+    retention_days: Option<Duration>,
+    /// The entries in each new partition of a PostgreSQL index
+    #[arg(long, value_name = "COUNT", default_value_t = DEFAULT_PARTITION_ENTRY_COUNT, value_parser = clap::value_parser!(u64).range(1..))]
+    partition_entry_count: u64,
 }
 
 #[derive(clap::Subcommand)]
@@ -72,14 +83,21 @@ impl DatabaseArgument {
     }
 }
 
+fn parse_retention(text: &str) -> Result<Duration> {
+    let retention = Duration::try_from_secs_f64(text.parse::<f64>()? * 86_400.0).ok();
+    retention.filter(|retention| retention.as_secs() > 0).context("expected a positive number of days")
+}
+
 /// `client` should serve nothing else: its thread verifies every block.
 pub fn start_indexer(
     client: Client,
     archive: Option<Archive>,
     database: &DatabaseLocation,
+    configure: impl FnOnce(&mut IndexWriter),
 ) -> Result<Indexer> {
-    let writer =
+    let mut writer =
         IndexWriter::open(database, client.network()).with_context(|| format!("cannot open {database}"))?;
+    configure(&mut writer);
     Ok(match archive {
         Some(archive) => Indexer::start(Arc::new(ArchivedSource::new(archive, client)), writer),
         None => Indexer::start(Arc::new(client), writer),
@@ -111,7 +129,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let network = load_network(&arguments.server.network)?;
     let client = Client::connect(network.clone(), arguments.server.build_client_config(&network)?, None)?;
     let archive = arguments.archive.map(|location| Archive::open(&location, network.clone())).transpose()?;
-    let mut indexer = start_indexer(client, archive, &database)?;
+    let mut indexer = start_indexer(client, archive, &database, |writer| {
+        writer.set_retention(arguments.retention_days);
+        writer.set_partition_entry_count(
+            NonZeroU64::new(arguments.partition_entry_count).unwrap_or(NonZeroU64::MIN),
+        );
+    })?;
     arguments.server.serve_api(Role::Indexer, network, arguments.listen, Some(database), || {
         Ok(indexer.require_running()?)
     })

@@ -133,7 +133,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
     set_behavior(&mut local, network.validators(), arguments.byzantine)?;
     let database = DatabaseLocation::Sqlite(local.directory.get_root().join(DEFAULT_DATABASE_NAME));
     let database = (!arguments.no_indexer).then_some(database);
-    let start = |database| start_indexer(local.connect_client()?, Some(local.open_archive()?), database);
+    let start =
+        |database| start_indexer(local.connect_client()?, Some(local.open_archive()?), database, |_| {});
     let mut indexer = database.as_ref().map(start).transpose()?;
     let gateway = start_local_gateway(&local, &arguments.listen, database)?;
     terminal.clear();

@@ -28,6 +28,7 @@ mod replay;
 // Clients.
 mod account;
 mod audit;
+mod balances;
 mod funds;
 mod gateway;
 mod index_wait;
@@ -75,6 +76,7 @@ define_commands! {
     Ticket => ticket,
     Request => request,
     Statement => statement,
+    Balances => balances,
     Verify => verify,
     Audit => audit,
 

@@ -41,7 +41,7 @@ pub struct Arguments {
 }
 
 /// A date without a time has `default_time` in UTC.
-fn parse_time_ms(text: &str, default_time: &str) -> Result<u64> {
+pub(super) fn parse_time_ms(text: &str, default_time: &str) -> Result<u64> {
     let text =
         if text.parse::<NaiveDate>().is_ok() { format!("{text}T{default_time}Z") } else { text.to_owned() };
     let time = DateTime::parse_from_rfc3339(&text).context(

@@ -349,6 +349,8 @@ pub struct IndexStatus {
     gaps: Vec<Gap>,
     /// No shard can add an entry before this ledger time. On an idle network, a query for a later time advances it.
     watermark_ms: u64,
+    /// The retention has deleted no entry from this ledger time on. It is 0 if the index has all entries.
+    retained_since_ms: u64,
     /// An upper bound of the age of the oldest block that the index lacks. It also grows while a shard has no quorum.
     lag_ms: u64,
 }
@@ -372,6 +374,7 @@ pub async fn get_index_status(services: State) -> ApiResult<IndexStatus> {
         end_cursor: OpaqueCursor(status.end_cursor),
         shards: shards.collect(),
         gaps: gaps.collect(),
+        retained_since_ms: status.retained.since_ms,
         watermark_ms: compute_watermark_ms(&status.shards),
         lag_ms: services
             .measure_index_lag(&status.shards, Duration::ZERO, LAG_REPORT_TIMEOUT)

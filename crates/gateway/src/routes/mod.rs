@@ -2,6 +2,7 @@
 
 mod accounts;
 mod availability;
+pub(crate) mod balance_sheet;
 mod books;
 mod history;
 mod holdings;
@@ -62,6 +63,7 @@ pub fn build_router(services: Arc<Services>, monitor_routes: Router) -> Router {
         routes!(availability::stream_availability),
         routes!(history::get_statement),
         routes!(books::get_past_balance),
+        routes!(balance_sheet::list_balances),
         routes!(history::get_ticket_history),
         routes!(holdings::list_listings),
         routes!(holdings::list_holdings),

@@ -9,6 +9,7 @@ use mojave_types::{AccountId, BUCKET_COUNT, BucketId, Genesis, RequestId};
 use super::changes::{BalanceChanges, Movement, read_movements};
 use super::snapshots::Snapshot;
 use crate::database::{Connection, Parameter};
+use crate::progress::Progress;
 use crate::watermark::require_watermark;
 use crate::{IndexError, IndexReader};
 
@@ -72,7 +73,19 @@ fn split_pages(range: Range<u64>) -> impl DoubleEndedIterator<Item = Range<u64>>
     starts.map(move |start| start..range.end.min(start + SCAN_PAGE_SIZE))
 }
 
+fn require_balances(progress: &Progress, time_ms: u64) -> Result<(), IndexError> {
+    progress.require_current_books()?;
+    progress.books.gap_spans.require_times(None, Some(time_ms))?;
+    progress.books.retained.require_end_time(time_ms)?;
+    require_watermark(progress, time_ms)
+}
+
 impl IndexReader {
+    /// Fails if [`Self::compute_balance_sheet`] would refuse `time_ms`.
+    pub fn require_balances(&self, time_ms: u64) -> Result<(), IndexError> {
+        self.read_snapshot(|_, progress| require_balances(&progress, time_ms))
+    }
+
     /// Fails if the retention has meanwhile deleted `base` or the entries after it.
     fn read_after<T>(
         &self,
@@ -104,10 +117,7 @@ impl IndexReader {
     /// It fails with [`IndexError::OpenPeriod`] while entries up to `time_ms` can still be added.
     pub fn compute_balance_sheet(&self, time_ms: u64) -> Result<BalanceSheet, IndexError> {
         let (base, mut intervals) = self.read_snapshot(|connection, progress| {
-            progress.require_current_books()?;
-            progress.books.gap_spans.require_times(None, Some(time_ms))?;
-            progress.books.retained.require_end_time(time_ms)?;
-            require_watermark(&progress, time_ms)?;
+            require_balances(&progress, time_ms)?;
             let mut snapshots = Snapshot::list_all(connection)?;
             let later =
                 snapshots.split_off(snapshots.partition_point(|snapshot| snapshot.max_time_ms <= time_ms));

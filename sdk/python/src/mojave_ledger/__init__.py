@@ -62,6 +62,7 @@ from .operations import (
 from .signing import SecretKey, SignedRequest, Signer, create_account_id, create_request_id
 from .views import (
     Account,
+    BalanceRow,
     Buyer,
     ChangePage,
     Entry,
@@ -106,6 +107,7 @@ __all__ = [
     "HeldSeats",
     "HoldFunds",
     "HoldSeats",
+    "BalanceRow",
     "Holding",
     "IssueTickets",
     "Ledger",

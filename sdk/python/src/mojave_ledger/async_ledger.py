@@ -28,6 +28,7 @@ from .operations import AccountId, Amount, Digest, EventId, OrderLimits, Request
 from .signing import SignedRequest, Signer
 from .views import (
     Account,
+    BalanceRow,
     Buyer,
     ChangePage,
     Entry,
@@ -355,6 +356,10 @@ class AsyncLedger(BaseLedger):
         """Returns the balance after the account's entries up to that ledger time, once no shard can add one."""
         path = _build_path("accounts", account, "balance")
         return int((await self._get_json(path, {"time_ms": time_ms}))["balance"])
+
+    def list_balances(self, time_ms: int, *, page_size: int = 1000) -> Items[BalanceRow]:
+        """Yields every balance at that ledger time and the money in flight, which add up to the supply."""
+        return self._list_items(BalanceRow, page_size, "balances", time_ms=time_ms)
 
     async def get_end_cursor(self) -> str:
         """Returns the cursor from which `read_changes` yields only entries that are not indexed yet."""

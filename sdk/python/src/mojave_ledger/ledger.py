@@ -18,6 +18,7 @@ from .operations import AccountId, Amount, Digest, EventId, OrderLimits, Request
 from .signing import SignedRequest, Signer
 from .views import (
     Account,
+    BalanceRow,
     Buyer,
     ChangePage,
     Entry,
@@ -151,6 +152,9 @@ class Ledger(BaseLedger):
 
     def get_past_balance(self, account: AccountId, time_ms: int) -> Amount:
         return run_coroutine(self._client.get_past_balance(account, time_ms))
+
+    def list_balances(self, time_ms: int, *, page_size: int = 1000) -> Iterator[BalanceRow]:
+        return BlockingItems(self._client.list_balances(time_ms, page_size=page_size))
 
     def get_end_cursor(self) -> str:
         return run_coroutine(self._client.get_end_cursor())

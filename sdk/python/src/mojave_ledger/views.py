@@ -131,6 +131,15 @@ class Listing:
 
 
 @dataclass(frozen=True, slots=True)
+class BalanceRow:
+    """The balance of `account`, or with a `request_id`, the money in flight of that request of it."""
+
+    account: AccountId
+    request_id: RequestId | None
+    amount: Amount
+
+
+@dataclass(frozen=True, slots=True)
 class Holding:
     """`resale_price` is that of the ticket's last resale, or 0."""
 
