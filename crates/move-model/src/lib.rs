@@ -5,6 +5,7 @@
 //! relay provide. The checker explores every interleaving of deliveries, plans, aborts and switches. Every action
 //! consumes a budget or a message, so a run is finite, and a property of quiescent states is one of liveness.
 
+pub mod cart;
 mod protocol;
 mod state;
 
