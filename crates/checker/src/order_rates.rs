@@ -13,15 +13,21 @@ use crate::logs::Position;
 use crate::report::ViolationKind;
 use crate::sorter::{KEY_BITS, PREFIX_BITS, PartitionReader, SortKey};
 
-/// An order that passed the checks on its sender and matched no grant.
+/// A request that passed the checks on its sender.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct SlotRequest {
-    pub event: EventId,
     pub account: AccountId,
+    /// Those that matched no grant. Only a cart has several.
+    pub orders: Vec<SlotOrder>,
+    pub is_oversubscribed: bool,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct SlotOrder {
+    pub event: EventId,
     pub seat_count: u8,
     pub max_total: Amount,
     pub names_held_seats: bool,
-    pub is_oversubscribed: bool,
 }
 
 pub fn create_slot_key(shard: ShardId, position: Position) -> SortKey {
@@ -58,17 +64,15 @@ impl Rate {
         time_ms.saturating_sub(self.received_at_ms) < self.terms.duration_ms
     }
 
-    fn take_slot(&mut self, request: &SlotRequest, time_ms: u64) -> bool {
+    fn has_slots(&self, account: AccountId, order: &SlotOrder, slot_count: u128, time_ms: u64) -> bool {
         let is_waiting =
-            self.last_slot_times_ms.get(&request.account).is_some_and(|last_ms| time_ms < last_ms + 10_000);
-        let is_underpriced = request.max_total / u64::from(request.seat_count.max(1)) < self.terms.min_price;
-        let is_spare_only = is_waiting || is_underpriced || request.names_held_seats;
-        let has_slot = self.credit >= 1000 + if is_spare_only { self.get_capacity() / 2 } else { 0 };
-        if has_slot {
-            self.credit -= 1000;
-            self.last_slot_times_ms.insert(request.account, time_ms);
-        }
-        has_slot
+            self.last_slot_times_ms.get(&account).is_some_and(|last_ms| time_ms < last_ms + 10_000);
+        let is_underpriced = order.max_total / u64::from(order.seat_count.max(1)) < self.terms.min_price;
+        let is_spare_only = is_waiting || is_underpriced || order.names_held_seats;
+        self.credit
+            >= self
+                .get_capacity()
+                .min(1000 * slot_count + if is_spare_only { self.get_capacity() / 2 } else { 0 })
     }
 }
 
@@ -105,15 +109,28 @@ impl ShardRates {
 
     /// Returns what is wrong with the outcome of `request`.
     fn check_request(&mut self, request: &SlotRequest, time_ms: u64) -> Option<&'static str> {
-        let rate = self.rates.get_mut(&request.event);
-        let has_slot =
-            rate.is_none_or(|rate| !rate.refill_credit(time_ms) || rate.take_slot(request, time_ms));
-        match (has_slot, request.is_oversubscribed) {
+        let mut slot_counts = BTreeMap::new();
+        let denied_order = request.orders.iter().find(|order| {
+            let Some(rate) = self.rates.get_mut(&order.event) else { return false };
+            rate.refill_credit(time_ms) && {
+                let slot_count = slot_counts.entry(order.event).and_modify(|count| *count += 1).or_insert(1);
+                !rate.has_slots(request.account, order, *slot_count, time_ms)
+            }
+        });
+        for (event, slot_count) in slot_counts.into_iter().filter(|_| denied_order.is_none()) {
+            self.rates.entry(event).and_modify(|rate| {
+                rate.credit = rate.credit.saturating_sub(1000 * slot_count);
+                rate.last_slot_times_ms.insert(request.account, time_ms);
+            });
+        }
+        match (denied_order.is_none(), request.is_oversubscribed) {
             (true, true) => {
                 Some("it is rejected as oversubscribed, although it has a slot or its event has no rate")
             }
             (false, false) => Some("it exceeds the order rate of its event"),
-            (false, true) if request.names_held_seats => Some("a confirmation is rejected as oversubscribed"),
+            (false, true) if denied_order.is_some_and(|order| order.names_held_seats) => {
+                Some("a confirmation is rejected as oversubscribed")
+            }
             (true, false) | (false, true) => None,
         }
     }

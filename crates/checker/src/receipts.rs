@@ -11,7 +11,7 @@ use crate::sorter::{SortKey, create_hash_key};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum HopRole {
-    /// `ordinal` counts the receipts that the same entry emitted before this one.
+    /// `ordinal` counts the receipts that the same entry emitted before this one. It is the maximum in a cart.
     Emitted {
         ordinal: u8,
         is_local: bool,

@@ -4,15 +4,15 @@ use std::collections::BTreeSet;
 use std::io;
 
 use mojave_types::{
-    AccountId, Answer, BucketId, Entry, Epoch, EventId, Operation, Query, ReceiptBody, RejectCode, Status,
-    Step, Value,
+    AccountId, Answer, BucketId, CartReceipt, Entry, Epoch, EventId, Operation, PrimaryOrder, Query,
+    ReceiptBody, RejectCode, Status, Step, Value,
 };
 
 use crate::Context;
 use crate::facts::{BucketFact, Signer, get_last_key, split_bucket_key};
 use crate::logs::{BlockIndex, Position};
 use crate::model::{Bucket, Conditions, Effect, GenesisState, Neighbors, Records, answer_query};
-use crate::order_rates::{SlotRequest, create_slot_key};
+use crate::order_rates::{SlotOrder, SlotRequest, create_slot_key};
 use crate::ownership::{Activity, Switch};
 use crate::receipts::{HopEnd, HopRole, hash_receipt};
 use crate::report::ViolationKind;
@@ -207,10 +207,15 @@ impl Replay<'_, '_> {
                 format!("{entry:?}, expected (status, balance_change, balance, seats) {expected:?}");
             self.report(ViolationKind::WrongEntry, position, message);
         }
+        // The hops of one local leg precede the next leg's.
+        let is_cart = matches!(
+            entry.step,
+            Step::Request { operation: Operation::Cart { .. }, .. } | Step::Receipt(ReceiptBody::Cart(_))
+        );
         for (ordinal, (account, body)) in (0..).zip(&effect.receipts) {
             let is_local = self.get_activity(*account, position.block) == Activity::Active
                 && !matches!(body, ReceiptBody::Cancellation { .. });
-            let role = HopRole::Emitted { ordinal, is_local };
+            let role = HopRole::Emitted { ordinal: if is_cart { u8::MAX } else { ordinal }, is_local };
             self.hop_ends.push(hash_receipt(entry, account, body), &HopEnd { role, position });
         }
         self.records.write(self.context, position.block, entry, neighbors);
@@ -258,20 +263,23 @@ impl Replay<'_, '_> {
         {
             return Effect::reject(RejectCode::Expired);
         }
-        if let Some(order) = operation.get_primary_order()
+        if operation.has_primary_order(|order| self.context.system.limited_events.contains(&order.event))
             && is_permitted != Some(false)
             && self.bucket.claims.check_reference(entry.account, entry.reference, operation).is_ok()
-            && self.context.system.limited_events.contains(&order.event)
-            && self.apply_hop(position, |bucket, conditions| {
-                bucket.needs_slot(entry.account, &order, conditions)
+            && let orders = self.apply_hop(position, |bucket, conditions| {
+                bucket.list_rated_orders(entry.account, operation, conditions)
             })
+            && !orders.is_empty()
         {
-            let request = SlotRequest {
+            let describe_order = |order: &PrimaryOrder| SlotOrder {
                 event: order.event,
-                account: entry.account,
                 seat_count: order.seats.count_seats() as u8,
                 max_total: order.max_total,
                 names_held_seats: order.get_held_seats().is_some(),
+            };
+            let request = SlotRequest {
+                account: entry.account,
+                orders: orders.iter().map(describe_order).collect(),
                 is_oversubscribed: entry.status == Status::Rejected(RejectCode::Oversubscribed),
             };
             self.slot_requests.push(create_slot_key(header.shard, position), &request);
@@ -292,7 +300,16 @@ impl Replay<'_, '_> {
 
     fn apply_receipt(&mut self, position: Position, entry: &Entry, body: &ReceiptBody) -> Effect {
         let receipt_hash = hash_receipt(entry, &entry.account, body);
-        self.hop_ends.push(receipt_hash, &HopEnd { role: HopRole::Applied, position });
+        // Only the timeout of an undecided cart makes an entry, so it has no emission to match.
+        if *body != ReceiptBody::Cart(CartReceipt::Timeout) {
+            self.hop_ends.push(receipt_hash, &HopEnd { role: HopRole::Applied, position });
+        } else if !self.bucket.is_cart_undecided(entry.key) {
+            self.report(
+                ViolationKind::ForgedReceipt,
+                position,
+                format!("its cart is not undecided: {entry:?}"),
+            );
+        }
         // Channels are not modelled, so the order's own return is the only evidence of congestion.
         if matches!(body, ReceiptBody::Order { .. }) && self.is_congested {
             return self.apply_hop(position, |bucket, conditions| {

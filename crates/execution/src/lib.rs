@@ -8,6 +8,7 @@
 mod block;
 mod block_builder;
 mod cancellations;
+mod cart_timeouts;
 mod channels;
 mod demand_reports;
 mod executor;

@@ -76,6 +76,13 @@ impl PrefetchPlan {
                 Item::Request(signed) => {
                     add_account(signed.request.key.account);
                     signed.request.operation.get_counterparty().into_iter().for_each(&mut add_account);
+                    signed
+                        .request
+                        .operation
+                        .get_legs()
+                        .iter()
+                        .skip(1)
+                        .for_each(|leg| add_account(leg.get_account()));
                 }
                 Item::Bundle(bundle) | Item::RecordedBundle(bundle, _) => {
                     visit_addressees(channels, bundle, &mut add_account)

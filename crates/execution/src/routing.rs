@@ -40,6 +40,12 @@ pub fn check_backlog(
     Request { key, operation, .. }: &Request,
 ) -> Result<(), Refusal> {
     let is_blocked = match operation.get_counterparty() {
+        Some(_) if matches!(operation, Operation::Cart { .. }) => operation.get_legs().iter().any(|leg| {
+            let share_accounts = leg.get_event().into_iter().flat_map(|event| [event.issuer, fee_account]);
+            share_accounts
+                .chain([leg.get_account()])
+                .any(|account| is_congested(channels, ownership, account))
+        }),
         Some(account) => is_congested(channels, ownership, account),
         None if matches!(operation, Operation::ReleaseEscrow { .. }) => {
             is_congested(channels, ownership, fee_account)

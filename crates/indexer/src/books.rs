@@ -61,8 +61,8 @@ impl Books {
         let mut holdings = ChangedHoldings::take_rows(connection, entries)?;
         let mut prices = SeatPrices::load_rows(connection, &self.genesis_prices, entries)?;
         for indexed @ IndexedEntry { sequence, entry, .. } in &*entries {
-            let Some(event) = find_event(entry) else { continue };
             holdings.apply_entry(entry);
+            let Some(event) = find_event(entry) else { continue };
             prices.apply_entry(event, indexed);
             let amounts = prices.compute_sale_amounts(indexed, &holdings, &progress.gap_spans);
             facts.extend(amounts.map(|amounts| (*sequence, DerivedFacts::Sale(amounts))));

@@ -4,7 +4,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
-use mojave_types::{AccountId, Amount, Entry, EventId, Operation, ReceiptBody, Step, decode, encode};
+use mojave_types::{
+    AccountId, Amount, CartLeg, CartReceipt, Entry, EventId, Operation, ReceiptBody, Step, decode, encode,
+};
 
 use crate::database::{Connection, Parameter};
 use crate::open_requests::{REPLY_HOP, get_hop_index};
@@ -46,19 +48,39 @@ impl IndexedEntry {
     pub fn get_counterparty(&self) -> Option<AccountId> {
         match (&self.entry.step, self.facts) {
             (Step::Request { operation: Operation::HoldFunds { to, .. }, .. }, _) => Some(*to),
+            (Step::Request { operation: Operation::ListTicketForBuyer { buyer, .. }, .. }, _) => Some(*buyer),
+            (Step::Request { operation: Operation::Cart { .. }, .. }, _) => None,
+            (Step::Receipt(ReceiptBody::Cart(CartReceipt::LegOffer { offer })), _) => Some(offer.account),
             (Step::Request { operation, .. }, _) => operation.get_counterparty(),
             (_, Some(DerivedFacts::Reply { counterparty, .. })) => Some(counterparty),
             _ => Some(self.entry.key.account).filter(|sender| *sender != self.entry.account),
         }
     }
 
-    /// Returns the amounts of a successful order.
+    pub fn get_cart_receipt(&self) -> Option<&CartReceipt> {
+        if let Step::Receipt(ReceiptBody::Cart(receipt)) = &self.entry.step { Some(receipt) } else { None }
+    }
+
+    /// Returns the amounts of a successful order, or of a paid leg.
     pub fn get_sale_amounts(&self) -> Option<SaleAmounts> {
+        if let Some(CartReceipt::LegPayment { offer }) = self.get_cart_receipt() {
+            return offer.sale.as_ref().map(|sale| SaleAmounts {
+                gross: offer.total,
+                fee: sale.fee,
+                royalty: sale.royalty,
+            });
+        }
         if let DerivedFacts::Sale(amounts) = self.facts? { Some(amounts) } else { None }
     }
 
-    /// Returns the amount that a transfer, a payout, a hold of funds or a capture names, also if it was rejected.
+    /// Returns the amount that a transfer, a payout, a hold of funds or a capture names, also if it was rejected. For a
+    /// leg's offer or payment, it is what the buyer pays.
     pub fn get_requested_amount(&self) -> Option<Amount> {
+        if let Some(CartReceipt::LegOffer { offer } | CartReceipt::LegPayment { offer }) =
+            self.get_cart_receipt()
+        {
+            return Some(offer.total);
+        }
         use Operation::*;
         match self.entry.step {
             Step::Request {
@@ -80,27 +102,35 @@ impl IndexedEntry {
     pub fn get_listed_price(&self) -> Option<Amount> {
         use Operation::*;
         match self.entry.step {
-            Step::Request { operation: ListTicket { price, .. } | RepriceListing { price, .. }, .. } => {
-                Some(price)
-            }
+            Step::Request {
+                operation:
+                    ListTicket { price, .. } | RepriceListing { price, .. } | ListTicketForBuyer { price, .. },
+                ..
+            } => Some(price),
             _ => None,
         }
     }
 }
 
-/// Returns the event that `entry` names or carries seats of.
+fn find_only_event(mut events: impl Iterator<Item = EventId>) -> Option<EventId> {
+    events.next().filter(|first| events.all(|event| event == *first))
+}
+
+/// Returns the event that `entry` names or carries seats of. A cart with several events has none, but each of its legs does.
 pub(crate) fn find_event(entry: &Entry) -> Option<EventId> {
     use {Operation::*, ReceiptBody::*};
     match &entry.step {
         Step::Request { operation, .. } => match operation {
             Purchase { event, .. } | HoldSeats { event, .. } | ReleaseSeats { event, .. } => Some(*event),
             ListTicket { ticket, .. }
+            | ListTicketForBuyer { ticket, .. }
             | RepriceListing { ticket, .. }
             | CancelListing { ticket }
             | TransferTicket { ticket, .. }
             | RedeemTicket { ticket }
             | RefundTicket { ticket }
             | RecallTicket { ticket, .. } => Some(ticket.event),
+            Operation::Cart { legs } => find_only_event(legs.iter().filter_map(CartLeg::get_event)),
             ScanTicket { token, .. } => Some(token.permit.ticket.event),
             IssueTickets { event_number, .. }
             | CancelEvent { event_number }
@@ -133,6 +163,11 @@ pub(crate) fn find_event(entry: &Entry) -> Option<EventId> {
             | SeatGrant { event, .. }
             | Recalled { event, .. }
             | RecallReturn { event, .. } => Some(*event),
+            ReceiptBody::Cart(CartReceipt::Leg { leg, .. }) => leg.get_event(),
+            ReceiptBody::Cart(CartReceipt::LegPayment { offer }) => Some(offer.sale.as_ref()?.event),
+            ReceiptBody::Cart(receipt) => find_only_event(
+                receipt.get_carried_offers().iter().filter_map(|offer| Some(offer.sale.as_ref()?.event)),
+            ),
             Scan { ticket, .. } | Recall { ticket, .. } => Some(ticket.event),
             Open { .. }
             | Credit { .. }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use mojave_types::{
-    AccountId, Amount, Entry, EventId, Operation, ReceiptBody, Status, Step, TicketId, decode,
+    AccountId, Amount, CartReceipt, Entry, EventId, LegOffer, OfferedSeat, Operation, ReceiptBody,
+    SeatOrigin, Status, Step, TicketId, decode,
 };
 
 use crate::database::{Connection, Parameter, Row, run_in_chunks};
@@ -21,6 +22,8 @@ pub enum HoldingState {
     InFlight = 3,
     /// The issuer has taken it back.
     Returned = 4,
+    /// It is listed for one buyer.
+    Reserved = 5,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -50,7 +53,8 @@ fn encode_listing_key(event: EventId, price: Amount, seat: u32) -> Vec<u8> {
 /// `row` starts with the fields of [`Holding`].
 fn convert_row(row: &Row<'_>) -> Result<Holding, IndexError> {
     use HoldingState::*;
-    let state = [Held, Listed, Redeemed, InFlight, Returned].get(row.get_unsigned(2)? as usize).copied();
+    let state =
+        [Held, Listed, Redeemed, InFlight, Returned, Reserved].get(row.get_unsigned(2)? as usize).copied();
     Ok(Holding {
         seat: row.get_unsigned(0)? as u32,
         holder: decode(row.get_bytes(1)?)?,
@@ -68,6 +72,7 @@ fn find_new_state(entry: &Entry) -> Option<HoldingState> {
     match &entry.step {
         Step::Request { operation, .. } => match operation {
             ListTicket { .. } | RepriceListing { .. } => is_settled.then_some(State::Listed),
+            ListTicketForBuyer { .. } => is_settled.then_some(State::Reserved),
             CancelListing { .. } => is_settled.then_some(State::Held),
             RedeemTicket { .. } => is_settled.then_some(State::Redeemed),
             TransferTicket { .. } | RefundTicket { .. } => {
@@ -80,6 +85,7 @@ fn find_new_state(entry: &Entry) -> Option<HoldingState> {
             | Payout { .. }
             | IssueTickets { .. }
             | Purchase { .. }
+            | Operation::Cart { .. }
             | CancelEvent { .. }
             | RotateKey { .. }
             | ScanTicket { .. }
@@ -98,6 +104,10 @@ fn find_new_state(entry: &Entry) -> Option<HoldingState> {
         Step::Receipt(body) => match body {
             Ticket { .. } => is_settled.then_some(State::Held),
             Delivery { .. } | ReturnTicket { .. } => Some(State::Held),
+            ReceiptBody::Cart(CartReceipt::Leg { .. }) => Some(State::InFlight),
+            ReceiptBody::Cart(CartReceipt::Settlement { .. }) => Some(State::Held),
+            // `Holding::apply_offer` restores a listing.
+            ReceiptBody::Cart(CartReceipt::LegReturn { .. }) => Some(State::Returned),
             Scan { .. } => is_settled.then_some(State::Redeemed),
             Order { .. } | Recall { .. } => (!entry.seats.is_empty()).then_some(State::InFlight),
             RefundClaim { .. } if has_emitted_return(entry) == Some(true) => None,
@@ -113,6 +123,7 @@ fn find_new_state(entry: &Entry) -> Option<HoldingState> {
             | SeatHold { .. }
             | SeatRelease { .. }
             | SeatGrant { .. }
+            | ReceiptBody::Cart(_)
             | Capture { .. }
             | Captured { .. }
             | RecallReturn { .. } => None,
@@ -127,11 +138,35 @@ impl Holding {
         Self { seat, holder: event.issuer, state, face_price: 0, listed_price: 0, resale_price: 0 }
     }
 
-    fn apply_entry(&mut self, entry: &Entry, state: HoldingState) {
-        (self.holder, self.state) = (entry.account, state);
+    /// Follows the settlement or the return of `offer` if that has `ticket`.
+    fn apply_offer(&mut self, ticket: TicketId, offer: &LegOffer) {
+        let seats = offer.sale.iter().filter(|sale| sale.event == ticket.event).flat_map(|sale| &sale.seats);
+        for &OfferedSeat { seat, origin } in seats.filter(|offered| offered.seat.number == ticket.seat) {
+            self.face_price = seat.terms.face_price;
+            match (origin, self.state) {
+                (SeatOrigin::Listed { is_reserved: true, .. }, HoldingState::Returned) => {
+                    self.state = HoldingState::Reserved
+                }
+                (SeatOrigin::Listed { .. }, HoldingState::Returned) => self.state = HoldingState::Listed,
+                (SeatOrigin::Listed { price, .. }, _) if offer.account != self.holder => {
+                    self.resale_price = price
+                }
+                (SeatOrigin::Listed { .. }, _) => {}
+                (SeatOrigin::Unsold | SeatOrigin::Held { .. }, _) => self.resale_price = 0,
+            }
+        }
+    }
+
+    fn apply_entry(&mut self, ticket: TicketId, entry: &Entry, state: HoldingState) {
+        let keeps_buyer = self.state == HoldingState::Reserved
+            && matches!(entry.step, Step::Request { operation: Operation::RepriceListing { .. }, .. });
+        (self.holder, self.state) = (entry.account, if keeps_buyer { self.state } else { state });
         match &entry.step {
             Step::Request {
-                operation: Operation::ListTicket { price, .. } | Operation::RepriceListing { price, .. },
+                operation:
+                    Operation::ListTicket { price, .. }
+                    | Operation::RepriceListing { price, .. }
+                    | Operation::ListTicketForBuyer { price, .. },
                 ..
             } => self.listed_price = *price,
             Step::Receipt(ReceiptBody::Order { event, .. }) => {
@@ -140,6 +175,9 @@ impl Holding {
                 } else if entry.account != entry.key.account {
                     self.resale_price = self.listed_price;
                 }
+            }
+            Step::Receipt(ReceiptBody::Cart(receipt)) => {
+                receipt.get_carried_offers().iter().for_each(|offer| self.apply_offer(ticket, offer))
             }
             Step::Receipt(body) => {
                 let seat = body
@@ -182,7 +220,7 @@ impl ChangedHoldings {
     pub fn apply_entry(&mut self, entry: &Entry) {
         let Some(state) = find_new_state(entry) else { return };
         for ticket in list_entry_tickets(entry) {
-            self.0.entry(ticket).or_insert(Holding::create_unsold(ticket)).apply_entry(entry, state);
+            self.0.entry(ticket).or_insert(Holding::create_unsold(ticket)).apply_entry(ticket, entry, state);
         }
     }
 

@@ -10,13 +10,17 @@ use mojave_types::{AccountId, Entry, EventId, ReceiptBody, RequestKey, Status, S
 use crate::IndexError;
 use crate::database::{Connection, Parameter};
 use crate::entry_facts::{DerivedFacts, find_event};
+use crate::open_carts::{HopMask, OpenCart, find_started_legs};
 
 /// The index of the hop on the counterparty's account. The request itself is hop 0.
 const COUNTERPARTY_HOP: u8 = 1;
 /// The index of the hop that applies the counterparty's reply.
 pub(crate) const REPLY_HOP: u8 = 2;
 
-/// Returns the number of hops before `step`, unless it is outside the request's route.
+/// Follows the request key in the stored row of a cart.
+const CART_KEY_SUFFIX: &[u8] = b"c";
+
+/// Returns the number of hops before `step`, unless it is outside the request's route. It is 1 for all receipts of a cart.
 pub(crate) fn get_hop_index(step: &Step) -> Option<u8> {
     use ReceiptBody::*;
     match step {
@@ -32,7 +36,8 @@ pub(crate) fn get_hop_index(step: &Step) -> Option<u8> {
             | SeatHold { .. }
             | SeatRelease { .. }
             | Capture { .. }
-            | Recall { .. },
+            | Recall { .. }
+            | Cart(_),
         ) => Some(COUNTERPARTY_HOP),
         Step::Receipt(
             Delivery { .. }
@@ -62,22 +67,31 @@ struct OpenRequest {
 #[derive(Default)]
 pub(crate) struct OpenRequests {
     requests: HashMap<RequestKey, OpenRequest>,
+    carts: HashMap<RequestKey, OpenCart>,
     /// The facts of the applied entries, by sequence number, until the writer takes them.
     pub derived_facts: Vec<(u64, DerivedFacts)>,
 }
 
 impl OpenRequests {
     pub fn load_snapshot(connection: &mut Connection) -> Result<Self, IndexError> {
-        let rows = connection.query_rows("SELECT request, state FROM open_requests", &[], |row| {
-            Ok((decode(row.get_bytes(0)?)?, decode(row.get_bytes(1)?)?))
+        let mut loaded = Self::default();
+        connection.query_rows("SELECT request, state FROM open_requests", &[], |row| {
+            let (key, state) = (row.get_bytes(0)?, row.get_bytes(1)?);
+            match key.strip_suffix(CART_KEY_SUFFIX).filter(|key| key.len() == size_of::<RequestKey>()) {
+                Some(key) => _ = loaded.carts.insert(decode(key)?, decode(state)?),
+                None => _ = loaded.requests.insert(decode(key)?, decode(state)?),
+            }
+            Ok(())
         })?;
-        Ok(Self { requests: rows.into_iter().collect(), derived_facts: Vec::new() })
+        Ok(loaded)
     }
 
     pub fn save_snapshot(&self, connection: &mut Connection) -> Result<(), IndexError> {
         connection.execute_statement("DELETE FROM open_requests", &[])?;
+        let carts =
+            self.carts.iter().map(|(key, cart)| [[&encode(key), CART_KEY_SUFFIX].concat(), encode(cart)]);
         let rows: Vec<_> =
-            self.requests.iter().map(|(key, request)| [encode(key), encode(request)]).collect();
+            self.requests.iter().map(|(key, request)| [encode(key), encode(request)]).chain(carts).collect();
         connection.insert_rows(
             "open_requests",
             rows.iter().map(|row| row.each_ref().map(|bytes| Parameter::Bytes(bytes))),
@@ -85,11 +99,12 @@ impl OpenRequests {
     }
 
     pub fn count_requests(&self) -> u64 {
-        self.requests.len() as u64
+        (self.requests.len() + self.carts.len()) as u64
     }
 
     pub fn remove_ids_before(&mut self, time_ms: u64) {
         self.requests.retain(|key, _| key.id.timestamp_ms() >= time_ms);
+        self.carts.retain(|key, _| key.id.timestamp_ms() >= time_ms);
     }
 
     /// Returns the lowest sequence number of a hop whose reply is in transit, among the ids from `min_id_time_ms` on.
@@ -100,8 +115,11 @@ impl OpenRequests {
         requests.filter_map(|(_, request)| Some(request.counterparty_hop?.0)).min()
     }
 
-    /// Returns whether an applied entry has emitted the receipt of `entry`.
-    pub fn has_emitted(&self, entry: &Entry) -> bool {
+    /// Returns whether an applied entry has emitted the receipt of `entry`, which in a cart means all of `cart_hops`.
+    pub fn has_emitted(&self, entry: &Entry, cart_hops: HopMask) -> bool {
+        if let Some(cart) = self.carts.get(&entry.key) {
+            return cart.has_hops(cart_hops);
+        }
         self.requests.get(&entry.key).is_some_and(|request| match get_hop_index(&entry.step) {
             None => request.event.is_some() && request.next_hop_index != Some(COUNTERPARTY_HOP),
             hop_index => request.next_hop_index == hop_index,
@@ -109,6 +127,17 @@ impl OpenRequests {
     }
 
     pub fn apply_entry(&mut self, sequence: u64, entry: &Entry) {
+        if find_started_legs(entry).is_some() {
+            self.carts.insert(entry.key, OpenCart::default());
+        }
+        if let Some(cart) = self.carts.get_mut(&entry.key) {
+            self.derived_facts
+                .extend(cart.apply_entry(entry).map(|event| (sequence, DerivedFacts::Share { event })));
+            if cart.is_finished() {
+                self.carts.remove(&entry.key);
+            }
+            return;
+        }
         let request = self.requests.entry(entry.key).or_default();
         request.amount_in_transit = request.amount_in_transit.wrapping_sub(entry.balance_change);
         request.event = request.event.or_else(|| find_event(entry));

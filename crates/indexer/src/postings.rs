@@ -9,8 +9,8 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::{
-    AccountId, BucketId, Entry, EventId, Operation, ReceiptBody, RejectCode, Status, Step, TicketId,
-    hash_value,
+    AccountId, BucketId, CartReceipt, Entry, EventId, Operation, ReceiptBody, RejectCode, Status, Step,
+    TicketId, hash_value,
 };
 
 use crate::IndexError;
@@ -91,6 +91,7 @@ pub fn list_entry_tickets(entry: &Entry) -> Vec<TicketId> {
                 | Operation::RedeemTicket { ticket }
                 | Operation::RefundTicket { ticket }
                 | Operation::RepriceListing { ticket, .. }
+                | Operation::ListTicketForBuyer { ticket, .. }
                 | Operation::RecallTicket { ticket, .. },
             ..
         } => vec![*ticket],
@@ -101,6 +102,10 @@ pub fn list_entry_tickets(entry: &Entry) -> Vec<TicketId> {
         Step::Receipt(ReceiptBody::Order { event, .. } | ReceiptBody::SeatHold { event, .. }) => {
             entry.seats.iter().map(|seat| TicketId { event: *event, seat: *seat }).collect()
         }
+        Step::Receipt(ReceiptBody::Cart(CartReceipt::Leg { leg, .. })) => {
+            mojave_types::list_cart_tickets(std::slice::from_ref(leg), &entry.seats)
+        }
+        Step::Receipt(ReceiptBody::Cart(CartReceipt::LegPayment { offer })) => offer.list_tickets().collect(),
         Step::Receipt(body) => body.list_tickets(),
         Step::Request {
             operation:
@@ -109,6 +114,7 @@ pub fn list_entry_tickets(entry: &Entry) -> Vec<TicketId> {
                 | Operation::Payout { .. }
                 | Operation::IssueTickets { .. }
                 | Operation::Purchase { .. }
+                | Operation::Cart { .. }
                 | Operation::CancelEvent { .. }
                 | Operation::RotateKey { .. }
                 | Operation::FreezeAccount
@@ -139,6 +145,7 @@ pub(crate) fn is_in_ticket_history(entry: &Entry) -> bool {
         | Step::Receipt(ReceiptBody::Scan { .. }) => {
             !is_rejected || entry.status == Status::Rejected(RejectCode::TicketRedeemed)
         }
+        Step::Receipt(ReceiptBody::Cart(CartReceipt::LegOffer { .. })) => false,
         Step::Receipt(ReceiptBody::Recall { .. }) => !entry.seats.is_empty(),
         Step::Receipt(body) => !is_rejected || body.get_seats().is_some(),
         Step::Request { .. } | Step::Replay => !is_rejected,

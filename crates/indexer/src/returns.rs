@@ -4,7 +4,7 @@
 //! account, has the code. Table `returns` finds that code by request.
 
 use foldhash::HashMap;
-use mojave_types::{Entry, Operation, ReceiptBody, RejectCode, Status, Step, decode, encode};
+use mojave_types::{CartReceipt, Entry, Operation, ReceiptBody, RejectCode, Status, Step, decode, encode};
 
 use crate::IndexError;
 use crate::database::{Connection, Parameter};
@@ -39,6 +39,7 @@ pub(crate) fn has_emitted_return(entry: &Entry) -> Option<bool> {
         | SeatHold { .. }
         | SeatRelease { .. }
         | SeatGrant { .. }
+        | Cart(_)
         | Captured { .. }
         | Recalled { .. }
         | RecallReturn { .. } => Some(false),
@@ -98,7 +99,13 @@ pub(crate) fn attach_return_codes(
     entries: &mut [IndexedEntry],
 ) -> Result<(), IndexError> {
     let candidates = entries.iter_mut().filter(|indexed| has_emitted_return(&indexed.entry) != Some(false));
-    set_return_codes(connection, progress, candidates.collect())
+    set_return_codes(connection, progress, candidates.collect())?;
+    for indexed in entries {
+        if let Some(&CartReceipt::LegRefusal { code, .. }) = indexed.get_cart_receipt() {
+            indexed.return_code = Some(code);
+        }
+    }
+    Ok(())
 }
 
 /// Removes the first hop of each recall that has returned. It is `Saved`, and only the return shows the rejection.

@@ -5,17 +5,19 @@
 
 use std::collections::VecDeque;
 
-use foldhash::{HashSet, HashSetExt};
+use foldhash::{HashMap, HashMapExt};
 use mojave_types::{CertifiedBlock, EPOCHS_PER_GENERATION, Epoch, ShardEvent, ShardId, Step};
 
+use crate::open_carts::{HopMask, describe_hop};
 use crate::open_requests::OpenRequests;
 use crate::progress::{LogCut, ShardProgress};
 
 /// A block without its replays, and its dependencies.
 pub(crate) struct PreparedBlock {
     block: CertifiedBlock,
-    /// The indexes of the receipts from other blocks that are not yet known to be emitted.
-    awaited_indexes: Vec<usize>,
+    /// The indexes of the receipts from other blocks that are not yet known to be emitted, each with the hops of
+    /// other blocks that precede it if it belongs to a cart.
+    awaited_indexes: Vec<(usize, HopMask)>,
 }
 
 impl PreparedBlock {
@@ -23,15 +25,23 @@ impl PreparedBlock {
         block.entries.retain(|entry| {
             !matches!(entry.step, Step::Replay | Step::Receipt(mojave_types::ReceiptBody::SeatGrant { .. }))
         });
-        // A request's further entries in the block were emitted by its first one, or by the same hop.
-        let mut keys = HashSet::with_capacity(block.entries.len());
-        let first_receipts = (block.entries.iter().enumerate())
-            .filter(|(_, entry)| keys.insert(entry.key) && matches!(entry.step, Step::Receipt(_)));
-        Self { awaited_indexes: first_receipts.map(|(index, _)| index).collect(), block }
+        // A request's further entries in the block were emitted by its first one, or by the same hop, except in a cart.
+        let (mut cart_hops, mut awaited_indexes) = (HashMap::with_capacity(block.entries.len()), Vec::new());
+        for (index, entry) in block.entries.iter().enumerate() {
+            let ((required_hops, own_hop), key_count) = (describe_hop(entry), cart_hops.len());
+            let earlier_hops: &mut HopMask = cart_hops.entry(entry.key).or_default();
+            let missing_hops = required_hops & !*earlier_hops;
+            *earlier_hops |= own_hop;
+            if matches!(entry.step, Step::Receipt(_)) && (missing_hops != 0 || cart_hops.len() > key_count) {
+                awaited_indexes.push((index, missing_hops));
+            }
+        }
+        Self { awaited_indexes, block }
     }
 
     fn is_ready(&mut self, cut: &LogCut, requests: &OpenRequests) -> bool {
-        let is_emitted = |index: &mut usize| requests.has_emitted(&self.block.entries[*index]);
+        let is_emitted =
+            |&mut (index, hops): &mut (usize, _)| requests.has_emitted(&self.block.entries[index], hops);
         while self.awaited_indexes.pop_if(is_emitted).is_some() {}
         self.awaited_indexes.is_empty() && are_sources_cut(&self.block, cut)
     }

@@ -6,6 +6,7 @@
 #![deny(clippy::disallowed_methods, clippy::wildcard_enum_match_arm)]
 
 mod availability;
+mod carts;
 mod events;
 mod managed_sale;
 mod operations;
@@ -30,6 +31,7 @@ mod step;
 mod tickets;
 
 pub use availability::read_availability;
+pub use carts::{is_cart_undecided, list_leg_receipts};
 pub use managed_sale::load_buyer;
 pub use operations::{RequestEffects, apply_request};
 pub use order_limits::{MIN_AUTOMATIC_ORDERS_PER_S, compute_order_rate, read_order_limits};

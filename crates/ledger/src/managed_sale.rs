@@ -210,7 +210,11 @@ impl ManagedSale {
             state.write_sale_row(SaleKey::Buyer(self.event, order.buyer), &buyer);
         }
         self.set_seats_sold(state, &numbers, true);
-        self.change_escrow(state, issuer, if is_escrowed { to_change(sale.proceeds) } else { 0 });
+        self.change_escrow(
+            state,
+            issuer,
+            if is_escrowed && !order.is_leg { to_change(sale.proceeds) } else { 0 },
+        );
         self.save(state);
         Ok(sale)
     }

@@ -6,6 +6,7 @@ use mojave_types::{
     SignedRequest, Status, TicketState,
 };
 
+use crate::carts::start_cart;
 use crate::events::{cancel_event, issue_tickets};
 use crate::managed_sale::ManagedSale;
 use crate::payouts::claim_slot;
@@ -19,7 +20,8 @@ use crate::seat_grants::remove_grants;
 use crate::state::LedgerState;
 use crate::step::{AddressedReceipt, Environment, require, to_change};
 use crate::tickets::{
-    list_ticket, load_held_ticket, load_listed_ticket, load_redeemable_ticket, take_held_ticket,
+    list_ticket, load_held_ticket, load_listed_ticket, load_redeemable_ticket, load_usable_ticket,
+    take_held_ticket,
 };
 
 /// What is left to do after a request's hop on its sender.
@@ -28,6 +30,7 @@ pub struct RequestEffects {
     pub status: Status,
     /// The caller adds it to the sender's balance. It is the negated money in `receipt`.
     pub balance_change: i64,
+    /// A saved cart has none, and emits `list_leg_receipts` instead.
     pub receipt: Option<AddressedReceipt>,
 }
 
@@ -51,6 +54,7 @@ pub fn apply_request<S: LedgerState>(
     let (status, receipt) = match result {
         Ok(Some(receipt)) if receipt.body.is_outside_route() => (Status::Settled, Some(receipt)),
         Ok(Some(receipt)) => (Status::Saved, Some(receipt)),
+        Ok(None) if matches!(request.operation, Operation::Cart { .. }) => (Status::Saved, None),
         Ok(None) => (Status::Settled, None),
         Err(code) => (Status::Rejected(code), None),
     };
@@ -97,6 +101,7 @@ fn apply_operation<S: LedgerState>(
                 ReceiptBody::Order { event, seats: seats.clone(), payment: max_total },
             );
         }
+        Operation::Cart { ref legs } => start_cart(state, environment, sender, request.key, legs)?,
         Operation::OpenAccount { account, key, recovery_key } => {
             require(sender.id == environment.settings.registrar, RejectCode::NotAuthorized)?;
             check_keys(&key, recovery_key.as_ref())?;
@@ -118,19 +123,23 @@ fn apply_operation<S: LedgerState>(
         }
         Operation::ListTicket { ticket, price } => {
             let terms = load_held_ticket(state, sender.id, ticket)?;
-            list_ticket(state, sender.id, ticket, terms, price)?;
+            list_ticket(state, sender.id, ticket, terms, price, None)?;
+        }
+        Operation::ListTicketForBuyer { ticket, price, buyer } => {
+            let terms = load_usable_ticket(state, sender.id, ticket)?.terms;
+            list_ticket(state, sender.id, ticket, terms, price, Some(buyer))?;
         }
         Operation::RepriceListing { ticket, price } => {
-            let terms = load_listed_ticket(state, sender.id, ticket)?;
-            list_ticket(state, sender.id, ticket, terms, price)?;
+            let row = load_listed_ticket(state, sender.id, ticket)?;
+            list_ticket(state, sender.id, ticket, row.terms, price, row.reserved_buyer)?;
         }
         Operation::CancelListing { ticket } => {
-            let terms = load_listed_ticket(state, sender.id, ticket)?;
-            state.write_ticket(sender.id, ticket, TicketRow { terms, state: TicketState::Held });
+            let terms = load_listed_ticket(state, sender.id, ticket)?.terms;
+            state.write_ticket(sender.id, ticket, TicketRow::new(terms, TicketState::Held));
         }
         Operation::RedeemTicket { ticket } => {
             let terms = load_redeemable_ticket(state, sender.id, ticket)?;
-            state.write_ticket(sender.id, ticket, TicketRow { terms, state: TicketState::Redeemed });
+            state.write_ticket(sender.id, ticket, TicketRow::new(terms, TicketState::Redeemed));
         }
         Operation::ScanTicket { ref token, gate } => {
             let ScanPermit { holder, ticket, scanner, expires_at_ms } = token.permit;

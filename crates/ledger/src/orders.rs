@@ -16,6 +16,8 @@ pub struct Order<'a> {
     pub event: EventId,
     pub choice: &'a SeatChoice,
     pub payment: Amount,
+    /// Whether it is a leg of a cart, whose buyer pays the seller, the royalty and the fee later.
+    pub is_leg: bool,
 }
 
 /// How a sale divides the buyer's payment.
@@ -100,6 +102,7 @@ fn resell_tickets(
         let row =
             state.load_ticket(seller, TicketId { event, seat: number }).ok_or(RejectCode::SeatUnavailable)?;
         let TicketState::Listed { price } = row.state else { return Err(RejectCode::SeatUnavailable) };
+        require(row.reserved_buyer.is_none_or(|buyer| buyer == order.buyer), RejectCode::SeatUnavailable)?;
         seats.push(Seat { number, terms: row.terms });
         total += u128::from(price);
         royalty += u128::from(compute_share(price, row.terms.royalty_bps));
@@ -136,6 +139,6 @@ pub fn divide_payment(
     // The buyer's channel does not matter here: a return would need it too.
     let is_congested = royalty > 0 && state.is_congested(event.issuer)
         || fee > 0 && state.is_congested(environment.settings.fee_account);
-    require(!is_congested, RejectCode::RouteCongested)?;
+    require(order.is_leg || !is_congested, RejectCode::RouteCongested)?;
     Ok(Sale { seats, change: payment - total, royalty, fee, proceeds: total - royalty - fee })
 }

@@ -67,6 +67,8 @@ fn count_state_units(
         | Operation::RefundTicket { .. }
         | Operation::ScanTicket { .. }
         | Operation::RepriceListing { .. }
+        | Operation::ListTicketForBuyer { .. }
+        | Operation::Cart { .. }
         | Operation::SetSaleRules { .. }
         | Operation::UpdateSeats { .. }
         | Operation::HoldSeats { .. }

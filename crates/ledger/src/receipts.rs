@@ -2,6 +2,7 @@
 
 use mojave_types::{Account, AccountId, EventId, Receipt, ReceiptBody, RejectCode, Status, TicketState};
 
+use crate::carts::apply_cart_receipt;
 use crate::managed_sale::{ManagedSale, list_numbers};
 use crate::orders::{Order, Sale, check_seller, fill_order};
 use crate::payouts::free_slot;
@@ -29,7 +30,7 @@ pub struct ReceiptEffects {
 
 impl ReceiptEffects {
     #[inline]
-    fn new(status: Status, credit: u64) -> Self {
+    pub(crate) fn new(status: Status, credit: u64) -> Self {
         Self { status, balance_change: to_change(credit), seats: Vec::new(), receipts: Vec::new() }
     }
 
@@ -80,6 +81,7 @@ fn apply_body<S: LedgerState>(
         ReceiptBody::Royalty { amount } | ReceiptBody::Fee { amount } => {
             ReceiptEffects::new(Status::Saved, amount)
         }
+        ReceiptBody::Cart(ref hop) => apply_cart_receipt(state, environment, receipt.key, hop, handle),
         ReceiptBody::Cancellation { .. } => ReceiptEffects::new(Status::Settled, 0),
         ReceiptBody::Return { amount, code } => {
             if let Some(slot) = &receipt.payout_slot {
@@ -116,7 +118,7 @@ fn apply_body<S: LedgerState>(
             ReceiptEffects { seats: list_numbers(seats), ..ReceiptEffects::new(Status::Settled, change) }
         }
         ReceiptBody::Order { event, ref seats, payment } => {
-            let order = Order { buyer: sender, event, choice: seats, payment };
+            let order = Order { buyer: sender, event, choice: seats, payment, is_leg: false };
             match fill_order(state, environment, account, handle, &order) {
                 Ok(sale) => describe_sale(environment, sender, event, sale),
                 Err(code) => {
@@ -156,7 +158,7 @@ fn apply_body<S: LedgerState>(
                 state.write_ticket(
                     account,
                     ticket,
-                    TicketRow { terms, state: TicketState::Scanned { gate, time_ms } },
+                    TicketRow::new(terms, TicketState::Scanned { gate, time_ms }),
                 );
                 Ok(Vec::new())
             }))

@@ -16,8 +16,8 @@ use crate::tickets::{add_ticket, remove_ticket};
 
 /// Takes `refund` from the escrow as far as that goes. Returns the part that counts as escrowed. `save` must follow.
 ///
-/// An escrow has the face price of every sold ticket, so it lacks money only while recalls that will fail carry it. The
-/// issuer advances what is lacking, and those recalls repay it.
+/// An escrow has the face price of every sold ticket, so it lacks money only while recalls that will fail, or the payments
+/// of carts, carry it. The issuer advances what is lacking, and those repay it.
 fn debit_escrow<S: LedgerState>(
     state: &mut S,
     environment: &Environment<'_>,
@@ -172,7 +172,18 @@ pub fn restore_escrow<S: LedgerState>(
     event: EventId,
     escrowed: Amount,
 ) {
-    let mut managed = take_pending_recall(state, environment, id, event);
+    let managed = take_pending_recall(state, environment, id, event);
+    refill_escrow(state, managed, issuer, escrowed);
+}
+
+/// Repays the issuer's advance from `escrowed`, which was in transit, reserves the rest and saves the sale.
+pub fn refill_escrow<S: LedgerState>(
+    state: &mut S,
+    mut managed: ManagedSale,
+    issuer: S::AccountHandle,
+    escrowed: Amount,
+) {
+    let event = managed.event;
     let advance: Amount = state.load_sale_row(SaleKey::EscrowAdvance(event));
     let repayment = advance.min(escrowed);
     if repayment > 0 {
@@ -193,6 +204,7 @@ pub fn release_escrow<S: LedgerState>(
     let ManagedSale { ref row, sale, .. } = managed;
     let until_ms = sale.rules.escrow_until_ms.ok_or(RejectCode::InvalidArgument)?;
     let owes_refunds = sale.pending_recall_count > 0
+        || state.load_sale_row::<u64>(SaleKey::PendingLegCount(event)) > 0
         || row.is_cancelled && sale.unsold_count + sale.void_count < row.count_seats();
     require(environment.ledger_time_ms >= until_ms && !owes_refunds, RejectCode::EscrowLocked)?;
     managed.change_escrow(state, issuer, -to_change(sale.escrow));

@@ -67,6 +67,8 @@ fn is_key_operation(operation: &Operation) -> bool {
         | Operation::RefundTicket { .. }
         | Operation::ScanTicket { .. }
         | Operation::RepriceListing { .. }
+        | Operation::ListTicketForBuyer { .. }
+        | Operation::Cart { .. }
         | Operation::SetSaleRules { .. }
         | Operation::AdmitAccounts { .. }
         | Operation::UpdateSeats { .. }

@@ -140,6 +140,10 @@ pub enum SaleKey {
     SeatGrants(AccountId, EventId),
     /// It has the sender, and the id and the code of a unique reference.
     ReferenceClaim(AccountId, ReferenceId, u16),
+    /// It has the buyer and the id of its request.
+    PendingCart(AccountId, RequestId),
+    /// The offers for the event's escrow that are neither paid nor returned.
+    PendingLegCount(EventId),
 }
 
 impl SaleKey {
@@ -149,10 +153,12 @@ impl SaleKey {
             Self::Reserves(account)
             | Self::DailyUsage(account)
             | Self::RecalledSeat(account, _)
+            | Self::PendingCart(account, _)
             | Self::ReferenceClaim(account, ..)
             | Self::SeatGrants(account, _) => account,
             Self::Sale(event)
             | Self::EscrowAdvance(event)
+            | Self::PendingLegCount(event)
             | Self::AnnouncedCancellation(event)
             | Self::MergeableBoundaries(event)
             | Self::OpenRecall(event, _)
@@ -165,13 +171,38 @@ impl SaleKey {
     }
 }
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy)]
 pub struct TicketRow {
     pub terms: TicketTerms,
     pub state: TicketState,
+    /// The only account that may buy the listed ticket. It ends the stored row, which otherwise has its released encoding.
+    pub reserved_buyer: Option<AccountId>,
+}
+
+impl BorshSerialize for TicketRow {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.terms, self.state).serialize(writer)?;
+        self.reserved_buyer.map_or(Ok(()), |buyer| buyer.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for TicketRow {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (terms, state) = BorshDeserialize::deserialize_reader(reader)?;
+        let mut buyer = AccountId([0; 16]);
+        let byte_count = reader.read(&mut buyer.0)?;
+        if byte_count > 0 {
+            reader.read_exact(&mut buyer.0[byte_count..])?;
+        }
+        Ok(Self { terms, state, reserved_buyer: (byte_count > 0).then_some(buyer) })
+    }
 }
 
 impl TicketRow {
+    pub fn new(terms: TicketTerms, state: TicketState) -> Self {
+        Self { terms, state, reserved_buyer: None }
+    }
+
     pub fn to_ticket(self, id: TicketId) -> Ticket {
         Ticket { id, terms: self.terms, state: self.state }
     }

@@ -42,7 +42,7 @@ pub fn add_ticket(
     seat: Seat,
     ticket_state: TicketState,
 ) {
-    let row = TicketRow { terms: seat.terms, state: ticket_state };
+    let row = TicketRow::new(seat.terms, ticket_state);
     state.write_ticket(holder, TicketId { event, seat: seat.number }, row);
     state.change_ticket_count(holder, 1);
 }
@@ -67,24 +67,29 @@ pub fn load_listed_ticket(
     state: &mut impl LedgerState,
     holder: AccountId,
     ticket: TicketId,
-) -> Result<TicketTerms, RejectCode> {
+) -> Result<TicketRow, RejectCode> {
     let row = load_usable_ticket(state, holder, ticket)?;
     require(row.state != TicketState::Held, RejectCode::TicketNotListed)?;
-    Ok(row.terms)
+    Ok(row)
 }
 
-/// Lists a loaded ticket with `terms` at `price`.
+/// Lists a loaded ticket with `terms` at `price`, for `reserved_buyer` or else for anyone.
 pub fn list_ticket(
     state: &mut impl LedgerState,
     holder: AccountId,
     ticket: TicketId,
     terms: TicketTerms,
     price: Amount,
+    reserved_buyer: Option<AccountId>,
 ) -> Result<(), RejectCode> {
     check_not_cancelled(state, ticket.event)?;
     require(holder != ticket.event.issuer, RejectCode::NotAuthorized)?;
     require(price <= terms.resale_cap, RejectCode::AboveResaleCap)?;
-    state.write_ticket(holder, ticket, TicketRow { terms, state: TicketState::Listed { price } });
+    state.write_ticket(
+        holder,
+        ticket,
+        TicketRow { terms, state: TicketState::Listed { price }, reserved_buyer },
+    );
     Ok(())
 }
 

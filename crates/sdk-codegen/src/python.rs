@@ -29,6 +29,7 @@ const FIELD_DEFAULTS: [(&str, &str); 2] = [("opens_at_ms", "0"), ("premium", "0"
 fn build_class_name(union_name: &str, variant_name: &str) -> String {
     match union_name {
         "Operation" => variant_name.to_owned(),
+        "CartLeg" => format!("{variant_name}Leg"),
         "SeatChoice" => format!("{variant_name}Seats"),
         _ => format!("{variant_name}{union_name}"),
     }

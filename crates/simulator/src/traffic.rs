@@ -101,6 +101,8 @@ impl Traffic {
             | Operation::UnfreezeAccount
             | Operation::ScanTicket { .. }
             | Operation::RepriceListing { .. }
+            | Operation::ListTicketForBuyer { .. }
+            | Operation::Cart { .. }
             | Operation::SetSaleRules { .. }
             | Operation::AdmitAccounts { .. }
             | Operation::UpdateSeats { .. }

@@ -310,6 +310,10 @@ impl RowKey {
         Self::for_table(Partition::SHARD, ORDER_RATES_TABLE)
     }
 
+    pub fn for_cart_timeouts() -> Self {
+        Self::for_order_rates().append(b"carts")
+    }
+
     pub fn for_cancelled_event(event: EventId) -> Self {
         Self::for_table(Partition::SHARD, CANCELLED_EVENT_TABLE).append_event(event)
     }

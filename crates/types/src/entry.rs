@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::reference::{read_reference_and_tag, read_reference_and_variant, write_reference};
 use crate::{
-    AccountId, Amount, EventId, Operation, PayoutSlot, Reference, RequestId, RequestKey, SeatChoice, ShardId,
-    TicketId, TicketTerms, Value,
+    AccountId, Amount, CartReceipt, EventId, LegOffer, Operation, PayoutSlot, Reference, RequestId,
+    RequestKey, SeatChoice, ShardId, TicketId, TicketTerms, Value,
 };
 
 /// Why a request was finally rejected. Every rejection is recorded and moves no value.
@@ -101,6 +101,8 @@ pub enum RejectCode {
     DuplicateReference,
     #[error("an earlier request with this unique reference has applied another operation")]
     ReferenceConflict,
+    #[error("a seller or a payee of the cart has not answered in time; a new request may succeed")]
+    LegTimedOut,
 }
 
 /// The state of a request after one hop.
@@ -244,6 +246,8 @@ pub enum ReceiptBody {
     RecallReturn { event: EventId, amount: Amount, escrowed: Amount, code: RejectCode },
     /// Tells the sender's bucket of a granted hold. Like `Royalty`, it is outside the route.
     SeatGrant { event: EventId, seats: Vec<Seat>, until_ms: u64 },
+    /// A hop of a cart. Except for the decision, it is outside the route.
+    Cart(CartReceipt),
 }
 
 #[deny(clippy::wildcard_enum_match_arm)]
@@ -251,6 +255,7 @@ impl ReceiptBody {
     /// Returns the money in the receipt.
     pub fn get_amount(&self) -> Amount {
         match self {
+            Self::Cart(receipt) => receipt.get_amount(),
             Self::Credit { amount }
             | Self::Order { payment: amount, .. }
             | Self::Delivery { change: amount, .. }
@@ -279,6 +284,7 @@ impl ReceiptBody {
     #[inline]
     pub fn is_outside_route(&self) -> bool {
         match self {
+            Self::Cart(receipt) => !receipt.is_decision(),
             Self::Royalty { .. } | Self::Fee { .. } | Self::SeatGrant { .. } => true,
             Self::Open { .. }
             | Self::Credit { .. }
@@ -324,11 +330,12 @@ impl ReceiptBody {
             | Self::Captured { .. }
             | Self::Recall { .. }
             | Self::SeatGrant { .. }
-            | Self::Recalled { .. } => None,
+            | Self::Recalled { .. }
+            | Self::Cart(_) => None,
         }
     }
 
-    /// Returns the event and the seats of the tickets in the receipt.
+    /// Returns the event and the seats of the tickets in the receipt, unless it belongs to a cart.
     #[inline]
     pub fn get_seats(&self) -> Option<(EventId, &[Seat])> {
         match self {
@@ -352,12 +359,16 @@ impl ReceiptBody {
             | Self::Captured { .. }
             | Self::Recall { .. }
             | Self::SeatGrant { .. }
-            | Self::RecallReturn { .. } => None,
+            | Self::RecallReturn { .. }
+            | Self::Cart(_) => None,
         }
     }
 
     /// Returns the tickets in the receipt.
     pub fn list_tickets(&self) -> Vec<TicketId> {
+        if let Self::Cart(receipt) = self {
+            return receipt.get_carried_offers().iter().flat_map(LegOffer::list_tickets).collect();
+        }
         let Some((event, seats)) = self.get_seats() else { return Vec::new() };
         seats.iter().map(|seat| TicketId { event, seat: seat.number }).collect()
     }
@@ -365,10 +376,12 @@ impl ReceiptBody {
     /// Returns the money and the number of tickets in the receipt.
     #[inline]
     pub fn get_value(&self) -> Value {
-        Value {
-            money: self.get_amount(),
-            tickets: self.get_seats().map_or(0, |(_, seats)| seats.len() as u64),
-        }
+        let ticket_count = if let Self::Cart(receipt) = self {
+            receipt.get_carried_offers().iter().map(LegOffer::count_seats).sum()
+        } else {
+            self.get_seats().map_or(0, |(_, seats)| seats.len())
+        };
+        Value { money: self.get_amount(), tickets: ticket_count as u64 }
     }
 }
 

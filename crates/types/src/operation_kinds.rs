@@ -1,7 +1,7 @@
 //! What routing and admission need to know of each operation.
 
 use crate::{
-    AccountId, MAX_ACCOUNTS_PER_ADMISSION, MAX_ROWS_PER_UPDATE, MAX_SEATS_PER_PURCHASE, Operation,
+    AccountId, CartLeg, MAX_ACCOUNTS_PER_ADMISSION, MAX_ROWS_PER_UPDATE, MAX_SEATS_PER_PURCHASE, Operation,
     ProtocolVersion, ScanToken, SeatChoice,
 };
 
@@ -25,7 +25,7 @@ impl SeatChoice {
         }
     }
 
-    fn check_form(&self) -> Result<(), &'static str> {
+    pub(crate) fn check_form(&self) -> Result<(), &'static str> {
         match self {
             Self::Named(numbers) | Self::Held(numbers) => check_seat_numbers(numbers),
             Self::Any(_) | Self::Adjacent { .. } => {
@@ -55,7 +55,9 @@ impl Operation {
             | Self::CaptureFunds { .. }
             | Self::RecallTicket { .. }
             | Self::ReleaseEscrow { .. } => ProtocolVersion::V3,
-            Self::SetOrderLimits { .. } => ProtocolVersion::V5,
+            Self::SetOrderLimits { .. } | Self::Cart { .. } | Self::ListTicketForBuyer { .. } => {
+                ProtocolVersion::V5
+            }
             Self::OpenAccount { .. }
             | Self::Transfer { .. }
             | Self::IssueTickets { .. }
@@ -72,9 +74,10 @@ impl Operation {
         }
     }
 
-    /// Returns the account of the second hop, if the operation has one.
+    /// Returns the account of the second hop, if the operation has one. For a cart it is that of the first leg.
     pub fn get_counterparty(&self) -> Option<AccountId> {
         match self {
+            Self::Cart { legs } => legs.first().map(CartLeg::get_account),
             Self::OpenAccount { account, .. } => Some(*account),
             Self::Transfer { to, .. } | Self::Payout { to, .. } | Self::TransferTicket { to, .. } => {
                 Some(*to)
@@ -94,6 +97,7 @@ impl Operation {
             | Self::FreezeAccount
             | Self::UnfreezeAccount
             | Self::RepriceListing { .. }
+            | Self::ListTicketForBuyer { .. }
             | Self::SetSaleRules { .. }
             | Self::AdmitAccounts { .. }
             | Self::UpdateSeats { .. }
@@ -108,6 +112,7 @@ impl Operation {
     pub fn is_round_trip(&self) -> bool {
         match self {
             Self::Purchase { .. }
+            | Self::Cart { .. }
             | Self::RefundTicket { .. }
             | Self::CancelEvent { .. }
             | Self::CaptureFunds { .. }
@@ -125,6 +130,7 @@ impl Operation {
             | Self::UnfreezeAccount
             | Self::ScanTicket { .. }
             | Self::RepriceListing { .. }
+            | Self::ListTicketForBuyer { .. }
             | Self::SetSaleRules { .. }
             | Self::AdmitAccounts { .. }
             | Self::UpdateSeats { .. }
@@ -135,6 +141,12 @@ impl Operation {
             | Self::ReleaseEscrow { .. }
             | Self::SetOrderLimits { .. } => false,
         }
+    }
+
+    /// Returns the legs of a cart, and none for any other operation.
+    #[inline]
+    pub fn get_legs(&self) -> &[CartLeg] {
+        if let Self::Cart { legs } = self { legs } else { &[] }
     }
 
     /// Returns whether it is a one-way request of a buyer to an issuer.
@@ -157,6 +169,7 @@ impl Operation {
     #[inline]
     pub fn check_form(&self) -> Result<(), &'static str> {
         match self {
+            Self::Cart { legs } => crate::cart::check_cart_form(legs),
             Self::HoldSeats { seats: SeatChoice::Held(_), .. } => {
                 Err("seats of a hold must be named, any or adjacent")
             }
@@ -183,6 +196,7 @@ impl Operation {
             | Self::RotateKey { .. }
             | Self::ScanTicket { .. }
             | Self::RepriceListing { .. }
+            | Self::ListTicketForBuyer { .. }
             | Self::SetSaleRules { .. }
             | Self::UpdateSeats { .. }
             | Self::HoldFunds { .. }

@@ -10,6 +10,8 @@ pub enum PlantedBug {
     NewClassPruned,
     /// The log is pruned behind the last two snapshots, whether or not one is a certified checkpoint.
     LogPrunedBehindSnapshot,
+    /// A rejected cart does not return the seats of an offer that arrives later.
+    LateOfferDropped,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::reference::{read_reference_and_variant, write_reference};
 use crate::{
-    AccountId, Amount, EventId, Network, OrderLimits, PayoutSlot, ProtocolVersion, Reference, RequestId,
-    RequestKey, SaleRules, ScanToken, SeatSpan, TicketId, hash_value,
+    AccountId, Amount, CartLeg, EventId, Network, OrderLimits, PayoutSlot, ProtocolVersion, Reference,
+    RequestId, RequestKey, SaleRules, ScanToken, SeatSpan, TicketId, hash_value,
 };
 
 /// The most seats in one purchase.
@@ -189,6 +189,16 @@ pub enum Operation {
         event_number: u32,
         limits: OrderLimits,
     },
+    /// Purchases and payments that all take effect, or none does.
+    Cart {
+        legs: Vec<CartLeg>,
+    },
+    /// Lists a held or listed ticket that only `buyer` can purchase.
+    ListTicketForBuyer {
+        ticket: TicketId,
+        price: Amount,
+        buyer: AccountId,
+    },
 }
 
 /// The body of a request.
@@ -239,8 +249,8 @@ impl Request {
     }
 }
 
-/// The size of the largest well-formed `SignedRequest`, which is a full `SetRows` with an expiry and a reference.
-pub const MAX_SIGNED_REQUEST_BYTES: usize = 682;
+/// The size of the largest well-formed `SignedRequest`, which is a full `Cart` with an expiry and a reference.
+pub const MAX_SIGNED_REQUEST_BYTES: usize = 1236;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct SignedRequest {

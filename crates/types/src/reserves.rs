@@ -24,6 +24,7 @@ pub struct FundsHold {
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
 pub struct Reserves {
     /// The sum over the account's events.
+    /// It includes the money of undecided carts.
     pub escrow: Amount,
     /// Oldest first.
     pub holds: Vec<FundsHold>,

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Amount, EventId, Operation, Seat, SeatChoice};
+use crate::{Amount, CartLeg, EventId, Operation, Seat, SeatChoice};
 
 /// The most accounts in one `AdmitAccounts`.
 pub const MAX_ACCOUNTS_PER_ADMISSION: usize = 32;
@@ -139,6 +139,13 @@ impl<'a> PrimaryOrder<'a> {
 }
 
 impl Operation {
+    /// Returns whether the operation, or a leg of it, is an order for which `predicate` holds.
+    #[inline]
+    pub fn has_primary_order(&self, predicate: impl Fn(PrimaryOrder<'_>) -> bool) -> bool {
+        self.get_primary_order().is_some_and(&predicate)
+            || self.get_legs().iter().filter_map(CartLeg::get_primary_order).any(predicate)
+    }
+
     #[inline]
     pub fn get_primary_order(&self) -> Option<PrimaryOrder<'_>> {
         match *self {

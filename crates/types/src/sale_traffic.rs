@@ -65,7 +65,7 @@ impl SaleScene<'_> {
         }
     }
 
-    fn draw_choice(&self, rng: &mut impl Rng) -> SeatChoice {
+    pub(crate) fn draw_choice(&self, rng: &mut impl Rng) -> SeatChoice {
         let count = rng.random_range(1..5);
         match rng.random_range(0..6) {
             0 => SeatChoice::Any(count),
@@ -129,6 +129,9 @@ impl SaleTraffic {
 
     /// Returns a sender and its operation.
     pub fn draw_operation(&self, scene: &SaleScene<'_>, rng: &mut impl Rng) -> (AccountId, Operation) {
+        if let Some(choice) = scene.draw_cart_operation(self.seat_holds.last(), rng) {
+            return choice;
+        }
         let SaleScene {
             network,
             now_ms,

@@ -7,7 +7,11 @@ export const MAX_ACCOUNTS_PER_ADMISSION = 32;
 
 export const MAX_ROWS_PER_UPDATE = 256;
 
-export const MAX_SIGNED_REQUEST_BYTES = 682;
+export const MAX_CART_LEGS = 16;
+
+export const MAX_CART_SEATS = 64;
+
+export const MAX_SIGNED_REQUEST_BYTES = 1236;
 
 export const REFERENCE_TAG = 254;
 
@@ -136,6 +140,11 @@ export interface OrderLimits {
   max_holds_per_account?: number | null;
 }
 
+/** One part of a cart, with the fields of a `Purchase` or of a `Transfer`. */
+export type CartLeg =
+  | { type: "purchase"; seller: AccountId; event: EventId; seats: SeatChoice; max_total: Amount }
+  | { type: "payment"; to: AccountId; amount: Amount };
+
 export type Operation =
   /** Only the registrar may send it. */
   | { type: "open_account"; account: AccountId; key: PublicKey; recovery_key?: PublicKey | null }
@@ -181,7 +190,11 @@ export type Operation =
   /** Ends the escrow of the sender's event, and pays the fee on it. */
   | { type: "release_escrow"; event_number: number }
   /** Replaces the order rate and the limit on holds of the sender's event. */
-  | { type: "set_order_limits"; event_number: number; limits: OrderLimits };
+  | { type: "set_order_limits"; event_number: number; limits: OrderLimits }
+  /** Purchases and payments that all take effect, or none does. */
+  | { type: "cart"; legs: Array<CartLeg> }
+  /** Lists a held or listed ticket that only `buyer` can purchase. */
+  | { type: "list_ticket_for_buyer"; ticket: TicketId; price: Amount; buyer: AccountId };
 
 /** The body of a request. */
 export interface Request {

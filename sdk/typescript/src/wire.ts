@@ -98,6 +98,11 @@ export const orderLimits: codec.Codec<operations.OrderLimits> = codec.defineStru
   max_holds_per_account: codec.defineOption(codec.u32),
 });
 
+export const cartLeg: codec.Codec<operations.CartLeg> = codec.defineUnion({
+  purchase: { seller: accountId, event: eventId, seats: seatChoice, max_total: amount },
+  payment: { to: accountId, amount: amount },
+});
+
 export const operation: codec.Codec<operations.Operation> = codec.defineUnion({
   open_account: { account: accountId, key: publicKey, recovery_key: codec.defineOption(publicKey) },
   transfer: { to: accountId, amount: amount },
@@ -126,6 +131,8 @@ export const operation: codec.Codec<operations.Operation> = codec.defineUnion({
   recall_ticket: { ticket: ticketId, holder: accountId, refund: amount, premium: amount },
   release_escrow: { event_number: codec.u32 },
   set_order_limits: { event_number: codec.u32, limits: orderLimits },
+  cart: { legs: codec.defineList(cartLeg) },
+  list_ticket_for_buyer: { ticket: ticketId, price: amount, buyer: accountId },
 });
 
 export const request: codec.Codec<operations.Request> = codec.defineStruct({
@@ -307,8 +314,52 @@ export const rejectCode = codec.defineEnum([
   "hold_limit_exceeded",
   "duplicate_reference",
   "reference_conflict",
+  "leg_timed_out",
 ]);
 export type RejectCode = codec.Decoded<typeof rejectCode>;
+
+export const seatOrigin = codec.defineUnion({
+  unsold: {},
+  held: { until_ms: codec.u64 },
+  listed: { price: amount, is_reserved: codec.flag },
+});
+export type SeatOrigin = codec.Decoded<typeof seatOrigin>;
+
+export const offeredSeat = codec.defineStruct({
+  seat: seat,
+  origin: seatOrigin,
+});
+export type OfferedSeat = codec.Decoded<typeof offeredSeat>;
+
+export const legSale = codec.defineStruct({
+  event: eventId,
+  seats: codec.defineList(offeredSeat),
+  royalty: amount,
+  fee: amount,
+  is_escrowed: codec.flag,
+  is_counted: codec.flag,
+});
+export type LegSale = codec.Decoded<typeof legSale>;
+
+export const legOffer = codec.defineStruct({
+  leg_index: codec.u8,
+  account: accountId,
+  total: amount,
+  sale: codec.defineOption(legSale),
+});
+export type LegOffer = codec.Decoded<typeof legOffer>;
+
+export const cartReceipt = codec.defineUnion({
+  leg: { leg_index: codec.u8, leg: cartLeg },
+  leg_offer: { offer: legOffer },
+  leg_refusal: { leg_index: codec.u8, code: rejectCode },
+  timeout: {},
+  settlement: { offers: codec.defineList(legOffer), reserved_amount: amount },
+  rejection: { leg_index: codec.u8, code: rejectCode },
+  leg_payment: { offer: legOffer },
+  leg_return: { offer: legOffer },
+});
+export type CartReceipt = codec.Decoded<typeof cartReceipt>;
 
 export const receiptBody = codec.defineUnion({
   open: { key: publicKey, recovery_key: codec.defineOption(publicKey) },
@@ -332,6 +383,7 @@ export const receiptBody = codec.defineUnion({
   recalled: { event: eventId, seat: seat },
   recall_return: { event: eventId, amount: amount, escrowed: amount, code: rejectCode },
   seat_grant: { event: eventId, seats: codec.defineList(seat), until_ms: codec.u64 },
+  cart: { value: cartReceipt },
 });
 export type ReceiptBody = codec.Decoded<typeof receiptBody>;
 

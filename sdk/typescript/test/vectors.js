@@ -70,4 +70,12 @@ export const operations = [
   { type: "recall_ticket", ticket, holder: other, refund: 5000n, premium: 1n },
   { type: "release_escrow", event_number: 7 },
   { type: "set_order_limits", event_number: 7, limits: { orders_per_s: 2000, max_holds_per_account: null } },
+  {
+    type: "cart",
+    legs: [
+      { type: "purchase", seller: other, event, seats: { type: "named", numbers: [3, 17] }, max_total: 9n },
+      { type: "payment", to: other, amount: 2n ** 53n + 1n },
+    ],
+  },
+  { type: "list_ticket_for_buyer", ticket, price: 6000n, buyer: other },
 ];

@@ -13,7 +13,7 @@ impl Bucket<'_> {
         let escrow = self
             .sales
             .range(first..=last)
-            .fold(0, |total: Amount, (_, sale)| total.wrapping_add(sale.escrow));
+            .fold(self.sum_cart_reserves(id), |total: Amount, (_, sale)| total.wrapping_add(sale.escrow));
         let holds = self.funds_holds.get_mut(&id).map(|holds| {
             holds.retain(|hold| account_time_ms < hold.until_ms);
             holds.clone()

@@ -1,8 +1,8 @@
 //! The grants of a buyer's holds, and an issuer's order limits, written from `docs/oversubscription.md`.
 
 use mojave_types::{
-    AccountId, Amount, EventId, HeldSeat, OrderLimits, PrimaryOrder, ReceiptBody, RejectCode, Seat,
-    SeatChoice,
+    AccountId, Amount, CartLeg, EventId, HeldSeat, Operation, OrderLimits, PrimaryOrder, ReceiptBody,
+    RejectCode, Seat, SeatChoice, sum_max_totals,
 };
 
 use super::{Bucket, Conditions, Effect, require};
@@ -47,16 +47,26 @@ impl Bucket<'_> {
             && seller == event.issuer
             && conditions.protocol.has_order_rates
         {
-            let holds = self.describe_buyer(event, buyer, conditions.account_time_ms).holds.into_iter();
-            let (seats, ends_ms): (Vec<_>, Vec<_>) = (holds
-                .filter(|hold| numbers.contains(&hold.seat.number)))
-            .map(|hold| (hold.seat, hold.until_ms))
-            .unzip();
-            let grant =
-                ends_ms.into_iter().max().map(|until_ms| ReceiptBody::SeatGrant { event, seats, until_ms });
-            effect.receipts.extend(grant.map(|grant| (buyer, grant)));
+            effect.receipts.extend(self.renew_grant(buyer, event, numbers, conditions));
         }
         effect
+    }
+
+    /// Returns a grant for those of `numbers` that `buyer` holds.
+    pub(super) fn renew_grant(
+        &mut self,
+        buyer: AccountId,
+        event: EventId,
+        numbers: &[u32],
+        conditions: &Conditions,
+    ) -> Option<(AccountId, ReceiptBody)> {
+        let mut holds = self.describe_buyer(event, buyer, conditions.account_time_ms).holds;
+        holds.retain(|hold| numbers.contains(&hold.seat.number));
+        let until_ms = holds.iter().map(|hold| hold.until_ms).max()?;
+        Some((
+            buyer,
+            ReceiptBody::SeatGrant { event, seats: holds.iter().map(|hold| hold.seat).collect(), until_ms },
+        ))
     }
 
     fn has_grants(&self, buyer: AccountId, event: EventId, numbers: &[u32], max_total: Amount) -> bool {
@@ -82,13 +92,27 @@ impl Bucket<'_> {
         }
     }
 
-    /// Returns whether a rate of its event would apply to `order`, which a permitted key has signed in time.
-    pub fn needs_slot(&mut self, buyer: AccountId, order: &PrimaryOrder, conditions: &Conditions) -> bool {
-        let is_confirmation = order
-            .get_held_seats()
-            .is_some_and(|numbers| self.has_grants(buyer, order.event, numbers, order.max_total));
-        !is_confirmation
-            && !self.is_frozen(buyer)
-            && self.require_funds(buyer, order.max_total, conditions).is_ok()
+    /// Returns the orders of `operation`, which a permitted key has signed in time, to which a rate of their event would apply.
+    pub fn list_rated_orders<'a>(
+        &mut self,
+        buyer: AccountId,
+        operation: &'a Operation,
+        conditions: &Conditions,
+    ) -> Vec<PrimaryOrder<'a>> {
+        let (order, legs) = (operation.get_primary_order(), operation.get_legs());
+        let max_total = order.map_or(sum_max_totals(legs), |order| order.max_total);
+        if self.is_frozen(buyer) || self.require_funds(buyer, max_total, conditions).is_err() {
+            return Vec::new();
+        }
+        let is_unconfirmed = |order: &PrimaryOrder| {
+            !order
+                .get_held_seats()
+                .is_some_and(|numbers| self.has_grants(buyer, order.event, numbers, order.max_total))
+        };
+        order
+            .into_iter()
+            .chain(legs.iter().filter_map(CartLeg::get_primary_order))
+            .filter(is_unconfirmed)
+            .collect()
     }
 }

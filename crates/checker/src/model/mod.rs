@@ -2,6 +2,7 @@
 //!
 //! Sums wrap instead of overflowing, because a faulty log may create any amount of money.
 
+mod carts;
 mod events;
 mod funds;
 mod genesis;
@@ -104,6 +105,9 @@ pub struct Bucket<'a> {
     funds_holds: BTreeMap<AccountId, Vec<FundsHold>>,
     /// Per buyer and event, in the order in which they are dropped.
     grants: BTreeMap<(AccountId, EventId), Vec<HeldSeat>>,
+    carts: carts::Carts,
+    /// Per holder and listed ticket, the only account that may buy it.
+    reserved_buyers: BTreeMap<(AccountId, TicketId), AccountId>,
     payouts: Payouts,
     pub claims: references::Claims,
     total: Value,
@@ -124,6 +128,8 @@ impl<'a> Bucket<'a> {
             sales: BTreeMap::new(),
             funds_holds: BTreeMap::new(),
             grants: BTreeMap::new(),
+            carts: BTreeMap::new(),
+            reserved_buyers: BTreeMap::new(),
             payouts: Payouts::default(),
             claims: references::Claims::default(),
             total: genesis.compute_bucket_total(id),
@@ -197,6 +203,7 @@ impl<'a> Bucket<'a> {
     }
 
     fn remove_ticket(&mut self, holder: AccountId, id: TicketId) {
+        self.reserved_buyers.remove(&(holder, id));
         if self.tickets.remove(&(holder, id)).is_some() {
             self.total.tickets -= 1;
         }

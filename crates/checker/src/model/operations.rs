@@ -25,6 +25,8 @@ fn is_key_operation(operation: &Operation) -> bool {
         | Operation::RefundTicket { .. }
         | Operation::ScanTicket { .. }
         | Operation::RepriceListing { .. }
+        | Operation::ListTicketForBuyer { .. }
+        | Operation::Cart { .. }
         | Operation::SetSaleRules { .. }
         | Operation::AdmitAccounts { .. }
         | Operation::UpdateSeats { .. }
@@ -76,6 +78,8 @@ impl Bucket<'_> {
             | Operation::RefundTicket { .. }
             | Operation::ScanTicket { .. }
             | Operation::RepriceListing { .. }
+            | Operation::ListTicketForBuyer { .. }
+            | Operation::Cart { .. }
             | Operation::SetSaleRules { .. }
             | Operation::AdmitAccounts { .. }
             | Operation::UpdateSeats { .. }
@@ -177,8 +181,24 @@ impl Bucket<'_> {
                 held.state = TicketState::Listed { price };
                 Ok(Effect::settle())
             }
+            Operation::ListTicketForBuyer { ticket, price, buyer } => {
+                let is_listed = self.find_ticket(sender, ticket, true).is_ok();
+                let operation = if is_listed {
+                    Operation::RepriceListing { ticket, price }
+                } else {
+                    Operation::ListTicket { ticket, price }
+                };
+                let effect =
+                    self.try_operation(RequestKey { account: sender, id }, &operation, conditions)?;
+                self.reserved_buyers.insert((sender, ticket), buyer);
+                Ok(effect)
+            }
+            Operation::Cart { ref legs } => {
+                self.start_cart(RequestKey { account: sender, id }, legs, conditions)
+            }
             Operation::CancelListing { ticket } => {
                 self.find_ticket(sender, ticket, true)?.state = TicketState::Held;
+                self.reserved_buyers.remove(&(sender, ticket));
                 Ok(Effect::settle())
             }
             Operation::RedeemTicket { ticket } => {

@@ -31,6 +31,8 @@ fn count_units(operation: &Operation) -> u64 {
         | Operation::RefundTicket { .. }
         | Operation::ScanTicket { .. }
         | Operation::RepriceListing { .. }
+        | Operation::ListTicketForBuyer { .. }
+        | Operation::Cart { .. }
         | Operation::SetSaleRules { .. }
         | Operation::UpdateSeats { .. }
         | Operation::HoldSeats { .. }

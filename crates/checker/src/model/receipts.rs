@@ -13,16 +13,16 @@ pub fn compute_share(amount: Amount, bps: u16) -> Amount {
     (u128::from(amount) * u128::from(bps.min(BASIS_POINTS)) / u128::from(BASIS_POINTS)) as Amount
 }
 
-struct Order<'a> {
-    buyer: AccountId,
-    seller: AccountId,
-    event: EventId,
-    choice: &'a SeatChoice,
-    payment: Amount,
+pub(super) struct Order<'a> {
+    pub buyer: AccountId,
+    pub seller: AccountId,
+    pub event: EventId,
+    pub choice: &'a SeatChoice,
+    pub payment: Amount,
 }
 
 impl Order<'_> {
-    fn is_primary(&self) -> bool {
+    pub fn is_primary(&self) -> bool {
         self.seller == self.event.issuer
     }
 }
@@ -96,6 +96,9 @@ impl Bucket<'_> {
                 self.insert_seat(account, event, seat, TicketState::Held);
                 Effect::reject(code)
             }
+            ReceiptBody::Cart(ref receipt) => {
+                self.apply_cart_receipt(RequestKey { account: sender, id }, receipt, conditions)
+            }
             ReceiptBody::Cancellation { .. } => Effect::settle(),
             ReceiptBody::Royalty { amount } | ReceiptBody::Fee { amount } => {
                 self.credit(account, amount);
@@ -133,10 +136,7 @@ impl Bucket<'_> {
             }
             ReceiptBody::RecallReturn { event, amount, escrowed, code } => {
                 self.credit(account, amount);
-                let advance = &mut self.sales.entry(event).or_default().advance;
-                let repayment = escrowed.min(*advance);
-                *advance -= repayment;
-                self.add_escrow(event, escrowed - repayment);
+                self.refill_escrow(event, escrowed);
                 self.sales.entry(event).or_default().pending_recalls.remove(&id);
                 Effect::reject(code)
             }
@@ -188,7 +188,7 @@ impl Bucket<'_> {
     }
 
     /// Returns each seat that `order` would take, with its price.
-    fn quote_seats(
+    pub(super) fn quote_seats(
         &mut self,
         order: &Order,
         conditions: &Conditions,
@@ -203,7 +203,12 @@ impl Bucket<'_> {
             .tickets
             .get(&(order.seller, TicketId { event: order.event, seat: number }))
         {
-            Some(&Ticket { terms, state: TicketState::Listed { price }, .. }) => {
+            Some(&Ticket { id, terms, state: TicketState::Listed { price } })
+                if self
+                    .reserved_buyers
+                    .get(&(order.seller, id))
+                    .is_none_or(|buyer| *buyer == order.buyer) =>
+            {
                 Ok((Seat { number, terms }, price))
             }
             _ => Err(RejectCode::SeatUnavailable),

@@ -42,6 +42,7 @@ fn is_one_way(step: &Step) -> bool {
         | Royalty { .. }
         | Fee { .. }
         | SeatGrant { .. }
+        | Cart(_)
         | Cancellation { .. }
         | Capture { .. }
         | Captured { .. }

@@ -20,9 +20,25 @@ pub struct SaleState {
     /// The recalls in transit, each with its seat if it excludes other recalls of that.
     pub pending_recalls: BTreeMap<RequestId, Option<u32>>,
     pub admitted_accounts: BTreeSet<AccountId>,
-    bought_counts: BTreeMap<AccountId, u32>,
+    /// The escrowed offers of carts that are neither paid nor returned.
+    pub pending_leg_count: u64,
+    pub bought_counts: BTreeMap<AccountId, u32>,
     pub limits: OrderLimits,
     hold_counts: BTreeMap<AccountId, u32>,
+}
+
+impl SaleState {
+    pub fn check_hold_limit(&self, account: AccountId) -> Result<(), RejectCode> {
+        let (max_count, hold_count) =
+            (self.limits.max_holds_per_account, self.hold_counts.get(&account).copied());
+        require(max_count.is_none() || hold_count < max_count, RejectCode::HoldLimitExceeded)
+    }
+
+    pub fn count_hold(&mut self, account: AccountId) {
+        if self.limits.max_holds_per_account.is_some() {
+            *self.hold_counts.entry(account).or_default() += 1;
+        }
+    }
 }
 
 impl Bucket<'_> {
@@ -119,6 +135,14 @@ impl Bucket<'_> {
         sale.map(|sale| sale.escrow = sale.escrow.wrapping_add(amount)).is_some()
     }
 
+    /// Repays the issuer's advance from `amount`, and adds the rest to the escrow.
+    pub(super) fn refill_escrow(&mut self, id: EventId, amount: Amount) {
+        let advance = &mut self.sales.entry(id).or_default().advance;
+        let repayment = amount.min(*advance);
+        *advance -= repayment;
+        self.add_escrow(id, amount - repayment);
+    }
+
     pub(super) fn hold_seats(
         &mut self,
         id: EventId,
@@ -131,10 +155,7 @@ impl Bucket<'_> {
         require(!self.is_frozen(id.issuer), RejectCode::SeatUnavailable)?;
         let hold_ms =
             self.find_uncancelled_sale(id, conditions)?.1.rules.hold_ms.ok_or(RejectCode::NotAuthorized)?;
-        let sale = self.sales.entry(id).or_default();
-        let (max_count, hold_count) =
-            (sale.limits.max_holds_per_account, sale.hold_counts.get(&account).copied());
-        require(max_count.is_none() || hold_count < max_count, RejectCode::HoldLimitExceeded)?;
+        self.sales.entry(id).or_default().check_hold_limit(account)?;
         let seats = self.select_unsold_seats(id, account, choice, conditions)?;
         let change = seats.iter().try_fold(max_total, |rest, seat| rest.checked_sub(seat.terms.face_price));
         require(change.is_some(), RejectCode::PriceTooHigh)?;
@@ -142,9 +163,7 @@ impl Bucket<'_> {
         require(event.list_holds(account).len() + seats.len() <= MAX_HELD_SEATS, RejectCode::QuotaExceeded)?;
         let until_ms = conditions.account_time_ms + u64::from(hold_ms);
         seats.iter().for_each(|&seat| event.insert_hold(account, HeldSeat { seat, until_ms }));
-        if max_count.is_some() {
-            *self.sales.entry(id).or_default().hold_counts.entry(account).or_default() += 1;
-        }
+        self.sales.entry(id).or_default().count_hold(account);
         let numbers = seats.iter().map(|seat| seat.number).collect();
         let grant = (account, ReceiptBody::SeatGrant { event: id, seats, until_ms });
         let receipts = Vec::from_iter(conditions.protocol.has_order_rates.then_some(grant));
@@ -233,7 +252,10 @@ impl Bucket<'_> {
         let settings = conditions.settings;
         let (event, sale) = self.find_sale(id, conditions.account_time_ms)?;
         let until_ms = sale.rules.escrow_until_ms.ok_or(RejectCode::InvalidArgument)?;
-        require(until_ms <= conditions.time_ms && sale.pending_recalls.is_empty(), RejectCode::EscrowLocked)?;
+        require(
+            until_ms <= conditions.time_ms && sale.pending_recalls.is_empty() && sale.pending_leg_count == 0,
+            RejectCode::EscrowLocked,
+        )?;
         require(
             !event.is_cancelled || event.count_sold_seats() == void_count as u64,
             RejectCode::EscrowLocked,

@@ -29,6 +29,7 @@ mod replay;
 mod account;
 mod audit;
 mod balances;
+mod cart;
 mod funds;
 mod gateway;
 mod index_wait;
@@ -74,6 +75,7 @@ define_commands! {
     Transfer => transfer,
     Funds => funds,
     Ticket => ticket,
+    Cart => cart,
     Request => request,
     Statement => statement,
     Balances => balances,

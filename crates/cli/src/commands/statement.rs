@@ -61,6 +61,7 @@ fn build_row(indexed: &IndexedEntry) -> Value {
     let entry = &indexed.entry;
     let kind = match &entry.step {
         Step::Request { operation, .. } => json!(operation),
+        Step::Receipt(mojave_types::ReceiptBody::Cart(receipt)) => json!(receipt),
         Step::Receipt(body) => json!(body),
         Step::Replay => Value::Null,
     };

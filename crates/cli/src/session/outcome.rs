@@ -26,6 +26,10 @@ pub fn describe_entry(entry: &Entry, header: &BlockHeader) -> Result<(String, Va
     if !entry.seats.is_empty() {
         writeln!(text, "seats     {:?}", entry.seats)?;
     }
+    if let Some(leg_index) = entry.get_rejected_leg_index() {
+        writeln!(text, "leg       {leg_index}, counted from 0")?;
+        json["leg_index"] = json!(leg_index);
+    }
     json["sender"] = json!(entry.key.account);
     json["id"] = json!(entry.key.id);
     json["shard"] = json!(header.shard);

@@ -75,6 +75,13 @@ impl SignerArguments {
             text += &format!("account   {account}\n");
             json["account"] = serde_json::json!(account);
         }
+        if let (Operation::Cart { legs }, Status::Settled) = (&request.operation, outcome.status()) {
+            let tickets = mojave_types::list_cart_tickets(legs, &outcome.entry().seats).into_iter();
+            let tickets: Vec<_> =
+                tickets.map(|id| format!("{}/{}/{}", id.event.issuer, id.event.number, id.seat)).collect();
+            text.extend(tickets.iter().map(|ticket| format!("ticket    {ticket}\n")));
+            json["tickets"] = serde_json::json!(tickets);
+        }
         let proof_result =
             self.proof.as_deref().map(|path| write_proof(path, &outcome, Some(request))).transpose();
         session.options.print(text, json)?;

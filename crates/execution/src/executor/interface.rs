@@ -72,7 +72,11 @@ impl Executor {
         {
             return Some(self.get_header().ledger_time_ms);
         }
-        let deadlines = [self.destination.get_staging_deadline_ms(), self.snapshots.get_deadline_ms()];
+        let deadlines = [
+            self.destination.get_staging_deadline_ms(),
+            self.snapshots.get_deadline_ms(),
+            self.cart_timeouts.get_next_deadline_ms(),
+        ];
         deadlines.into_iter().flatten().min().map(|time_ms| self.timer.convert_to_ledger_time_ms(time_ms))
     }
 
@@ -149,7 +153,7 @@ impl Executor {
         }
         let (fee_account, request) = (self.network.settings.fee_account, &signed.request);
         // Only execution knows whether such an order needs its channel.
-        let is_deferred = request.operation.get_primary_order().is_some_and(|order| {
+        let is_deferred = request.operation.has_primary_order(|order| {
             self.order_rates.has_rate(order.event)
                 || self.protocol.has_order_rates && order.get_held_seats().is_some()
         });

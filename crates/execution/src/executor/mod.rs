@@ -30,6 +30,7 @@ pub(crate) use self::proposals::build_governance_view;
 use crate::block::{BlockInput, ExecutedBlock, Execution, ExecutionError, RefusedItem};
 use crate::block_builder::BlockBuilder;
 use crate::cancellations::CancellationQueue;
+use crate::cart_timeouts::CartTimeouts;
 use crate::channels::{Channels, Message};
 use crate::demand_reports::DemandReports;
 use crate::expiry_ticks::ExpiryTicks;
@@ -80,6 +81,7 @@ pub struct Executor {
     version_reports: VersionReports,
     cancellations: CancellationQueue,
     order_rates: OrderRates,
+    cart_timeouts: CartTimeouts,
     timer: ShardTimer,
     /// Of the certificates of other shards that were ahead of this one, that with the highest ledger time. It proves the
     /// times that buckets have inherited, also while their previous owner is down.
@@ -132,6 +134,7 @@ impl Executor {
             version_reports: system.version_reports,
             cancellations: system.cancellations,
             order_rates: load_optional_row(&*store, RowKey::for_order_rates()),
+            cart_timeouts: load_optional_row(&*store, RowKey::for_cart_timeouts()),
             proven_records: BTreeSet::new(),
             state: State::open(store, config, BucketTable::new(buckets), seals, header.height),
             channels,
@@ -220,6 +223,7 @@ impl Executor {
         self.execute_limited_orders(limited_orders)?;
         self.state.witnesses.ordered.clear();
         self.advance_moves();
+        self.send_cart_timeouts();
         self.create_hop_executor().announce_order_rates();
         self.send_reports();
         self.deliver_local_messages()?;
@@ -291,6 +295,7 @@ impl Executor {
             load: &mut self.load,
             cancellations: &mut self.cancellations,
             order_rates: &mut self.order_rates,
+            cart_timeouts: &mut self.cart_timeouts,
         }
     }
 

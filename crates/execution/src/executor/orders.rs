@@ -4,7 +4,8 @@ use mojave_crypto::{hash_bulk, hash_parts};
 use mojave_ledger::{EventReader, SaleKey, SeatGrants, authenticate_sender};
 use mojave_state::{PREFETCH_BATCH_SIZE, StoreReads};
 use mojave_types::{
-    AccountId, Item, OrderClass, PrimaryOrder, Request, SignedRequest, ValidatorIndex, VerifiedItem,
+    AccountId, CartLeg, Item, Operation, OrderClass, PrimaryOrder, Request, SignedRequest, ValidatorIndex,
+    VerifiedItem, sum_max_totals,
 };
 
 use super::Executor;
@@ -23,17 +24,48 @@ impl Executor {
     /// whose rows have left the caches counts as any other order.
     #[inline]
     pub fn classify_request(&mut self, signed: &SignedRequest) -> OrderClass {
+        if let Operation::Cart { legs } = &signed.request.operation {
+            return self.classify_cart(signed, legs);
+        }
         let Some(order) = signed.request.operation.get_primary_order() else { return OrderClass::Ordinary };
         if order.get_held_seats().is_some()
             && self.try_read(&mut StoreReads::default(), |executor| executor.uses_grants(signed, &order))
                 == Some(true)
         {
             OrderClass::Confirmation
-        } else if self.order_rates.has_rate(order.event) && self.has_short_backlog(order.event.issuer) {
+        } else if self.is_limited_locally(&order) {
             OrderClass::RateLimited
         } else {
             OrderClass::Ordinary
         }
+    }
+
+    fn classify_cart(&mut self, signed: &SignedRequest, legs: &[CartLeg]) -> OrderClass {
+        let buyer = signed.request.key.account;
+        let confirms_grants = |executor: &mut Self| {
+            executor.create_hop_executor().list_unconfirmed_orders(buyer, legs).is_empty()
+                && executor.can_pay(signed, sum_max_totals(legs))
+        };
+        if legs
+            .iter()
+            .all(|leg| leg.get_primary_order().is_some_and(|order| order.get_held_seats().is_some()))
+            && self.state.buckets.is_active(buyer.bucket())
+            && self.try_read(&mut StoreReads::default(), confirms_grants) == Some(true)
+        {
+            OrderClass::Confirmation
+        } else if legs
+            .iter()
+            .filter_map(CartLeg::get_primary_order)
+            .any(|order| self.is_limited_locally(&order))
+        {
+            OrderClass::RateLimited
+        } else {
+            OrderClass::Ordinary
+        }
+    }
+
+    fn is_limited_locally(&self, order: &PrimaryOrder<'_>) -> bool {
+        self.order_rates.has_rate(order.event) && self.has_short_backlog(order.event.issuer)
     }
 
     /// A rate above what the issuer's shard executes protects nothing, so flow control must apply again.
@@ -48,13 +80,26 @@ impl Executor {
         if !self.state.buckets.is_active(account.bucket()) {
             return false;
         }
-        let HopExecutor { ledger, environment, .. } = &mut self.create_hop_executor();
-        ledger.load_sale_row::<SeatGrants>(SaleKey::SeatGrants(account, order.event)).matches_order(order)
-            && {
-                let slot = ledger.state.accounts.load(&ledger.state.buckets, account.bucket(), account);
-                authenticate_sender(ledger, environment, signed, slot)
-                    .is_ok_and(|sender| sender.can_pay(ledger, environment, signed, order.max_total))
-            }
+        let grants: SeatGrants =
+            self.create_hop_executor().ledger.load_sale_row(SaleKey::SeatGrants(account, order.event));
+        grants.matches_order(order) && self.can_pay(signed, order.max_total)
+    }
+
+    /// The sender's bucket is active.
+    fn can_pay(&mut self, signed: &SignedRequest, max_total: u64) -> bool {
+        let (account, HopExecutor { ledger, environment, .. }) =
+            (signed.request.key.account, &mut self.create_hop_executor());
+        let slot = ledger.state.accounts.load(&ledger.state.buckets, account.bucket(), account);
+        authenticate_sender(ledger, environment, signed, slot)
+            .is_ok_and(|sender| sender.can_pay(ledger, environment, signed, max_total))
+    }
+
+    /// Runs after the items of the commit, so that an answer in it precedes its cart's timeout.
+    pub(super) fn send_cart_timeouts(&mut self) {
+        while let Some(receipt) = self.cart_timeouts.pop_due_receipt(self.get_timer_ms()) {
+            self.finish_full_block();
+            self.create_hop_executor().route_receipt(receipt, None);
+        }
     }
 
     /// Runs before the first hop under the active protocol in each commit.
@@ -67,8 +112,9 @@ impl Executor {
 
     #[inline]
     pub(super) fn is_limited_order(&self, item: &VerifiedItem) -> bool {
-        let order = get_request(item).and_then(|request| request.operation.get_primary_order());
-        order.is_some_and(|order| self.order_rates.has_rate(order.event))
+        get_request(item).is_some_and(|request| {
+            request.operation.has_primary_order(|order| self.order_rates.has_rate(order.event))
+        })
     }
 
     /// Runs after all other items of the commit, whose order `orders` has.

@@ -1,5 +1,6 @@
 //! Executes requests and receipts: each hop applies a rule of the ledger, writes its entry and routes its receipts.
 
+mod carts;
 mod ledger_state;
 mod order_rates;
 mod orders;
@@ -10,7 +11,7 @@ use mojave_crypto::Digest;
 use mojave_ledger::{AddressedReceipt, Environment, ReceiptEffects, RequestEffects};
 use mojave_state::{AccountSlot, BucketStatus, State};
 use mojave_types::{
-    AccountId, Amount, BucketId, CONTROL_SHARD, Entry, EventId, MoveId, Operation, RECEIPT_COST,
+    AccountId, Amount, BucketId, CONTROL_SHARD, CartReceipt, Entry, EventId, MoveId, Operation, RECEIPT_COST,
     REQUEST_COST, Receipt, ReceiptBody, Record, Refusal, RejectCode, Request, RequestKey, SeatRange,
     SignedRequest, Status, Step,
 };
@@ -21,6 +22,7 @@ use self::orders::OrderVerdict;
 use self::records::build_replay_entry;
 pub use self::records::{RecordKeeper, RecordRole};
 use crate::cancellations::{CancellationQueue, store_cancellation};
+use crate::cart_timeouts::CartTimeouts;
 use crate::channels::Message;
 use crate::load::LoadMeter;
 use crate::moves::{MigrationDestination, ParkedMessage};
@@ -35,6 +37,7 @@ pub struct HopExecutor<'a> {
     pub load: &'a mut LoadMeter,
     pub cancellations: &'a mut CancellationQueue,
     pub order_rates: &'a mut OrderRates,
+    pub cart_timeouts: &'a mut CartTimeouts,
 }
 
 impl HopExecutor<'_> {
@@ -55,7 +58,7 @@ impl HopExecutor<'_> {
         let slot = self.load_account(bucket, account);
         let sender = mojave_ledger::authenticate_sender(&self.ledger, &self.environment, signed, slot)?;
         let verdict = self.decide_order(signed, &sender)?;
-        if matches!(verdict, OrderVerdict::Unlimited | OrderVerdict::Slot(_)) {
+        if matches!(verdict, OrderVerdict::Unlimited | OrderVerdict::Slot(_) | OrderVerdict::LegSlots) {
             check_backlog(
                 self.ledger.channels,
                 self.ledger.ownership,
@@ -74,6 +77,8 @@ impl HopExecutor<'_> {
 
         if let OrderVerdict::Slot(event) = verdict {
             self.order_rates.take_slot(account, event);
+        } else if verdict == OrderVerdict::LegSlots {
+            self.take_leg_slots(account, request.operation.get_legs());
         }
         let RequestEffects { status, balance_change, receipt } = if verdict == OrderVerdict::Oversubscribed {
             RequestEffects {
@@ -113,7 +118,12 @@ impl HopExecutor<'_> {
         }
         self.records.start_request(status);
         let compact_request = self.environment.protocol.omits_implied_digests.then_some(request);
-        let counterparty = receipt.as_ref().map(|receipt| receipt.account);
+        let mut counterparty = receipt.as_ref().map(|receipt| receipt.account);
+        if let (Operation::Cart { legs }, Status::Saved) = (&request.operation, status) {
+            counterparty = request.operation.get_counterparty();
+            let body = ReceiptBody::Cart(CartReceipt::Timeout);
+            self.send_legs(Receipt { key, digest, account, reference, body, payout_slot: None }, legs);
+        }
         if let Some(AddressedReceipt { account, body }) = receipt {
             let payout_slot = mojave_ledger::get_returnable_slot(&self.environment, &request.operation);
             let receipt = Receipt { key, digest, account, reference, body, payout_slot };
@@ -221,6 +231,11 @@ impl HopExecutor<'_> {
     }
 
     fn apply_receipt(&mut self, bucket: BucketId, receipt: Receipt, request: Option<&Request>) {
+        if let ReceiptBody::Cart(hop) = &receipt.body
+            && !self.prepare_cart_hop(&receipt, hop)
+        {
+            return;
+        }
         let slot = self.load_account(bucket, receipt.account);
         self.count_demand(&receipt);
         let ReceiptEffects { status, balance_change, seats, receipts } =

@@ -77,6 +77,10 @@ impl OrderRates {
         self.time_ms = time_ms;
     }
 
+    pub fn get_time_ms(&self) -> u64 {
+        self.time_ms
+    }
+
     /// Returns the timer's lead over `ledger_time_ms` if a rate depends on it and no block has shown it yet.
     pub fn take_changed_lead_ms(&mut self, ledger_time_ms: u64) -> Option<u64> {
         let lead_ms = self.time_ms - ledger_time_ms;
@@ -118,27 +122,29 @@ impl OrderRates {
         self.rates.insert(active.rate.event, active);
     }
 
-    /// Returns whether `order` of `account`, which matches no grant, may go to the issuer.
+    /// Returns whether `order` of `account`, which matches no grant, may go to the issuer. `slot_count` includes the
+    /// earlier legs of its cart, and full credit suffices for any number.
     ///
     /// An order that will probably fail, or whose account waits, gets only a spare slot: one that leaves half of the
     /// credit. So it displaces no other order, and still gets the issuer's own answer while demand is low.
     #[inline]
-    pub fn has_slot(&self, account: AccountId, order: &PrimaryOrder<'_>) -> bool {
+    pub fn has_slots(&self, account: AccountId, order: &PrimaryOrder<'_>, slot_count: u64) -> bool {
         let Some(active) = self.find_active(order.event) else { return true };
         let min_total = u128::from(active.rate.min_price) * order.seats.count_seats() as u128;
         let needs_spare_slot = order.get_held_seats().is_some()
             || u128::from(order.max_total) < min_total
             || active.wait_ends_ms.get(&account).is_some_and(|end_ms| self.time_ms < *end_ms);
         let reserved_credit = if needs_spare_slot { active.get_max_credit() / 2 } else { 0 };
-        active.compute_credit(self.time_ms) >= CREDIT_PER_SLOT + reserved_credit
+        active.compute_credit(self.time_ms)
+            >= (slot_count * CREDIT_PER_SLOT + reserved_credit).min(active.get_max_credit())
     }
 
-    /// `has_slot` must hold for an order of `account`.
+    /// `has_slots` must hold for an order of `account`.
     pub fn take_slot(&mut self, account: AccountId, event: EventId) {
         let time_ms = self.time_ms;
         if let Some(active) = self.rates.get_mut(&event).filter(|active| active.is_active(time_ms)) {
             (active.credit, active.credited_at_ms) =
-                (active.compute_credit(time_ms) - CREDIT_PER_SLOT, time_ms);
+                (active.compute_credit(time_ms).saturating_sub(CREDIT_PER_SLOT), time_ms);
             active.wait_ends_ms.insert(account, time_ms + ACCOUNT_WAIT_MS);
         }
     }

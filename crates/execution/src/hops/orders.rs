@@ -4,7 +4,8 @@ use mojave_ledger::{EventReader, read_order_limits};
 use mojave_ledger::{MIN_AUTOMATIC_ORDERS_PER_S, SaleKey, SeatGrants, Sender, compute_order_rate};
 use mojave_state::AccountSlot;
 use mojave_types::{
-    EventId, OrderRate, OverloadCause, Receipt, ReceiptBody, Refusal, SeatChoice, ShardEvent, SignedRequest,
+    EventId, Operation, OrderRate, OverloadCause, Receipt, ReceiptBody, Refusal, SeatChoice, ShardEvent,
+    SignedRequest,
 };
 
 use super::HopExecutor;
@@ -16,7 +17,7 @@ const RENEWAL_INTERVAL_MS: u64 = 1000;
 /// It bounds the broadcasts that orders can cause.
 const MAX_ANNOUNCEMENTS_PER_WINDOW: usize = 16;
 /// A grant follows its hold by one hop.
-const UNMATCHED_CONFIRMATION: Refusal =
+pub(super) const UNMATCHED_CONFIRMATION: Refusal =
     Refusal::Overloaded { cause: OverloadCause::ChannelBacklog, retry_after_ms: 100 };
 
 /// What the order rates decide about a request.
@@ -26,6 +27,8 @@ pub(super) enum OrderVerdict {
     /// It matches a grant, so no rate and no backlog limit applies.
     Confirmation,
     Slot(EventId),
+    /// Each order in the cart that matches no grant has a slot.
+    LegSlots,
     Oversubscribed,
 }
 
@@ -37,6 +40,9 @@ impl HopExecutor<'_> {
         signed: &SignedRequest,
         sender: &Sender<AccountSlot>,
     ) -> Result<OrderVerdict, Refusal> {
+        if let Operation::Cart { legs } = &signed.request.operation {
+            return self.decide_cart(signed, sender, legs);
+        }
         let order = signed.request.operation.get_primary_order();
         let Some(order) = order.filter(|_| self.environment.protocol.has_order_rates) else {
             return Ok(OrderVerdict::Unlimited);
@@ -52,7 +58,7 @@ impl HopExecutor<'_> {
             || !sender.can_pay(&mut self.ledger, &self.environment, signed, order.max_total)
         {
             Ok(OrderVerdict::Unlimited)
-        } else if self.order_rates.has_slot(account, &order) {
+        } else if self.order_rates.has_slots(account, &order, 1) {
             Ok(OrderVerdict::Slot(order.event))
         } else if names_held_seats {
             Err(UNMATCHED_CONFIRMATION)

@@ -25,6 +25,7 @@ impl RecordRole {
     #[inline]
     pub fn for_receipt(body: &ReceiptBody) -> Option<Self> {
         match body {
+            ReceiptBody::Cart(receipt) => receipt.is_decision().then_some(Self::Sender),
             ReceiptBody::Open { .. }
             | ReceiptBody::Credit { .. }
             | ReceiptBody::Ticket { .. }

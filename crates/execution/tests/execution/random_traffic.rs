@@ -1,5 +1,6 @@
 //! Random operations while buckets move, bundles are delayed, repeated and reordered, and replicas restart.
 
+mod index;
 mod restores;
 
 use mojave_execution::CacheConfig;
@@ -27,6 +28,8 @@ struct Run {
     /// The share of the operations and reads that are those of `docs/sales.md`.
     sale_share: f64,
     sale_traffic: SaleTraffic,
+    /// The replay of entries, which restores archives from before protocol 5, knows no carts.
+    has_carts: bool,
 }
 
 impl Run {
@@ -77,6 +80,7 @@ impl Run {
             bundles: Vec::new(),
             sale_share: 0.0,
             sale_traffic: SaleTraffic::default(),
+            has_carts: true,
         }
     }
 
@@ -135,7 +139,9 @@ impl Run {
     }
 
     fn choose_operation(&mut self) -> (AccountId, Operation) {
-        if let Some(choice) = self.draw_for_sale(|traffic, scene, rng| traffic.draw_operation(scene, rng)) {
+        if let Some(choice) = self.draw_for_sale(|traffic, scene, rng| traffic.draw_operation(scene, rng))
+            && (self.has_carts || !matches!(choice.1, Operation::Cart { .. }))
+        {
             return choice;
         }
         let (sender, to, event) = (self.choose_account(), self.choose_account(), self.choose_event());
@@ -402,6 +408,8 @@ fn sales_agree_with_the_checker_while_buckets_move() {
 fn planted_bugs_are_caught() {
     use mojave_types::planted_bugs::{PlantedBug, select_bug};
 
+    select_bug(Some(PlantedBug::LateOfferDropped));
+    assert!((0..6).any(|seed| std::panic::catch_unwind(|| finish_run(Run::with_sales(seed))).is_err()));
     for bug in [PlantedBug::CutOffByOneBlock, PlantedBug::RecordsLeftBehind] {
         select_bug(Some(bug));
         assert!(

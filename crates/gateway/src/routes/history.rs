@@ -6,7 +6,7 @@ use axum::{Extension, Json};
 use mojave_indexer::{
     Cursor, FeedFilter, IndexReader, IndexedEntry, TimeRange, compute_watermark_ms, list_entry_tickets,
 };
-use mojave_types::{Operation, ReceiptBody, Step};
+use mojave_types::{CartReceipt, Operation, ReceiptBody, Step};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
@@ -55,6 +55,8 @@ enum EntryKind {
     RecallTicket,
     ReleaseEscrow,
     SetOrderLimits,
+    Cart,
+    ListTicketForBuyer,
     Open,
     Credit,
     Ticket,
@@ -75,14 +77,22 @@ enum EntryKind {
     Recall,
     Recalled,
     RecallReturn,
+    Leg,
+    LegOffer,
+    LegRefusal,
+    CartTimeout,
+    CartSettlement,
+    CartRejection,
+    LegPayment,
+    LegReturn,
 }
 
 impl EntryKind {
     /// Returns `None` for a replay and for a grant, which are never indexed.
     fn from_step(step: &Step) -> Option<Self> {
         macro_rules! map_variants {
-            ($value:expr, $source:ident: $($name:ident)* $(, except $other:ident)?) => {
-                match $value { $($source::$name { .. } => Self::$name,)* $($source::$other { .. } => return None,)? }
+            ($value:expr, $source:ident: $($name:ident)* $(, except $($other:ident)*)?) => {
+                match $value { $($source::$name { .. } => Self::$name,)* $($($source::$other { .. } => return None,)*)? }
             };
         }
         match step {
@@ -90,10 +100,20 @@ impl EntryKind {
                 OpenAccount Transfer IssueTickets ListTicket CancelListing Purchase TransferTicket RedeemTicket
                 CancelEvent RefundTicket RotateKey FreezeAccount UnfreezeAccount Payout ScanTicket RepriceListing
                 SetSaleRules AdmitAccounts UpdateSeats SetRows HoldSeats ReleaseSeats HoldFunds CaptureFunds
-                RecallTicket ReleaseEscrow SetOrderLimits)),
+                RecallTicket Cart ListTicketForBuyer ReleaseEscrow SetOrderLimits)),
+            Step::Receipt(ReceiptBody::Cart(receipt)) => Some(match receipt {
+                CartReceipt::Leg { .. } => Self::Leg,
+                CartReceipt::LegOffer { .. } => Self::LegOffer,
+                CartReceipt::LegRefusal { .. } => Self::LegRefusal,
+                CartReceipt::Timeout => Self::CartTimeout,
+                CartReceipt::Settlement { .. } => Self::CartSettlement,
+                CartReceipt::Rejection { .. } => Self::CartRejection,
+                CartReceipt::LegPayment { .. } => Self::LegPayment,
+                CartReceipt::LegReturn { .. } => Self::LegReturn,
+            }),
             Step::Receipt(body) => Some(map_variants!(body, ReceiptBody:
                 Open Credit Ticket Order Delivery RefundClaim Refund Return ReturnTicket Royalty Fee Cancellation
-                Scan SeatHold SeatRelease Capture Captured Recall Recalled RecallReturn, except SeatGrant)),
+                Scan SeatHold SeatRelease Capture Captured Recall Recalled RecallReturn, except SeatGrant Cart)),
             Step::Replay => None,
         }
     }
@@ -141,9 +161,12 @@ struct Entry {
     tickets: Vec<TicketId>,
     /// The asking price of `list_ticket` and `reprice_listing`.
     price: Option<Decimal>,
-    /// The amounts of a successful `order`.
+    /// The amounts of a successful `order`, or of a `leg_payment` for seats.
     #[serde(skip_serializing_if = "Option::is_none")]
     sale: Option<SaleAmounts>,
+    /// The leg of a cart that the hop belongs to, or that has caused a `cart_rejection`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    leg_index: Option<u8>,
 }
 
 fn convert_entry(indexed: IndexedEntry) -> Option<Entry> {
@@ -172,6 +195,7 @@ fn convert_entry(indexed: IndexedEntry) -> Option<Entry> {
         balance: entry.balance.into(),
         tickets: list_entry_tickets(entry).into_iter().map(TicketId::from).collect(),
         price: indexed.get_listed_price().map(Decimal::from),
+        leg_index: indexed.get_cart_receipt().and_then(CartReceipt::get_leg_index),
         sale: indexed.get_sale_amounts().map(|sale| SaleAmounts {
             gross: sale.gross.into(),
             fee: sale.fee.into(),

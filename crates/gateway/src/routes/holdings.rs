@@ -62,7 +62,7 @@ pub async fn list_listings(
     Ok(Json(ListingPage { items: holdings.iter().map(convert_holding).collect(), next_cursor }))
 }
 
-/// An `in_flight` ticket has left its holder, and a `returned` one was refunded or recalled.
+/// An `in_flight` ticket has left its holder, and a `returned` one was refunded, recalled or in a rejected cart.
 #[derive(Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum HoldingState {
@@ -96,7 +96,7 @@ pub struct HolderPage {
 fn convert_holding(holding: indexer::Holding) -> Holding {
     let state = match holding.state {
         indexer::HoldingState::Held => HoldingState::Held,
-        indexer::HoldingState::Listed => HoldingState::Listed,
+        indexer::HoldingState::Listed | indexer::HoldingState::Reserved => HoldingState::Listed,
         indexer::HoldingState::Redeemed => HoldingState::Redeemed,
         indexer::HoldingState::InFlight => HoldingState::InFlight,
         indexer::HoldingState::Returned => HoldingState::Returned,

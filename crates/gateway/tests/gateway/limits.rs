@@ -8,8 +8,8 @@ use mojave_client::ClientConfig;
 use mojave_gateway::{ConnectionLimits, GatewayConfig};
 use mojave_types::testing::derive_key;
 use mojave_types::{
-    AccountId, MAX_ACCOUNTS_PER_ADMISSION, MAX_ROWS_PER_UPDATE, MAX_SIGNED_REQUEST_BYTES, Operation, Request,
-    RequestId, RequestKey, encode,
+    AccountId, CartLeg, EventId, MAX_ACCOUNTS_PER_ADMISSION, MAX_ROWS_PER_UPDATE, MAX_SIGNED_REQUEST_BYTES,
+    Operation, Request, RequestId, RequestKey, SeatChoice, SeatSpan, encode,
 };
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use serde_json::json;
@@ -113,7 +113,7 @@ fn error_is_small_whatever_the_input() {
             assert!(error.len() < 1500 && error.contains(expected) && error.contains("expected"), "{error}");
         }
     }
-    let response = fixture.post_json("/v1/batches", &json!("0".repeat((2 << 20) - 1)));
+    let response = fixture.post_json("/v1/batches", &json!("0".repeat((4 << 20) - 1)));
     assert_eq!(response.get_error(), (413, "body_too_large", true));
 }
 
@@ -132,8 +132,18 @@ fn full_batch_of_the_largest_requests_is_admitted() {
     let rows =
         Operation::SetRows { event_number: 1, first_seat: 1, row_lengths: vec![1; MAX_ROWS_PER_UPDATE] };
     assert!(sign_operation(admission).len() <= MAX_SIGNED_REQUEST_BYTES);
-    assert_eq!(sign_operation(rows.clone()).len(), MAX_SIGNED_REQUEST_BYTES);
-    let requests: Vec<_> = (0..1000).map(|_| const_hex::encode(sign_operation(rows.clone()))).collect();
+    assert!(sign_operation(rows).len() <= MAX_SIGNED_REQUEST_BYTES);
+    let build_leg = |number| {
+        let seats = match number {
+            0..7 => SeatChoice::Named(Vec::from_iter(u32::from(number == 0)..8)),
+            _ => SeatChoice::Adjacent { count: 1, within: Some(SeatSpan { first_seat: 0, seat_count: 1 }) },
+        };
+        CartLeg::Purchase { seller: account, event: EventId { issuer: account, number }, seats, max_total: 1 }
+    };
+    let cart = Operation::Cart { legs: (0..16).map(build_leg).collect() };
+    assert!(cart.is_well_formed());
+    assert_eq!(sign_operation(cart.clone()).len(), MAX_SIGNED_REQUEST_BYTES);
+    let requests: Vec<_> = (0..1000).map(|_| const_hex::encode(sign_operation(cart.clone()))).collect();
     let response = fixture.post_json("/v1/batches", &json!({"requests": requests, "timeout_ms": 1}));
     assert_eq!(response.body["results"].as_array().map(Vec::len), Some(1000), "{}", response.body["error"]);
 }

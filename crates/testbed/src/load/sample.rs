@@ -26,6 +26,8 @@ pub enum RequestKind {
     Old,
     /// A read of an event's seats from a gateway. It counts only in its own figures.
     Availability,
+    /// A cart of seats, or a split payment.
+    Cart,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,5 +1,6 @@
 //! Turns arrivals into operations according to the mixes of a workload.
 
+mod carts;
 mod checkouts;
 
 use mojave_types::{
@@ -134,13 +135,15 @@ impl TrafficModel {
         let mut traffic = Traffic::new(self, self.workload.seed);
         let mut loads = vec![0; BUCKET_COUNT];
         for _ in 0..LOAD_SAMPLE_COUNT {
-            let accounts = match traffic.draw_action(arrival) {
-                Action::Write { write, .. } => {
-                    [Some(self.get_account(write.sender)), write.operation.get_counterparty()]
+            let mut count_account = |account: AccountId| loads[account.bucket().index()] += 1;
+            match traffic.draw_action(arrival) {
+                Action::Write { write: Write { sender, operation, .. }, .. } => {
+                    count_account(self.get_account(sender));
+                    let later_legs = operation.get_legs().iter().skip(1).map(|leg| leg.get_account());
+                    operation.get_counterparty().into_iter().chain(later_legs).for_each(count_account);
                 }
-                Action::Read(account) => [Some(account), None],
-            };
-            accounts.into_iter().flatten().for_each(|account| loads[account.bucket().index()] += 1);
+                Action::Read(account) => count_account(account),
+            }
         }
         loads
     }
@@ -202,6 +205,7 @@ impl<'a> Traffic<'a> {
                     0 => Some(self.draw_transfer()),
                     1 => self.draw_resale_step(),
                     2 => self.take_any_ticket().map(|holding| self.draw_ticket_transfer(holding)),
+                    4 => Some(self.draw_split_payment()),
                     _ => return Action::Read(self.draw_wallet().1),
                 }
             }
@@ -240,6 +244,7 @@ impl<'a> Traffic<'a> {
             }
             2 => Some(create_transfer(account, self.draw_wallet().1, DERIVED_TICKET_TERMS.face_price)),
             4 => self.draw_hold(promoter_index),
+            5 => self.draw_cart(phase_index, promoter_index),
             _ => take_random(&mut self.held[promoter_index], &mut self.rng).map(|holding| Write {
                 sender: Actor::Wallet(holding.holder_rank),
                 operation: Operation::RedeemTicket { ticket: model.get_ticket(holding) },
@@ -248,18 +253,22 @@ impl<'a> Traffic<'a> {
         }
     }
 
-    /// The promoter must have tickets.
-    fn draw_primary_purchase(&mut self, phase_index: usize, promoter_index: usize) -> Write {
+    /// Returns an unsold seat or a sold one, by its popularity. The promoter must have tickets.
+    fn draw_seat(&mut self, phase_index: usize, promoter_index: usize) -> Holding {
         let model = self.model;
         let account_count = model.workload.promoters[promoter_index].accounts;
         let rank = model.promoter_phases[phase_index][promoter_index].1.draw_rank(&mut self.rng);
         let ticket_index = model.ticket_permutations[promoter_index].apply(rank);
-        let holding = Holding {
+        Holding {
             promoter_index: promoter_index as u32,
             issuer_index: model.first_account_indexes[promoter_index] + ticket_index % account_count,
             seat: ticket_index / account_count,
             holder_rank: 0,
-        };
+        }
+    }
+
+    fn draw_primary_purchase(&mut self, phase_index: usize, promoter_index: usize) -> Write {
+        let holding = self.draw_seat(phase_index, promoter_index);
         self.draw_purchase(holding, Actor::Promoter(holding.issuer_index), DERIVED_TICKET_TERMS.face_price)
     }
 

@@ -125,6 +125,7 @@ pub struct BackgroundMix {
     pub resale: f64,
     pub ticket_transfer: f64,
     pub read: f64,
+    pub split_payment: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
@@ -135,6 +136,7 @@ pub struct PromoterMix {
     pub refund: f64,
     pub redeem: f64,
     pub checkout: f64,
+    pub cart: f64,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize)]
@@ -171,14 +173,14 @@ impl Default for PlannerSettings {
 }
 
 impl BackgroundMix {
-    pub fn get_weights(&self) -> [f64; 4] {
-        [self.transfer, self.resale, self.ticket_transfer, self.read]
+    pub fn get_weights(&self) -> [f64; 5] {
+        [self.transfer, self.resale, self.ticket_transfer, self.read, self.split_payment]
     }
 }
 
 impl PromoterMix {
-    pub fn get_weights(&self) -> [f64; 5] {
-        [self.purchase, self.payment, self.refund, self.redeem, self.checkout]
+    pub fn get_weights(&self) -> [f64; 6] {
+        [self.purchase, self.payment, self.refund, self.redeem, self.checkout, self.cart]
     }
 }
 

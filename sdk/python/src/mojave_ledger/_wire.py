@@ -222,8 +222,130 @@ RejectCode = Literal[
     "hold_limit_exceeded",
     "duplicate_reference",
     "reference_conflict",
+    "leg_timed_out",
 ]
 """Why a request was finally rejected. Every rejection is recorded and moves no value."""
+
+
+@dataclass(frozen=True, slots=True)
+class UnsoldSeatOrigin:
+    pass
+
+
+@dataclass(frozen=True, slots=True)
+class HeldSeatOrigin:
+    """The buyer had it on hold."""
+    until_ms: U64
+
+
+@dataclass(frozen=True, slots=True)
+class ListedSeatOrigin:
+    """With `is_reserved`, it was listed for the buyer alone."""
+    price: Amount
+    is_reserved: bool
+
+
+SeatOrigin = (
+    UnsoldSeatOrigin
+    | HeldSeatOrigin
+    | ListedSeatOrigin
+)
+"""The state from which a leg took a seat, and to which a `LegReturn` restores it."""
+
+
+@dataclass(frozen=True, slots=True)
+class OfferedSeat:
+    seat: Seat
+    origin: SeatOrigin
+
+
+@dataclass(frozen=True, slots=True)
+class LegSale:
+    """The seats of an accepted purchase leg, and the terms of their sale."""
+    event: EventId
+    seats: list[OfferedSeat]
+    """In ascending order."""
+    royalty: Amount
+    fee: Amount
+    is_escrowed: bool
+    """Whether the payment goes to the event's escrow."""
+    is_counted: bool
+    """Whether the seats count toward `max_tickets_per_account`."""
+
+
+@dataclass(frozen=True, slots=True)
+class LegOffer:
+    """A seller's or a payee's acceptance of a leg. It has all that the leg's last hop needs, so they store nothing."""
+    leg_index: U8
+    account: AccountId
+    """The seller or the payee."""
+    total: Amount
+    """What the buyer pays for the leg."""
+    sale: LegSale | None = None
+    """Absent for a payment."""
+
+
+@dataclass(frozen=True, slots=True)
+class LegCartReceipt:
+    """Asks a seller or a payee, which answers with `LegOffer` or `LegRefusal`. It carries no money."""
+    leg_index: U8
+    leg: CartLeg
+
+
+@dataclass(frozen=True, slots=True)
+class LegOfferCartReceipt:
+    """Carries the leg's tickets to the buyer's pending cart."""
+    offer: LegOffer
+
+
+@dataclass(frozen=True, slots=True)
+class LegRefusalCartReceipt:
+    leg_index: U8
+    code: RejectCode
+
+
+@dataclass(frozen=True, slots=True)
+class TimeoutCartReceipt:
+    """From the shard that executed the request. It is dropped without an entry if the cart is decided."""
+
+
+@dataclass(frozen=True, slots=True)
+class SettlementCartReceipt:
+    """Delivers the tickets of `offers`, which are in the order of the legs, and debits their totals."""
+    offers: list[LegOffer]
+    reserved_amount: Amount
+
+
+@dataclass(frozen=True, slots=True)
+class RejectionCartReceipt:
+    """Frees the buyer's money, and returns the seats."""
+    leg_index: U8
+    code: RejectCode
+
+
+@dataclass(frozen=True, slots=True)
+class LegPaymentCartReceipt:
+    """Carries the proceeds to a seller or a payee."""
+    offer: LegOffer
+
+
+@dataclass(frozen=True, slots=True)
+class LegReturnCartReceipt:
+    """Carries the tickets back to a seller."""
+    offer: LegOffer
+
+
+CartReceipt = (
+    LegCartReceipt
+    | LegOfferCartReceipt
+    | LegRefusalCartReceipt
+    | TimeoutCartReceipt
+    | SettlementCartReceipt
+    | RejectionCartReceipt
+    | LegPaymentCartReceipt
+    | LegReturnCartReceipt
+)
+"""A hop of a cart. Only those of `Settlement` and `Rejection` are final."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -378,6 +500,12 @@ class SeatGrantReceiptBody:
     until_ms: U64
 
 
+@dataclass(frozen=True, slots=True)
+class CartReceiptBody:
+    """A hop of a cart. Except for the decision, it is outside the route."""
+    value: CartReceipt
+
+
 ReceiptBody = (
     OpenReceiptBody
     | CreditReceiptBody
@@ -400,6 +528,7 @@ ReceiptBody = (
     | RecalledReceiptBody
     | RecallReturnReceiptBody
     | SeatGrantReceiptBody
+    | CartReceiptBody
 )
 """What a receipt carries. The hop that applies it is final unless it is marked otherwise."""
 

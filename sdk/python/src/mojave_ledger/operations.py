@@ -15,7 +15,9 @@ I64 = Annotated[int, build_integer_codec(8, signed=True)]
 MAX_SEATS_PER_PURCHASE = 8
 MAX_ACCOUNTS_PER_ADMISSION = 32
 MAX_ROWS_PER_UPDATE = 256
-MAX_SIGNED_REQUEST_BYTES = 682
+MAX_CART_LEGS = 16
+MAX_CART_SEATS = 64
+MAX_SIGNED_REQUEST_BYTES = 1236
 REFERENCE_TAG = 254
 
 
@@ -187,6 +189,27 @@ class OrderLimits:
     """The primary orders and holds per second that reach the issuer. Without it, the rate is automatic."""
     max_holds_per_account: U32 | None = None
     """The most holds that one account is ever granted. Only holds under a limit count."""
+
+
+@dataclass(frozen=True, slots=True)
+class PurchaseLeg:
+    seller: AccountId
+    event: EventId
+    seats: SeatChoice
+    max_total: Amount
+
+
+@dataclass(frozen=True, slots=True)
+class PaymentLeg:
+    to: AccountId
+    amount: Amount
+
+
+CartLeg = (
+    PurchaseLeg
+    | PaymentLeg
+)
+"""One part of a cart, with the fields of a `Purchase` or of a `Transfer`."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -376,6 +399,20 @@ class SetOrderLimits:
     limits: OrderLimits
 
 
+@dataclass(frozen=True, slots=True)
+class Cart:
+    """Purchases and payments that all take effect, or none does."""
+    legs: list[CartLeg]
+
+
+@dataclass(frozen=True, slots=True)
+class ListTicketForBuyer:
+    """Lists a held or listed ticket that only `buyer` can purchase."""
+    ticket: TicketId
+    price: Amount
+    buyer: AccountId
+
+
 Operation = (
     OpenAccount
     | Transfer
@@ -404,6 +441,8 @@ Operation = (
     | RecallTicket
     | ReleaseEscrow
     | SetOrderLimits
+    | Cart
+    | ListTicketForBuyer
 )
 
 

@@ -50,7 +50,7 @@ enum Command {
     /// Buy seats from their issuer, or listed tickets from their holder
     Buy(Signed<BuyArguments>),
     /// Offer a ticket for resale
-    List(Signed<ListArguments>),
+    List(Signed<NewListingArguments>),
     /// Change the price of a listed ticket
     Reprice(Signed<ListArguments>),
     /// Withdraw a ticket from resale
@@ -164,7 +164,7 @@ struct ReleaseArguments {
 }
 
 #[derive(clap::Args)]
-struct BuyArguments {
+pub struct BuyArguments {
     #[command(flatten)]
     order: OrderArguments,
     /// Confirm the hold of --seats
@@ -183,6 +183,15 @@ struct ListArguments {
     /// The resale price
     #[arg(long, value_name = "AMOUNT")]
     price: Amount,
+}
+
+#[derive(clap::Args)]
+struct NewListingArguments {
+    #[command(flatten)]
+    listing: ListArguments,
+    /// Let only this account buy it, which also replaces a public listing
+    #[arg(long, value_name = "ACCOUNT")]
+    buyer: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -238,7 +247,10 @@ fn build_choice(order: &OrderArguments, is_held: bool) -> Result<SeatChoice> {
     })
 }
 
-fn build_purchase(BuyArguments { order, held, seller }: BuyArguments, names: &Names) -> Result<Operation> {
+pub fn build_purchase(
+    BuyArguments { order, held, seller }: BuyArguments,
+    names: &Names,
+) -> Result<Operation> {
     let (seats, event) = (build_choice(&order, held)?, names.resolve_event(&order.event)?);
     let seller = seller.map_or(Ok(event.issuer), |seller| names.resolve_account(&seller))?;
     Ok(Operation::Purchase { seller, event, seats, max_total: order.max_total })
@@ -249,7 +261,13 @@ pub fn run(Arguments { command, network }: Arguments) -> Result<()> {
         Command::Issue(signed) => signed.execute(network, build_issue),
         Command::Buy(signed) => signed.execute(network, build_purchase),
         Command::List(signed) => signed.execute(network, |fields, names| {
-            Ok(Operation::ListTicket { ticket: names.resolve_ticket(&fields.ticket)?, price: fields.price })
+            let (ticket, price) = (names.resolve_ticket(&fields.listing.ticket)?, fields.listing.price);
+            Ok(match fields.buyer {
+                Some(buyer) => {
+                    Operation::ListTicketForBuyer { ticket, price, buyer: names.resolve_account(&buyer)? }
+                }
+                None => Operation::ListTicket { ticket, price },
+            })
         }),
         Command::CancelListing(signed) => signed.execute(network, |fields, names| {
             Ok(Operation::CancelListing { ticket: names.resolve_ticket(&fields.ticket)? })

@@ -169,7 +169,7 @@ fn restores_at_any_cut_execute_each_request_once_and_conserve_value() {
 fn restores_keep_holds_and_escrow() {
     for seed in 0..get_seed_count() {
         println!("seed {seed}");
-        let mut run = Run::with_sales(seed);
+        let mut run = Run { has_carts: false, ..Run::with_sales(seed) };
         run.run_steps(STEP_COUNT / 2);
         run.restore_partly(8);
         run.run_steps(STEP_COUNT / 2);
@@ -185,7 +185,7 @@ fn replay_from_the_validators_state_ends_like_one_from_genesis() {
         let mut run = match seed % 4 {
             0 => Run::new(seed, ProtocolVersion::V2),
             1 => Run::with_sales_under(seed, ProtocolVersion::V3),
-            _ => Run::with_sales(seed),
+            _ => Run { has_carts: false, ..Run::with_sales(seed) },
         };
         run.run_steps(STEP_COUNT / 2);
         let mut sealing = SealingNetwork::from_network(run.test);

@@ -81,6 +81,7 @@ pub struct Latencies {
     pub background: Distribution,
     pub transfer: Distribution,
     pub purchase: Distribution,
+    pub cart: Distribution,
     pub read: Distribution,
     pub availability: Distribution,
     pub old: Distribution,

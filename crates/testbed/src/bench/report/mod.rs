@@ -134,6 +134,7 @@ fn measure_latencies(recording: &Recording, samples: &SampleSummary) -> Latencie
         background: measure(Series::Background),
         transfer: measure(Series::Transfer),
         purchase: measure(Series::Purchase),
+        cart: measure(Series::Cart),
         read: measure(Series::Read),
         availability: measure(Series::Availability),
         old: measure(Series::Old),

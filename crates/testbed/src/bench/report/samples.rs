@@ -19,6 +19,7 @@ pub enum Series {
     Background,
     Transfer,
     Purchase,
+    Cart,
     Read,
     Old,
     Availability,
@@ -120,6 +121,7 @@ impl SampleSummary {
         match sample.kind {
             RequestKind::Transfer => add_final(Series::Transfer),
             RequestKind::Purchase => add_final(Series::Purchase),
+            RequestKind::Cart => add_final(Series::Cart),
             RequestKind::Read => add_final(Series::Read),
             RequestKind::Old => add_final(Series::Old),
             RequestKind::TicketOperation | RequestKind::Invalid | RequestKind::Availability => {}

@@ -85,6 +85,7 @@ impl Report {
             ("background", &latencies.background),
             ("transfer", &latencies.transfer),
             ("purchase", &latencies.purchase),
+            ("cart", &latencies.cart),
             ("read", &latencies.read),
             ("availability", &latencies.availability),
             ("old", &latencies.old),

@@ -188,6 +188,7 @@ impl Generator<'_> {
         let kind = match request.request.operation {
             Operation::Transfer { .. } | Operation::Payout { .. } => RequestKind::Transfer,
             Operation::Purchase { .. } | Operation::HoldSeats { .. } => RequestKind::Purchase,
+            Operation::Cart { .. } => RequestKind::Cart,
             Operation::OpenAccount { .. }
             | Operation::IssueTickets { .. }
             | Operation::ListTicket { .. }
@@ -201,6 +202,7 @@ impl Generator<'_> {
             | Operation::UnfreezeAccount
             | Operation::ScanTicket { .. }
             | Operation::RepriceListing { .. }
+            | Operation::ListTicketForBuyer { .. }
             | Operation::SetSaleRules { .. }
             | Operation::AdmitAccounts { .. }
             | Operation::UpdateSeats { .. }

@@ -1,0 +1,320 @@
+//! Carts and reserved listings. Wallet i starts on shard i modulo the shard count, and the issuer on shard 1.
+
+use mojave_types::RejectCode::*;
+use mojave_types::Status::{Rejected, Saved, Settled};
+use mojave_types::*;
+
+use crate::harness::*;
+
+const PRICE: Amount = 5000;
+
+fn create_network(shard_count: u16) -> (TestNetwork, EventId) {
+    let test =
+        TestNetwork::with_parameters(shard_count, Parameters { fee_bps: 200, ..Parameters::default() });
+    let event = test.get_genesis_event();
+    (test, event)
+}
+
+fn build_leg(event: EventId, seats: SeatChoice) -> CartLeg {
+    CartLeg::Purchase {
+        seller: event.issuer,
+        event,
+        max_total: (seats.count_seats() as u64 + 1) * PRICE,
+        seats,
+    }
+}
+
+fn build_seat_leg(event: EventId, seat: u32) -> CartLeg {
+    build_leg(event, SeatChoice::Named(vec![seat]))
+}
+
+fn build_resale_leg(seller: AccountId, TicketId { event, seat }: TicketId) -> CartLeg {
+    CartLeg::Purchase { seller, event, seats: SeatChoice::Named(vec![seat]), max_total: 9000 }
+}
+
+fn build_payment(to: AccountId) -> CartLeg {
+    CartLeg::Payment { to, amount: 700 }
+}
+
+fn build_cart(legs: impl IntoIterator<Item = CartLeg>) -> Operation {
+    Operation::Cart { legs: Vec::from_iter(legs) }
+}
+
+fn get_seat_state(test: &mut TestNetwork, event: EventId, first_seat: u32) -> SeatState {
+    let Answer::SeatMap(seats) = test.read(Query::SeatMap { event, first_seat, limit: 1 }) else { panic!() };
+    seats[0].state
+}
+
+fn get_reserved_amount(test: &mut TestNetwork, account: AccountId) -> Amount {
+    let Answer::Reserves(reserves) = test.read(Query::Reserves(account)) else { panic!() };
+    reserves.compute_total()
+}
+
+fn set_rules(test: &mut TestNetwork, event: EventId, rules: SaleRules) {
+    assert_eq!(test.run(event.issuer, Operation::SetSaleRules { event_number: 0, rules }), Settled);
+}
+
+fn submit_operation(test: &mut TestNetwork, sender: AccountId, operation: Operation) -> Status {
+    let signed = test.sign(sender, operation);
+    test.submit(&signed).unwrap().status
+}
+
+/// Starts a cart of wallet 0 with seat 7, whose other leg waits for the stopped shard 2.
+fn start_stalled_cart(test: &mut TestNetwork, event: EventId) -> SignedRequest {
+    let [buyer, _, payee] = test.get_wallets();
+    test.commit(2, vec![Item::Tick]);
+    let signed = test.sign(buyer, build_cart([build_seat_leg(event, 7), build_payment(payee)]));
+    assert_eq!(test.submit(&signed).unwrap().status, Saved);
+    test.drain_shards(&[0, 1]);
+    assert_eq!(get_seat_state(test, event, 7), SeatState::Sold);
+    signed
+}
+
+#[test]
+fn cart_delivers_all_seats_and_pays_every_leg() {
+    for shard_count in [1, 3] {
+        let (mut test, event) = create_network(shard_count);
+        let [buyer, payee, reseller] = test.get_wallets();
+        let ticket = test.buy_ticket(reseller, 40);
+        assert_eq!(test.run(reseller, Operation::ListTicket { ticket, price: 8000 }), Settled);
+        let accounts = [buyer, payee, reseller, event.issuer, test.network.genesis.fee_account];
+        let before = accounts.map(|account| test.get_balance(account) as i64);
+
+        let legs =
+            [build_resale_leg(reseller, ticket), build_payment(payee), build_leg(event, SeatChoice::Any(2))];
+        let signed = test.sign(buyer, build_cart(legs.clone()));
+        let entry = test.settle(&signed);
+        assert_eq!(
+            (entry.status, entry.balance_change, &entry.seats[..]),
+            (Settled, -18_700, &[40, 0, 1][..])
+        );
+        for ticket in list_cart_tickets(&legs, &entry.seats) {
+            assert_eq!(test.get_ticket_state(buyer, ticket), Some(TicketState::Held));
+        }
+        let royalty = 8000 * i64::from(DERIVED_TICKET_TERMS.royalty_bps) / 10_000;
+        let changes: [_; 5] =
+            std::array::from_fn(|index| test.get_balance(accounts[index]) as i64 - before[index]);
+        assert_eq!(changes, [-18_700, 700, 7840 - royalty, 9800 + royalty, 360]);
+        assert_eq!(get_reserved_amount(&mut test, buyer), 0);
+        let replay = test.submit(&signed).unwrap();
+        assert_eq!((replay.step, replay.status, replay.seats), (Step::Replay, Settled, entry.seats));
+        test.verify_history();
+    }
+}
+
+#[test]
+fn largest_cart_settles_and_a_larger_one_is_malformed() {
+    let (mut test, event) = create_network(3);
+    let [buyer, donors @ ..] = test.get_wallets::<5>();
+    for donor in donors {
+        assert_eq!(test.run(donor, Operation::Transfer { to: buyer, amount: INITIAL_BALANCE }), Settled);
+    }
+    let legs = vec![build_leg(event, SeatChoice::Any(4)); MAX_CART_LEGS];
+    let signed = test.sign(buyer, build_cart(legs.clone()));
+    assert_eq!(test.settle(&signed).seats, Vec::from_iter(0..MAX_CART_SEATS as u32));
+    test.wait_for_snapshots();
+    test.restart_secondary(0);
+    assert_eq!(test.submit(&signed).unwrap().seats.len(), MAX_CART_SEATS);
+    for legs in [
+        vec![],
+        vec![build_payment(buyer); MAX_CART_LEGS + 1],
+        vec![build_leg(event, SeatChoice::Any(5)); 13],
+        vec![build_leg(event, SeatChoice::Any(0))],
+        vec![build_seat_leg(event, 99); 2],
+    ] {
+        assert!(!build_cart(legs).is_well_formed());
+    }
+    let overflow = vec![CartLeg::Payment { to: buyer, amount: 1 << 63 }; 2];
+    assert_eq!(test.run(buyer, build_cart(overflow)), Rejected(InsufficientFunds));
+    test.verify_history();
+}
+
+#[test]
+fn one_refusal_restores_every_listing_hold_and_limit() {
+    for (shard_count, bad_index) in [(1, 0), (1, 4), (3, 0), (3, 4)] {
+        let (mut test, event) = create_network(shard_count);
+        let [buyer, payee, reseller, stranger] = test.get_wallets();
+        let rules =
+            SaleRules { hold_ms: Some(60_000), max_tickets_per_account: Some(2), ..SaleRules::default() };
+        set_rules(&mut test, event, rules);
+        let ticket = test.buy_ticket(reseller, 40);
+        assert_eq!(test.run(reseller, Operation::ListTicketForBuyer { ticket, price: 8000, buyer }), Settled);
+        let hold = Operation::HoldSeats { event, seats: SeatChoice::Named(vec![5]), max_total: PRICE };
+        assert_eq!(test.run(buyer, hold), Settled);
+        let queries = [
+            Query::Buyer { event, account: buyer },
+            Query::SeatMap { event, first_seat: 0, limit: 50 },
+            Query::Ticket { holder: reseller, ticket },
+            Query::Tickets { holder: buyer, after: None, limit: 10 },
+            Query::Reserves(buyer),
+        ];
+        let queries = Vec::from_iter(
+            queries.into_iter().chain([buyer, payee, reseller, event.issuer].map(Query::Account)),
+        );
+        let read_all =
+            |test: &mut TestNetwork| Vec::from_iter(queries.iter().map(|query| test.read(query.clone())));
+        let before = read_all(&mut test);
+
+        let legs = vec![
+            build_resale_leg(reseller, ticket),
+            build_leg(event, SeatChoice::Held(vec![5])),
+            build_seat_leg(event, 6),
+            build_payment(payee),
+        ];
+        let mut bad_legs = legs.clone();
+        bad_legs.insert(bad_index, build_payment(get_unknown_account(2)));
+        let signed = test.sign(buyer, build_cart(bad_legs));
+        let rejection = CartReceipt::Rejection { leg_index: bad_index as u8, code: UnknownRecipient };
+        assert_eq!(test.settle(&signed).step, Step::Receipt(ReceiptBody::Cart(rejection)));
+        assert_eq!(read_all(&mut test), before);
+        assert_eq!(
+            test.run(stranger, build_purchase(reseller, event, &[40], 9000)),
+            Rejected(SeatUnavailable)
+        );
+        assert_eq!(test.run(buyer, build_cart(legs)), Settled);
+        test.verify_history();
+    }
+}
+
+#[test]
+fn timeout_frees_the_seats_and_the_money_while_a_shard_is_stopped() {
+    for moves_buyer in [false, true] {
+        let (mut test, event) = create_network(3);
+        let [buyer, _, payee] = test.get_wallets();
+        let signed = start_stalled_cart(&mut test, event);
+        let transfer = Operation::Transfer { to: buyer, amount: INITIAL_BALANCE - 2 * PRICE };
+        assert_eq!(submit_operation(&mut test, buyer, transfer), Rejected(InsufficientFunds));
+        if moves_buyer {
+            test.start_move(buyer.bucket(), 1);
+            test.drain_shards(&[0, 1]);
+            assert_eq!(test.find_active_shard(buyer.bucket()), Some(1));
+        }
+        test.now_ms += CART_TIMEOUT_MS - 5000;
+        (0..2).for_each(|shard| _ = test.commit(shard, vec![Item::Tick]));
+        test.sync_secondary(0);
+        assert_eq!(test.submit(&signed).unwrap().status, Saved);
+        test.now_ms += 5000;
+        test.drain_shards(&[0, 1]);
+        let rejection = CartReceipt::Rejection { leg_index: 1, code: LegTimedOut };
+        assert_eq!(
+            test.get_final_entry(signed.request.key).step,
+            Step::Receipt(ReceiptBody::Cart(rejection))
+        );
+        assert_eq!(get_seat_state(&mut test, event, 7), SeatState::Available);
+        assert_eq!(get_reserved_amount(&mut test, buyer), 0);
+        test.drain();
+        assert_eq!([buyer, payee].map(|account| test.get_balance(account)), [INITIAL_BALANCE; 2]);
+        test.verify_history();
+    }
+}
+
+#[test]
+fn pending_cart_survives_moves_freezes_and_a_recall() {
+    let (mut test, event) = create_network(3);
+    let [buyer, _, payee] = test.get_wallets();
+    let signed = start_stalled_cart(&mut test, event);
+    let ticket = TicketId { event, seat: 7 };
+    let recall =
+        test.sign(event.issuer, Operation::RecallTicket { ticket, holder: buyer, refund: 0, premium: 0 });
+    test.submit(&recall).unwrap();
+    for (account, destination) in [(buyer, 1), (event.issuer, 0)] {
+        assert_eq!(submit_operation(&mut test, account, Operation::FreezeAccount), Settled);
+        test.start_move(account.bucket(), destination);
+        test.drain_shards(&[0, 1]);
+    }
+    assert_eq!(test.get_final_entry(recall.request.key).status, Rejected(TicketNotHeld));
+    test.drain();
+    assert_eq!(test.get_final_entry(signed.request.key).status, Settled);
+    assert_eq!(test.get_ticket_state(buyer, ticket), Some(TicketState::Held));
+    assert_eq!(test.get_balance(payee), INITIAL_BALANCE + 700);
+
+    // The buyer's former shard still sends the timeout.
+    let entry_count = test.list_entries(signed.request.key).len();
+    test.now_ms += CART_TIMEOUT_MS;
+    test.drain();
+    assert_eq!(test.list_entries(signed.request.key).len(), entry_count);
+    test.verify_history();
+}
+
+#[test]
+fn cancellation_rejects_an_undecided_cart_and_its_leg_locks_the_escrow() {
+    let (mut test, event) = create_network(3);
+    let escrow_until_ms = Some(test.now_ms);
+    set_rules(&mut test, event, SaleRules { escrow_until_ms, ..SaleRules::default() });
+    let signed = start_stalled_cart(&mut test, event);
+    let release = Operation::ReleaseEscrow { event_number: 0 };
+    assert_eq!(submit_operation(&mut test, event.issuer, release.clone()), Rejected(EscrowLocked));
+    assert_eq!(submit_operation(&mut test, event.issuer, Operation::CancelEvent { event_number: 0 }), Saved);
+    test.drain_shards(&[0, 1]);
+    test.drain();
+    assert_eq!(test.get_final_entry(signed.request.key).status, Rejected(EventCancelled));
+    assert_eq!(test.run(event.issuer, release), Settled);
+    test.verify_history();
+}
+
+#[test]
+fn payment_repays_a_refund_that_has_preceded_it() {
+    let (mut test, event) = create_network(3);
+    let [buyer] = test.get_wallets();
+    let escrow_until_ms = Some(test.now_ms);
+    set_rules(&mut test, event, SaleRules { escrow_until_ms, ..SaleRules::default() });
+    assert_eq!(test.run(buyer, Operation::Transfer { to: event.issuer, amount: PRICE }), Settled);
+    let balance = test.get_balance(event.issuer);
+    let signed = test.sign(buyer, build_cart([build_seat_leg(event, 7)]));
+    test.submit(&signed).unwrap();
+    assert!(test.relay(0, 1) && test.relay(1, 0));
+    assert_eq!(test.get_final_entry(signed.request.key).status, Settled);
+
+    let ticket = TicketId { event, seat: 7 };
+    let recall = Operation::RecallTicket { ticket, holder: buyer, refund: PRICE, premium: 0 };
+    assert_eq!(submit_operation(&mut test, event.issuer, recall), Saved);
+    test.drain();
+    assert_eq!((test.get_balance(event.issuer), get_reserved_amount(&mut test, event.issuer)), (balance, 0));
+    test.verify_history();
+}
+
+#[test]
+fn legs_count_toward_the_hold_limit_and_take_all_slots_or_none() {
+    let (mut test, event) = create_network(2);
+    let [buyer, _, other_buyer, _, last_buyer] = test.get_wallets();
+    // Each shard has credit for 5 slots.
+    let limits = OrderLimits { orders_per_s: Some(20), max_holds_per_account: Some(1) };
+    assert_eq!(test.run(event.issuer, Operation::SetOrderLimits { event_number: 0, limits }), Settled);
+    let bad_cart = build_cart([build_seat_leg(event, 7), build_payment(get_unknown_account(0))]);
+    assert_eq!(test.run(buyer, bad_cart), Rejected(UnknownRecipient));
+    test.now_ms += 20_000;
+    assert_eq!(test.run(buyer, build_cart([build_seat_leg(event, 7)])), Rejected(HoldLimitExceeded));
+
+    test.now_ms += 20_000;
+    let build_legs = |count| build_cart(vec![build_leg(event, SeatChoice::Any(1)); count]);
+    assert_eq!(submit_operation(&mut test, buyer, build_legs(3)), Saved);
+    let signed = test.sign(other_buyer, build_legs(3));
+    assert_eq!(test.submit(&signed).unwrap().status, Rejected(Oversubscribed));
+    assert_eq!(submit_operation(&mut test, last_buyer, build_legs(2)), Saved);
+    test.drain();
+    assert_eq!(test.list_entries(signed.request.key).len(), 1);
+    test.verify_history();
+}
+
+#[test]
+fn reserved_listing_sells_only_to_its_buyer() {
+    let (mut test, event) = create_network(2);
+    let [seller, buyer, stranger] = test.get_wallets();
+    let ticket = test.buy_ticket(seller, 3);
+    let purchase = build_purchase(seller, event, &[3], 9000);
+    let listing = Operation::ListTicketForBuyer { ticket, price: 6000, buyer };
+    assert_eq!(test.run(stranger, listing.clone()), Rejected(TicketNotHeld));
+    assert_eq!(test.run(seller, Operation::ListTicket { ticket, price: 9000 }), Settled);
+    assert_eq!(test.run(seller, listing.clone()), Settled);
+    assert_eq!(test.run(seller, Operation::RepriceListing { ticket, price: 5500 }), Settled);
+    test.move_bucket(seller.bucket(), 1);
+    assert_eq!(test.run(stranger, purchase.clone()), Rejected(SeatUnavailable));
+    assert_eq!(test.run(buyer, purchase), Settled);
+    assert_eq!(test.get_balance(buyer), INITIAL_BALANCE - 5500);
+
+    assert_eq!(test.run(buyer, Operation::ListTicketForBuyer { ticket, price: 1, buyer: seller }), Settled);
+    assert_eq!(test.run(buyer, Operation::CancelListing { ticket }), Settled);
+    assert_eq!(test.run(buyer, Operation::ListTicket { ticket, price: 1 }), Settled);
+    assert_eq!(test.run(stranger, build_purchase(buyer, event, &[3], 1)), Settled);
+    test.verify_history();
+}
