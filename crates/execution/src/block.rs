@@ -1,12 +1,14 @@
 //! The input and the output of `Executor::execute`.
 
+use std::ops::Range;
+
 use mojave_crypto::{Digest, MerkleTree, Signature, hash_leaves};
 use mojave_state::keys::{decode_row, read_array};
 use mojave_types::checkpoint::CommitSummary;
 use mojave_types::storage::StateChanges;
 use mojave_types::{
     AccountId, BlockHeader, ChannelState, Entry, ProtocolVersion, Refusal, RequestId, RequestKey, SegmentRun,
-    ShardEvent, ShardId, ValidatorIndex, ValidatorSet, VerifiedItem, encode_into,
+    ShardEvent, ShardId, Step, ValidatorIndex, ValidatorSet, VerifiedItem, encode_into,
 };
 
 /// One commit of consensus.
@@ -21,11 +23,22 @@ pub struct BlockInput<'a> {
     pub items: &'a [(ValidatorIndex, &'a VerifiedItem)],
 }
 
+/// What a watch must know of an entry, so that only those in a reply are decoded.
+#[derive(Clone, Copy, Debug)]
+pub struct EntryFlags {
+    /// Whether it says anything about the outcome of its request.
+    pub is_on_route: bool,
+    /// Whether it is on the route and has a final status.
+    pub is_outcome: bool,
+    pub is_replay: bool,
+}
+
 /// Encoded entries in one buffer.
 #[derive(Clone, Debug, Default)]
 pub struct EntryList {
     bytes: Vec<u8>,
     end_offsets: Vec<usize>,
+    flags: Vec<EntryFlags>,
 }
 
 impl EntryList {
@@ -57,6 +70,21 @@ impl EntryList {
         AccountId(read_array(self.get_bytes(index), size_of::<RequestKey>() + size_of::<Digest>()))
     }
 
+    #[inline]
+    pub fn get_flags(&self, index: usize) -> EntryFlags {
+        self.flags[index]
+    }
+
+    /// Returns each run of consecutive entries with one key, from the last run to the first.
+    pub fn iter_runs_backwards(&self) -> impl Iterator<Item = (RequestKey, Range<usize>)> {
+        let mut end = self.len();
+        std::iter::from_fn(move || {
+            let key = self.get_key(end.checked_sub(1)?);
+            let start = (0..end - 1).rfind(|index| self.get_key(*index) != key).map_or(0, |index| index + 1);
+            Some((key, start..std::mem::replace(&mut end, start)))
+        })
+    }
+
     pub fn get(&self, index: usize) -> Entry {
         decode_row(self.get_bytes(index))
     }
@@ -74,12 +102,17 @@ impl EntryList {
     pub(crate) fn reserve(&mut self, entry_count: usize) {
         self.bytes.reserve(entry_count * 128);
         self.end_offsets.reserve(entry_count);
+        self.flags.reserve(entry_count);
     }
 
     #[inline]
     pub(crate) fn push(&mut self, entry: &Entry) {
         encode_into(entry, &mut self.bytes);
         self.end_offsets.push(self.bytes.len());
+        let is_on_route = !matches!(&entry.step, Step::Receipt(body) if body.is_outside_route());
+        let (is_outcome, is_replay) =
+            (is_on_route && entry.status.is_final(), matches!(entry.step, Step::Replay));
+        self.flags.push(EntryFlags { is_on_route, is_outcome, is_replay });
     }
 
     pub(crate) fn build_tree(&self) -> MerkleTree {

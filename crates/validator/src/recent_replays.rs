@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use mojave_execution::SealedLookup;
-use mojave_types::{Height, RequestKey, ServerMessage, Step};
+use mojave_types::{Height, RequestKey, ServerMessage};
 
 use crate::chain::Chain;
 
@@ -18,11 +18,11 @@ impl RecentReplays {
         let height = chain.get_height();
         let Some(block) = chain.get_recent(height) else { return };
         for index in 0..block.entries.len() {
-            let key = block.entries.get_key(index);
-            if sealed.is_sealed(key.account.bucket(), key)
-                && let entry = block.entries.get(index)
-                && entry.step == Step::Replay
-                && entry.status.is_final()
+            let flags = block.entries.get_flags(index);
+            if flags.is_replay
+                && flags.is_outcome
+                && let key = block.entries.get_key(index)
+                && sealed.is_sealed(key.account.bucket(), key)
             {
                 self.0.insert(key, (height, index as u32));
             }

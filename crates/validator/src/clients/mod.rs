@@ -35,7 +35,7 @@ pub(crate) use self::context::ClientContext;
 use self::queries::{collect_page, read_answers};
 use self::query_queue::QueryQueue;
 use self::subscription::ChainTime;
-use self::watches::{Watch, Watches, is_on_route};
+use self::watches::{Watch, Watches};
 use crate::chain::RecentBlock;
 use crate::config::Config;
 use crate::cost::{self, Cost};
@@ -219,9 +219,8 @@ impl ClientService {
         let mut record_result =
             |client, is_wasted| mempool.admission.throttle.ranks.record_result(client, is_wasted);
         self.watches.notify(block, &mut record_result, outbox);
-        let entries = (0..block.entries.len()).map(|index| block.entries.get(index));
-        let final_entries = entries.filter(|entry| entry.status.is_final() && is_on_route(entry));
-        mempool.protocol_queue.cancel_proofs(final_entries.map(|entry| entry.key));
+        let outcomes = (0..block.entries.len()).filter(|index| block.entries.get_flags(*index).is_outcome);
+        mempool.protocol_queue.cancel_proofs(outcomes.map(|index| block.entries.get_key(index)));
         let height = block.certificate.header.height;
         refusals
             .into_iter()

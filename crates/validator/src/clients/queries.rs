@@ -4,7 +4,6 @@ use mojave_execution::StoreReads;
 use mojave_types::{Answer, Height, Query, RequestKey, ServerMessage, Status};
 
 use super::context::ClientContext;
-use super::watches::is_on_route;
 use crate::chain::RecentBlock;
 use crate::cost::{self, Cost};
 
@@ -58,8 +57,7 @@ pub(super) fn prove_status(
 ) -> (Option<ServerMessage>, Cost) {
     let mut indexes = (0..block.entries.len()).rev().filter(|index| block.entries.get_key(*index) == key);
     let index = indexes.find(|index| {
-        let entry = block.entries.get(*index);
-        entry.status == status && is_on_route(&entry)
+        block.entries.get_flags(*index).is_on_route && block.entries.get(*index).status == status
     });
     let scanned_count = block.entries.len() - index.unwrap_or(0);
     (index.map(|index| block.prove_entries(vec![index as u32])), cost::SCANNED_ENTRY * scanned_count as Cost)

@@ -7,9 +7,10 @@ use hashlink::linked_hash_map::Entry as MapEntry;
 use mojave_crypto::Signature;
 use mojave_execution::{ExecutedBlock, RefusedItem};
 use mojave_types::{
-    AccountId, BucketId, ClientId, Entry, Height, Micros, Refusal, RequestKey, SUBSCRIPTION_LIFETIME_MS,
-    ServerMessage, Step, TentativeEntries,
+    AccountId, BucketId, ClientId, Height, Micros, Refusal, RequestKey, SUBSCRIPTION_LIFETIME_MS,
+    ServerMessage, TentativeEntries,
 };
+use smallvec::SmallVec;
 
 use super::occupancy::Occupancy;
 use super::subscription::ChainTime;
@@ -34,11 +35,6 @@ pub(crate) struct Watch {
     pub created_at: ChainTime,
 }
 
-/// Returns whether `entry` says anything about the outcome of its request.
-pub(super) fn is_on_route(entry: &Entry) -> bool {
-    !matches!(&entry.step, Step::Receipt(body) if body.is_outside_route())
-}
-
 struct RegisteredWatch {
     watch: Watch,
     /// The newest blocks for which it was sent an entry, and a refusal.
@@ -49,7 +45,7 @@ struct RegisteredWatch {
 
 struct KeyWatches {
     /// Sorted by client, and then by whether the watch is on the sender.
-    watches: Vec<RegisteredWatch>,
+    watches: SmallVec<[RegisteredWatch; 1]>,
     /// When the key was inserted, or last checked for expired watches.
     checked_at: Micros,
 }
@@ -110,7 +106,7 @@ impl Watches {
             MapEntry::Occupied(entry) => &mut entry.into_mut().watches,
             MapEntry::Vacant(entry) => {
                 let checked_at = watch.created_at.time;
-                &mut entry.insert(KeyWatches { watches: Vec::with_capacity(1), checked_at }).watches
+                &mut entry.insert(KeyWatches { watches: SmallVec::new(), checked_at }).watches
             }
         };
         match find_index(watches, key, &watch) {
@@ -174,7 +170,7 @@ impl Watches {
                     *lacks_capacity.entry(client).or_insert_with(|| !occupancy.has_capacity(client));
                 !closed_clients.contains(&client) && !watch.created_at.has_expired(now, || is_full)
             }) {
-                found.watches.shrink_to(2 * found.watches.len());
+                found.watches.shrink_to_fit();
                 by_key.insert(key, KeyWatches { checked_at: now.time, ..found });
             }
         }
@@ -191,28 +187,27 @@ impl Watches {
     ) {
         let height = block.certificate.header.height;
         let mut replies: BTreeMap<ClientId, Vec<u32>> = BTreeMap::new();
-        for index in (0..block.entries.len()).rev() {
-            let key = block.entries.get_key(index);
+        for (key, run) in block.entries.iter_runs_backwards() {
             let Some(found) = self.by_key.get_mut(&key) else { continue };
-            let entry = block.entries.get(index);
-            if !is_on_route(&entry) {
-                continue;
+            for index in run.rev().filter(|index| block.entries.get_flags(*index).is_on_route) {
+                let (flags, account) = (block.entries.get_flags(index), block.entries.get_account(index));
+                found.retain_watches(
+                    &mut self.occupancy,
+                    |RegisteredWatch { watch, notified_height, .. }, _| {
+                        if !flags.is_outcome && (watch.account != account || *notified_height == height) {
+                            return true;
+                        }
+                        if std::mem::replace(notified_height, height) == Height(0)
+                            && watch.signature.is_some()
+                        {
+                            record_result(watch.client, flags.is_replay);
+                        }
+                        replies.entry(watch.client).or_default().push(index as u32);
+                        !flags.is_outcome && watch.awaits_final
+                    },
+                );
             }
-            let has_watches = found.retain_watches(
-                &mut self.occupancy,
-                |RegisteredWatch { watch, notified_height, .. }, _| {
-                    let is_final = entry.status.is_final();
-                    if !is_final && (watch.account != entry.account || *notified_height == height) {
-                        return true;
-                    }
-                    if std::mem::replace(notified_height, height) == Height(0) && watch.signature.is_some() {
-                        record_result(watch.client, entry.step == Step::Replay);
-                    }
-                    replies.entry(watch.client).or_default().push(index as u32);
-                    !is_final && watch.awaits_final
-                },
-            );
-            if !has_watches {
+            if found.watches.is_empty() {
                 self.by_key.remove(&key);
             }
         }
@@ -230,18 +225,19 @@ impl Watches {
             return;
         }
         let mut replies: BTreeMap<ClientId, Vec<u32>> = BTreeMap::new();
-        for index in 0..block.entries.len() {
-            let Some(KeyWatches { watches, .. }) = self.by_key.get(&block.entries.get_key(index)) else {
-                continue;
-            };
-            let entry = block.entries.get(index);
-            let clients = watches.iter().map(|registered| registered.watch.client);
-            for client in clients.filter(|client| self.tentative_clients.contains(client)) {
-                let indexes = replies.entry(client).or_default();
-                indexes.extend((entry.status.is_final() && is_on_route(&entry)).then_some(index as u32));
+        for (key, run) in block.entries.iter_runs_backwards() {
+            let Some(KeyWatches { watches, .. }) = self.by_key.get(&key) else { continue };
+            for index in run.rev() {
+                let outcome_index = block.entries.get_flags(index).is_outcome.then_some(index as u32);
+                for registered in watches {
+                    replies.entry(registered.watch.client).or_default().extend(outcome_index);
+                }
             }
         }
-        for (client, mut indexes) in replies {
+        for (client, mut indexes) in
+            replies.extract_if(.., |client, _| self.tentative_clients.contains(client))
+        {
+            indexes.reverse();
             indexes.dedup();
             let entries = (!indexes.is_empty()).then(|| {
                 let entries = indexes.iter().map(|index| block.entries.get(*index as usize)).collect();
