@@ -1,6 +1,7 @@
 //! Finds the counterparties that a large part of the recent requests name.
 
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
 use mojave_types::AccountId;
@@ -21,9 +22,12 @@ impl HotAccounts {
     pub fn record_request(&mut self, account: AccountId) -> bool {
         if self.recent.len() == RECENT_REQUEST_COUNT
             && let Some(oldest) = self.recent.pop_front()
-            && let Some(count @ 2..) = self.counts.remove(&oldest)
+            && let Entry::Occupied(mut entry) = self.counts.entry(oldest)
         {
-            self.counts.insert(oldest, count - 1);
+            *entry.get_mut() -= 1;
+            if *entry.get() == 0 {
+                entry.remove();
+            }
         }
         self.recent.push_back(account);
         let count = self.counts.entry(account).or_default();

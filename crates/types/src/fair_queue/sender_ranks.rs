@@ -3,8 +3,9 @@
 //! The classes of a fair queue tell senders apart only while their jobs wait. Thousands of bots each have at most one
 //! job in a short queue, just as a single buyer has, so the class must come from their history (`journal/bots.md`).
 
-use std::collections::HashMap;
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
+
+use foldhash::HashMap;
 
 use crate::SignedRequest;
 

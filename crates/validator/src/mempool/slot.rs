@@ -1,5 +1,7 @@
 //! What flow control knows about a request.
 
+use std::hash::{Hash, Hasher};
+
 use mojave_flow::SlotClass;
 use mojave_types::{AccountId, ClientId, FairClass, SenderRank, ShardId};
 
@@ -28,7 +30,7 @@ pub(crate) struct Counterparty {
 
 /// The levels at which requests share a window, from the outermost. A sender chooses its counterparties, so those only
 /// divide the share of its credential.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) struct RequestClass {
     /// The ranks have equal shares, so one with few requests does not wait, whichever the bots have.
     pub rank: SenderRank,
@@ -42,6 +44,17 @@ pub(crate) struct RequestClass {
 impl RequestClass {
     pub fn is_hot(&self) -> bool {
         self.is_counterparty_hot == Some(true)
+    }
+}
+
+/// Each request hashes eight classes, so this writes one word where the derived implementation writes eight.
+impl Hash for RequestClass {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let levels = [self.credential.is_some(), self.is_counterparty_hot.is_some(), self.client.is_some()];
+        let flags = [self.is_wasteful, self.is_hot()].into_iter().chain(levels);
+        let bits = flags.fold(u64::from(self.rank.0), |bits, flag| bits << 1 | u64::from(flag));
+        let id = self.client.or(self.credential).map_or(0, |id| id.0);
+        hasher.write_u128(u128::from(bits) << 64 | u128::from(id));
     }
 }
 
