@@ -63,7 +63,8 @@ fn start_members(mut genesis: Genesis, now: Micros) -> Result<Vec<Member>, Box<d
             volumes: directory.volumes,
         };
         let tuning = Tuning { min_committee_window_size: 1 << 16, ..Tuning::default() };
-        let config = Config { network: network.clone(), id, secret_key, coin_secret, tuning, seed };
+        let (network, later_coin_secrets) = (network.clone(), Vec::new());
+        let config = Config { network, id, secret_key, coin_secret, later_coin_secrets, tuning, seed };
         let validator = Validator::open(config, storage, now);
         Member { validator, disk, peer_frames: VecDeque::new(), completions: Vec::new() }
     };

@@ -12,10 +12,10 @@ use crate::message::PeerMessage;
 use crate::prepared_batch::PreparedBatch;
 use crate::submission::CheckedSubmissions;
 
-/// Each queue but `Archive` runs its jobs in order on a thread of its own.
+/// Each queue but `Compute` and `Archive` runs its jobs in order on a thread of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum JobQueue {
-    /// Signature verification, decoding and prefetching.
+    /// Signature verification, decoding and prefetching. They may run concurrently.
     Compute,
     Flush,
     Bulk,
@@ -58,7 +58,8 @@ pub enum Effect {
 pub struct Completion(pub(crate) JobResult);
 
 pub(crate) enum JobResult {
-    Submissions(CheckedSubmissions),
+    /// With the number of the job.
+    Submissions(u64, CheckedSubmissions),
     Batch {
         author: ValidatorIndex,
         batch: Batch,

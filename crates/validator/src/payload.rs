@@ -19,8 +19,9 @@ const TARGET_BATCH_BYTES: usize = 256 << 10;
 /// The part of the budget that is left for the request which passes the target weight.
 const LAST_REQUEST_WEIGHT: usize = 2048;
 /// Verified requests and bundles of this weight are sent ahead of the next vertex, so that the round does not wait for
-/// their transmission. Less rides with the vertex, which saves a write to each peer.
-const MIN_STREAMED_WEIGHT: usize = 20 << 10;
+/// their transmission. Less rides with the vertex, which saves a write to each peer. So many requests are also enough for
+/// `Tuning::min_offloaded_item_count`, and peers do not verify them on their protocol threads.
+const MIN_STREAMED_WEIGHT: usize = 24 << 10;
 
 /// Builds the encoding of a `Vec<Item>` one item at a time.
 struct BatchBuilder {

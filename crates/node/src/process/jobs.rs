@@ -1,8 +1,8 @@
-//! One thread per ordered job queue, and a pool for the jobs that read the archive.
+//! One thread per ordered job queue, several for computation, and a pool for the jobs that read the archive.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::mpsc::{self, Sender};
 use std::thread::JoinHandle;
 
@@ -12,8 +12,9 @@ use mojave_validator::{Completion, JobQueue};
 
 use super::input::{Input, InputSender};
 
-const THREAD_NAMES: [(JobQueue, &str); 3] =
-    [(JobQueue::Compute, "compute"), (JobQueue::Flush, "flush"), (JobQueue::Bulk, "bulk")];
+/// Each queue, with the name and the number of its threads.
+const THREADS: [(JobQueue, &str, usize); 3] =
+    [(JobQueue::Compute, "compute", 4), (JobQueue::Flush, "flush", 1), (JobQueue::Bulk, "bulk", 1)];
 
 /// No request waits for a flush or a copy, so they get a quarter of the protocol thread's share of a busy CPU.
 const BACKGROUND_NICE_INCREMENT: i32 = 6;
@@ -21,10 +22,16 @@ const BACKGROUND_NICE_INCREMENT: i32 = 6;
 /// They mostly wait for replies. They start on demand and end when idle.
 const MAX_ARCHIVE_THREADS: usize = 64;
 
+struct Worker {
+    jobs: Sender<Job<Completion>>,
+    /// Its queued jobs and the running one.
+    job_count: Arc<AtomicUsize>,
+}
+
 /// Dropping it waits for the running jobs and discards the queued ones, which a restart repeats.
 #[derive(Default)]
 pub(super) struct JobThreads {
-    queues: BTreeMap<JobQueue, Sender<Job<Completion>>>,
+    queues: BTreeMap<JobQueue, Vec<Worker>>,
     threads: Vec<JoinHandle<()>>,
     /// Its jobs only read, so nothing waits for them at the end.
     archive_pool: Option<(tokio::runtime::Runtime, InputSender)>,
@@ -45,8 +52,10 @@ impl JobThreads {
             .thread_name("archive")
             .on_thread_start(lower_priority);
         jobs.archive_pool = Some((builder.build()?, inputs.clone()));
-        for (queue, name) in THREAD_NAMES {
+        for (queue, name) in THREADS.into_iter().flat_map(|(queue, name, count)| vec![(queue, name); count]) {
+            let job_count = Arc::new(AtomicUsize::new(0));
             let (sender, receiver) = mpsc::channel::<Job<Completion>>();
+            jobs.queues.entry(queue).or_default().push(Worker { jobs: sender, job_count: job_count.clone() });
             let (inputs, is_stopping, span) =
                 (inputs.clone(), jobs.is_stopping.clone(), tracing::Span::current());
             let run_jobs = move || {
@@ -55,11 +64,12 @@ impl JobThreads {
                     lower_priority();
                 }
                 for job in receiver.iter().take_while(|_| !is_stopping.load(Ordering::Relaxed)) {
-                    inputs.send(Input::Completion(job()));
+                    let completion = job();
+                    job_count.fetch_sub(1, Ordering::Relaxed);
+                    inputs.send(Input::Completion(completion));
                 }
             };
             jobs.threads.push(std::thread::Builder::new().name(name.to_owned()).spawn(run_jobs)?);
-            jobs.queues.insert(queue, sender);
         }
         Ok(jobs)
     }
@@ -70,7 +80,11 @@ impl JobThreads {
             pool.spawn_blocking(move || inputs.send(Input::Completion(span.in_scope(job))));
             return;
         }
-        assert!(self.queues[&queue].send(job).is_ok(), "the thread of queue {queue:?} has panicked");
+        // The first of several idle threads has the warmest caches, and the others then never touch their heaps.
+        let worker = self.queues[&queue].iter().min_by_key(|worker| worker.job_count.load(Ordering::Relaxed));
+        let worker = worker.expect("each queue has a thread");
+        worker.job_count.fetch_add(1, Ordering::Relaxed);
+        assert!(worker.jobs.send(job).is_ok(), "the thread of queue {queue:?} has panicked");
     }
 }
 

@@ -30,6 +30,8 @@ const BAD_SIGNATURE_BURST: u64 = 250;
 const MAX_EXEMPT_PER_ACCOUNT: usize = mojave_types::MAX_SEATS_PER_PURCHASE;
 /// The signatures in one job. A larger batch is hardly cheaper per signature and delays the first request.
 const MAX_JOB_SIGNATURES: usize = 1024;
+/// Beside a running job, only full ones start.
+const MAX_JOB_COUNT: usize = 4;
 /// Fewer signatures are cheaper to verify together with later ones.
 const MIN_EARLY_SIGNATURES: usize = 62;
 
@@ -46,7 +48,9 @@ pub(crate) struct Admission {
     pub throttle: Throttle,
     pub windows: Windows,
     unverified: VecDeque<(Origin, Item)>,
-    has_job: bool,
+    /// The jobs from `first_job_number` on, with the results of those that have overtaken an earlier one.
+    jobs: VecDeque<Option<CheckedSubmissions>>,
+    first_job_number: u64,
     verified: VecDeque<(Origin, VerifiedItem)>,
     proposed: VecDeque<ProposedBatch>,
     client_counts: CountTable<ClientId>,
@@ -62,7 +66,8 @@ impl Admission {
             config,
             rng,
             unverified: VecDeque::new(),
-            has_job: false,
+            jobs: VecDeque::new(),
+            first_job_number: 0,
             verified: VecDeque::new(),
             proposed: VecDeque::new(),
             client_counts: CountTable::default(),
@@ -144,16 +149,24 @@ impl Admission {
         self.unverified.len() >= self.config.tuning.min_offloaded_item_count.max(1)
     }
 
-    /// Starts a verification job if enough requests are waiting. At most one is in flight, so that jobs grow, and
-    /// signatures get cheaper, with the load.
+    fn can_start_job(&self) -> bool {
+        match self.jobs.len() {
+            0 => self.has_enough_for_job(),
+            job_count => job_count < MAX_JOB_COUNT && self.unverified.len() >= MAX_JOB_SIGNATURES,
+        }
+    }
+
+    /// Starts verification jobs if enough requests are waiting. One is in flight until it cannot keep up, so that jobs
+    /// grow, and signatures get cheaper, with the load.
     pub fn poll(&mut self, outbox: &mut Outbox, now: Micros) {
-        if !self.has_job && self.has_enough_for_job() {
+        while self.can_start_job() {
             let submissions: (Vec<Origin>, _) =
                 self.unverified.drain(..self.unverified.len().min(MAX_JOB_SIGNATURES)).collect();
-            self.has_job = true;
+            let number = self.first_job_number + self.jobs.len() as u64;
+            self.jobs.push_back(None);
             let (config, mut rng) = (self.config.clone(), ChaCha20Rng::from_rng(&mut self.rng));
             outbox.run(JobQueue::Compute, move || {
-                JobResult::Submissions(check_submissions(submissions, &config, &mut rng))
+                JobResult::Submissions(number, check_submissions(submissions, &config, &mut rng))
             });
         }
         // Left until the proposal, requests that are too few for a job would miss it whenever a burst completes a job
@@ -167,9 +180,19 @@ impl Admission {
         }
     }
 
-    pub fn handle_job_result(&mut self, checked: CheckedSubmissions, outbox: &mut Outbox, now: Micros) {
-        self.has_job = false;
-        self.accept_checked(checked, outbox, now);
+    /// Accepts the results in the order of their jobs, which is that of the requests' arrival.
+    pub fn handle_job_result(
+        &mut self,
+        number: u64,
+        checked: CheckedSubmissions,
+        outbox: &mut Outbox,
+        now: Micros,
+    ) {
+        self.jobs[(number - self.first_job_number) as usize] = Some(checked);
+        while let Some(Some(checked)) = self.jobs.pop_front_if(|result| result.is_some()) {
+            self.first_job_number += 1;
+            self.accept_checked(checked, outbox, now);
+        }
     }
 
     fn accept_checked(&mut self, checked: CheckedSubmissions, outbox: &mut Outbox, now: Micros) {
@@ -287,6 +310,41 @@ impl Admission {
     pub fn forget_proposals(&mut self) {
         for batch in std::mem::take(&mut self.proposed) {
             batch.origins.iter().for_each(|origin| self.release(origin));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::effect::Effect;
+    use crate::test_support::{START, create_config, create_key, create_rng, sign_transfer};
+
+    #[test]
+    fn requests_keep_their_order_if_concurrent_jobs_finish_in_reverse() {
+        let mut config = Config::clone(&create_config());
+        config.tuning.min_committee_window_size = 1 << 16;
+        let (mut admission, mut outbox) =
+            (Admission::new(config.clone().into(), create_rng()), Outbox::new(&config));
+        let request_count = 2 * MAX_JOB_SIGNATURES as u64;
+        for number in 0..request_count {
+            let throttled =
+                admission.throttle_request(ClientId(0), sign_transfer(&config, number), None, START);
+            let (request, slot) = throttled.unwrap().unwrap();
+            admission.admit(ClientId(0), request, slot, START).unwrap();
+        }
+        admission.poll(&mut outbox, START);
+        let effects = outbox.take_effects();
+        assert_eq!(effects.len(), 2);
+        for effect in effects.into_iter().rev() {
+            assert_eq!(admission.count_verified(), 0);
+            let Effect::Run { job, .. } = effect else { panic!("expected a job") };
+            let JobResult::Submissions(number, checked) = job().0 else { panic!("expected submissions") };
+            admission.handle_job_result(number, checked, &mut outbox, START);
+        }
+        for number in 0..request_count {
+            let (_, item) = admission.pop_verified().unwrap();
+            assert!(matches!(item.item(), Item::Request(signed) if signed.request.key == create_key(number)));
         }
     }
 }

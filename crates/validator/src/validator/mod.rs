@@ -323,8 +323,8 @@ impl Validator {
 
     pub fn handle_completion(&mut self, completion: Completion, now: Micros) {
         match completion.0 {
-            JobResult::Submissions(checked) => {
-                self.mempool.admission.handle_job_result(checked, &mut self.outbox, now)
+            JobResult::Submissions(number, checked) => {
+                self.mempool.admission.handle_job_result(number, checked, &mut self.outbox, now)
             }
             JobResult::Batch { author, batch, prepared } => {
                 self.pipeline.verification.handle_job_result(author, &batch, prepared, now)
