@@ -43,4 +43,6 @@ OPERATIONS = [
     mojave.RecallTicket(TICKET, OTHER, 5000, 1),
     mojave.ReleaseEscrow(7),
     mojave.SetOrderLimits(7, mojave.OrderLimits(orders_per_s=2000)),
+    mojave.Cart([mojave.PurchaseLeg(OTHER, EVENT, mojave.NamedSeats([3, 17]), 9), mojave.PaymentLeg(OTHER, 2**53 + 1)]),
+    mojave.ListTicketForBuyer(TICKET, 6000, OTHER),
 ]

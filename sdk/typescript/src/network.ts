@@ -181,7 +181,7 @@ export class Network {
     return checkProof(() => {
       const header = this.#getCertifiedHeader(certificate);
       const reader = new Reader(parseHex(provenEntry));
-      const { sender, request_id, digest, status, seats } = wire.entry.read(reader);
+      const { sender, request_id, digest, step, status, seats } = wire.entry.read(reader);
       const leaf = reader.data.subarray(0, reader.offset);
       const path = wire.merklePath.read(reader);
       const headerPath = reader.offset < reader.data.length ? wire.headerPath.read(reader) : null;
@@ -191,6 +191,7 @@ export class Network {
       const tree = this.#committees.findKeptHeaders(header);
       if (tree && getKeptHash(tree, header.height, headerPath) !== hashHeader(header))
         throw new RangeError("a restore of the network has discarded the block");
+      const cartHop = step.type === "receipt" && step.value.type === "cart" ? step.value.value : null;
       return {
         sender,
         request_id,
@@ -202,6 +203,7 @@ export class Network {
         height: Number(header.height),
         ledger_time_ms: Number(header.ledger_time_ms),
         proof: certificate + provenEntry,
+        ...(cartHop?.type === "rejection" && { leg_index: cartHop.leg_index }),
       };
     });
   }

@@ -1,14 +1,19 @@
 /** Recognizes requests that no resend can resolve: before they are signed, and after the ledger refuses them. */
 
+import { countSeats } from "./carts.js";
 import { type LedgerError, RejectedError, UnresolvedError } from "./errors.js";
 import type { Network } from "./network.js";
 import {
+  type CartLeg,
   type Digest,
   MAX_ACCOUNTS_PER_ADMISSION,
+  MAX_CART_LEGS,
+  MAX_CART_SEATS,
   MAX_ROWS_PER_UPDATE,
   MAX_SEATS_PER_PURCHASE,
   type Operation,
   type RequestId,
+  type SeatChoice,
 } from "./operations.js";
 import { verifyToken } from "./scan-tokens.js";
 import type { SignedRequest } from "./signing.js";
@@ -28,6 +33,29 @@ function describeSeatNumbers(numbers: number[]): string | null {
   return `seats: numbers must be ${expected}, got [${numbers.join(", ")}]`;
 }
 
+function describeSeatChoice(seats: SeatChoice): string | null {
+  if (seats.type === "named" || seats.type === "held") return describeSeatNumbers(seats.numbers);
+  return describeCount("seats: count", seats.count, MAX_SEATS_PER_PURCHASE);
+}
+
+function describeLegs(legs: CartLeg[]): string | null {
+  const namedTickets = new Set<string>();
+  let seatCount = 0;
+  for (const [index, leg] of legs.entries()) {
+    if (leg.type !== "purchase") continue;
+    const reason = describeSeatChoice(leg.seats);
+    if (reason) return `legs[${index}]: ${reason}`;
+    seatCount += countSeats(leg.seats);
+    for (const seat of leg.seats.type === "named" || leg.seats.type === "held" ? leg.seats.numbers : []) {
+      const ticket = `${leg.event.issuer.toLowerCase()}/${leg.event.number}/${seat}`;
+      if (namedTickets.has(ticket)) return `legs[${index}]: seat ${seat} is in an earlier leg too`;
+      namedTickets.add(ticket);
+    }
+  }
+  if (seatCount > MAX_CART_SEATS) return `legs must have at most ${MAX_CART_SEATS} seats in total, got ${seatCount}`;
+  return describeCount("legs: length", legs.length, MAX_CART_LEGS);
+}
+
 /** Returns why validators never order `operation`, or null if they do. */
 export function describeMalformedOperation(operation: Operation, networkId: Digest): string | null {
   switch (operation.type) {
@@ -35,9 +63,10 @@ export function describeMalformedOperation(operation: Operation, networkId: Dige
     case "hold_seats": {
       const { type, seats } = operation;
       if (type === "hold_seats" && seats.type === "held") return "seats: a hold takes named, any or adjacent seats";
-      if (seats.type === "named" || seats.type === "held") return describeSeatNumbers(seats.numbers);
-      return describeCount("seats: count", seats.count, MAX_SEATS_PER_PURCHASE);
+      return describeSeatChoice(seats);
     }
+    case "cart":
+      return describeLegs(operation.legs);
     case "release_seats":
       return describeSeatNumbers(operation.seats);
     case "admit_accounts":

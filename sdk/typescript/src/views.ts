@@ -29,6 +29,8 @@ export interface Outcome {
   ledger_time_ms: number;
   /** In hexadecimal. It is what `mojave verify` reads. */
   proof: string;
+  /** The leg that has caused the rejection of a cart. The answer to a resend lacks it. */
+  leg_index?: number;
 }
 
 export interface Account {
@@ -135,6 +137,7 @@ export interface Entry {
   tickets: TicketId[];
   price: Amount | null;
   sale?: { gross: Amount; fee: Amount; royalty: Amount };
+  leg_index?: number;
 }
 
 /** Store `next_cursor` in the transaction that processes `items`, and no entry is missed or repeated. */

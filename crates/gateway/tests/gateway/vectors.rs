@@ -8,6 +8,7 @@ use curve25519_dalek::{EdwardsPoint, Scalar};
 use mojave_crypto::{Digest, MerkleTree, SecretKey, Signature, hash_leaf};
 use mojave_types::testing::{build_genesis, certify_header, derive_key, derive_validator_key};
 use mojave_types::*;
+use mojave_types::{CartLeg, CartReceipt, LegOffer, LegSale, OfferedSeat, SeatOrigin};
 use serde_json::{Value as Json, json};
 use sha2::{Digest as _, Sha512};
 
@@ -116,6 +117,18 @@ fn list_requests() -> Vec<Request> {
             event_number: 7,
             limits: mojave_types::OrderLimits { orders_per_s: Some(2000), max_holds_per_account: None },
         },
+        Operation::Cart {
+            legs: vec![
+                CartLeg::Purchase {
+                    seller: OTHER,
+                    event: EVENT,
+                    seats: SeatChoice::Named(vec![3, 17]),
+                    max_total: 9,
+                },
+                CartLeg::Payment { to: OTHER, amount: AMOUNT },
+            ],
+        },
+        Operation::ListTicketForBuyer { ticket: TICKET, price: 6000, buyer: OTHER },
     ];
     let build_request = |(operation, index): (Operation, u128)| Request {
         key: RequestKey { account: SENDER, id: RequestId::new(1_800_000_000_000, index) },
@@ -181,7 +194,26 @@ fn list_entries(requests: &[Request]) -> Vec<Entry> {
         ReceiptBody::Recalled { event, seat },
         ReceiptBody::RecallReturn { event, amount, escrowed: 2, code },
     ];
-    entries.extend(receipts.map(|body| Entry {
+    let origins = [
+        SeatOrigin::Unsold,
+        SeatOrigin::Held { until_ms: 5 },
+        SeatOrigin::Listed { price: amount, is_reserved: true },
+    ];
+    let seats = origins.map(|origin| OfferedSeat { seat, origin }).to_vec();
+    let sale = Some(LegSale { event, seats, royalty: 1, fee: 2, is_escrowed: false, is_counted: true });
+    let offer = Box::new(LegOffer { leg_index: 1, account: OTHER, total: amount, sale });
+    let cart_receipts = [
+        CartReceipt::Leg { leg_index: 1, leg: Box::new(CartLeg::Payment { to: OTHER, amount }) },
+        CartReceipt::LegOffer { offer: offer.clone() },
+        CartReceipt::LegRefusal { leg_index: 1, code },
+        CartReceipt::Timeout,
+        CartReceipt::Settlement { offers: vec![*offer.clone()], reserved_amount: amount },
+        CartReceipt::LegPayment { offer: offer.clone() },
+        CartReceipt::LegReturn { offer },
+    ];
+    let rejection = Step::Receipt(ReceiptBody::Cart(CartReceipt::Rejection { leg_index: 1, code }));
+    entries.push(build_entry(purchase, rejection, Status::Rejected(code)));
+    entries.extend(receipts.into_iter().chain(cart_receipts.map(ReceiptBody::Cart)).map(|body| Entry {
         seats: vec![3, 17],
         ..build_entry(purchase, Step::Receipt(body), Status::Settled)
     }));
@@ -313,8 +345,12 @@ fn build_vectors() -> Json {
             Status::Rejected(code) => (json!("rejected"), Some(code)),
             status => (json!(status), None),
         };
-        json!({"proven_entry": encode_hex(&prove(index)), "request_id": entry.key.id, "digest": entry.digest,
-            "status": status, "rejection": rejection, "seats": entry.seats})
+        let mut vector = json!({"proven_entry": encode_hex(&prove(index)), "request_id": entry.key.id, "digest": entry.digest,
+            "status": status, "rejection": rejection, "seats": entry.seats});
+        if let Some(leg_index) = entry.get_rejected_leg_index() {
+            vector["leg_index"] = json!(leg_index);
+        }
+        vector
     };
     let describe_request = |request: &Request| {
         json!({"request_id": request.key.id, "expires_at_ms": request.expires_at_ms, "digest": request.compute_digest(),

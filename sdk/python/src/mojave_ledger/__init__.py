@@ -5,6 +5,7 @@ from ._wire import RejectCode
 from .async_keys import AsyncSigner
 from .async_ledger import AsyncLedger
 from .availability import Availability, RangeAvailability, SeatCounts, SeatState
+from .carts import list_cart_tickets
 from .errors import LedgerError, RejectedError, TicketRedeemedError, UnresolvedError
 from .ledger import Ledger
 from .network import Network
@@ -17,6 +18,8 @@ from .operations import (
     CancelEvent,
     CancelListing,
     CaptureFunds,
+    Cart,
+    CartLeg,
     Digest,
     EventId,
     FreezeAccount,
@@ -25,14 +28,17 @@ from .operations import (
     HoldSeats,
     IssueTickets,
     ListTicket,
+    ListTicketForBuyer,
     NamedSeats,
     OpenAccount,
     Operation,
     OrderLimits,
+    PaymentLeg,
     Payout,
     PayoutSlot,
     PublicKey,
     Purchase,
+    PurchaseLeg,
     RecallTicket,
     RedeemTicket,
     RefundPolicy,
@@ -83,6 +89,12 @@ from .views import (
 )
 
 __all__ = [
+    "Cart",
+    "CartLeg",
+    "ListTicketForBuyer",
+    "PaymentLeg",
+    "PurchaseLeg",
+    "list_cart_tickets",
     "Account",
     "AccountId",
     "AdjacentSeats",

@@ -4,23 +4,31 @@ import time
 
 from ._scan_tokens import verify_token
 from ._wire import Parameters
+from .carts import count_seats
 from .errors import LedgerError, RejectedError, UnresolvedError
 from .network import Network
 from .operations import (
     MAX_ACCOUNTS_PER_ADMISSION,
+    MAX_CART_LEGS,
+    MAX_CART_SEATS,
     MAX_ROWS_PER_UPDATE,
     MAX_SEATS_PER_PURCHASE,
     AdjacentSeats,
     AdmitAccounts,
     AnySeats,
+    Cart,
+    CartLeg,
     Digest,
     HeldSeats,
     HoldSeats,
+    NamedSeats,
     Operation,
     Purchase,
+    PurchaseLeg,
     ReleaseSeats,
     RequestId,
     ScanTicket,
+    SeatChoice,
     SetRows,
 )
 from .signing import SignedRequest
@@ -40,15 +48,38 @@ def _describe_seat_numbers(numbers: list[int]) -> str | None:
     return f"seats: numbers must be 1 to {MAX_SEATS_PER_PURCHASE} distinct seats in ascending order, got {numbers}"
 
 
+def _describe_seat_choice(seats: SeatChoice) -> str | None:
+    if isinstance(seats, AnySeats | AdjacentSeats):
+        return _describe_count("seats: count", seats.count, MAX_SEATS_PER_PURCHASE)
+    return _describe_seat_numbers(seats.numbers)
+
+
+def _describe_legs(legs: list[CartLeg]) -> str | None:
+    seat_count, named_tickets = 0, set()
+    for index, leg in enumerate(legs):
+        if not isinstance(leg, PurchaseLeg):
+            continue
+        if reason := _describe_seat_choice(leg.seats):
+            return f"legs[{index}]: {reason}"
+        seat_count += count_seats(leg.seats)
+        for seat in leg.seats.numbers if isinstance(leg.seats, NamedSeats | HeldSeats) else []:
+            if (ticket := (leg.event.issuer.lower(), leg.event.number, seat)) in named_tickets:
+                return f"legs[{index}]: seat {seat} is in an earlier leg too"
+            named_tickets.add(ticket)
+    if seat_count > MAX_CART_SEATS:
+        return f"legs must have at most {MAX_CART_SEATS} seats in total, got {seat_count}"
+    return _describe_count("legs: length", len(legs), MAX_CART_LEGS)
+
+
 def describe_malformed_operation(operation: Operation, network_id: Digest) -> str | None:
     """Returns why validators never order `operation`, or None if they do."""
     match operation:
         case HoldSeats(seats=HeldSeats()):
             return "seats: a hold takes named, any or adjacent seats"
         case Purchase(seats=seats) | HoldSeats(seats=seats):
-            if isinstance(seats, AnySeats | AdjacentSeats):
-                return _describe_count("seats: count", seats.count, MAX_SEATS_PER_PURCHASE)
-            return _describe_seat_numbers(seats.numbers)
+            return _describe_seat_choice(seats)
+        case Cart():
+            return _describe_legs(operation.legs)
         case ReleaseSeats():
             return _describe_seat_numbers(operation.seats)
         case AdmitAccounts():

@@ -53,6 +53,13 @@ def split_proof(proof: bytes) -> tuple[_wire.BlockHeader, bytes]:
     return header, proof[: reader.offset]
 
 
+def _find_rejected_leg_index(step: _wire.Step) -> int | None:
+    match step:
+        case _wire.ReceiptStep(_wire.CartReceiptBody(_wire.RejectionCartReceipt(leg_index))):
+            return leg_index
+    return None
+
+
 class Network:
     """Built from an encoded genesis. Its `id` is the hash of those bytes.
 
@@ -186,4 +193,5 @@ class Network:
             height=header.height,
             ledger_time_ms=header.ledger_time_ms,
             proof=certificate + proven_entry,
+            leg_index=_find_rejected_leg_index(entry.step) if rejection else None,
         )

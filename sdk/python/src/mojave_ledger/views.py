@@ -22,7 +22,10 @@ Status = Literal["saved", "settled", "rejected"]
 
 @dataclass(frozen=True, slots=True)
 class Outcome:
-    """A verified entry of a certified block. `proof.hex()` is what `mojave verify` reads."""
+    """A verified entry of a certified block. `proof.hex()` is what `mojave verify` reads.
+
+    `leg_index` is the leg that has caused the rejection of a cart. The answer to a resend lacks it.
+    """
 
     sender: AccountId
     request_id: RequestId
@@ -34,6 +37,7 @@ class Outcome:
     height: int
     ledger_time_ms: int
     proof: bytes = field(repr=False)
+    leg_index: int | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -116,7 +120,7 @@ class FundsHold:
 
 @dataclass(frozen=True, slots=True)
 class Reserves:
-    """`total` is the part of the balance that cannot be spent."""
+    """`total` is the part of the balance that cannot be spent. `escrow` includes the money of undecided carts."""
 
     total: Amount
     escrow: Amount
@@ -179,6 +183,7 @@ class Entry:
     sale: SaleAmounts | None = None
     event: EventId | None = None
     amount: Amount | None = None
+    leg_index: int | None = None
 
 
 @dataclass(frozen=True, slots=True)
