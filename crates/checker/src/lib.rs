@@ -12,6 +12,7 @@ mod causality;
 mod entries;
 mod facts;
 mod frames;
+mod handovers;
 mod history;
 mod logs;
 mod mesh;

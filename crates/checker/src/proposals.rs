@@ -16,12 +16,31 @@ pub fn verify_authority(
     let signers: BTreeSet<PublicKey> = signed.approvals.iter().map(|approval| approval.key).collect();
     let operator_count = settings.operator_keys.iter().filter(|key| signers.contains(key)).count();
     let has_operators = operator_count >= settings.operator_threshold.into();
-    let control_members = &network.genesis.committees[CONTROL_SHARD.index()].validators;
-    let member_count = control_members.iter().filter(|info| signers.contains(&info.public_key)).count();
-    let has_quorums = has_operators && member_count >= network.committee_size.quorum();
+    let committees = governance.list_committees(network);
+    let list_keys = |shard: mojave_types::ShardId| -> Vec<PublicKey> {
+        committees
+            .get(shard.index())
+            .iter()
+            .flat_map(|committee| &committee.validators)
+            .map(|info| info.public_key)
+            .collect()
+    };
+    let has_quorum = |shard| {
+        list_keys(shard).iter().filter(|key| signers.contains(key)).count() >= network.committee_size.quorum()
+    };
+    let has_quorums = has_operators && has_quorum(CONTROL_SHARD);
     let is_authorized = |change: &Change| match change {
         Change::SetPlannerKey(_) | Change::LimitCredentials { .. } => has_operators,
         Change::SetOperatorKeys { .. } | Change::SetRegistrar(_) | Change::SetParameters(_) => has_quorums,
+        Change::ReplaceCommittee { shard, members } => {
+            let previous_keys = list_keys(*shard);
+            let new_keys =
+                members.iter().map(|member| member.public_key).filter(|key| !previous_keys.contains(key));
+            has_operators
+                && has_quorum(*shard)
+                && new_keys.clone().count() <= network.committee_size.max_faulty()
+                && new_keys.into_iter().all(|key| signers.contains(&key))
+        }
         Change::SetAddress { validator_key, .. } => signers.contains(validator_key),
     };
     let problems = [

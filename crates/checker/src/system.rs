@@ -46,6 +46,15 @@ impl SystemLog {
                 return None;
             }
         }
+        for chain in &logs.chains {
+            if let Err((block, message)) = crate::handovers::verify_handovers(network, logs, chain) {
+                findings.add(
+                    ViolationKind::InvalidConfiguration,
+                    format!("{}: {message}", logs.get_block(block).describe()),
+                );
+                return None;
+            }
+        }
         Some(system)
     }
 

@@ -32,6 +32,8 @@ const MAX_UNVERIFIED_COUNT: usize = 1024;
 /// It keeps in memory what it was given until commits have passed that, so alternate its methods on a long log.
 pub struct LogReplay {
     size: CommitteeSize,
+    /// It ignores the records of other terms.
+    term_index: u32,
     rng: ChaCha20Rng,
     verifier: Verifier,
     coins: Coins,
@@ -96,6 +98,7 @@ impl LogReplay {
             size,
             rng: ChaCha20Rng::from_seed(seed),
             verifier: Verifier::new(network, shard, committee),
+            term_index: network.get_newest_term(shard).index,
             coins: Coins::without_secret((network.compute_consensus_id(shard), shard), committee),
             dag: Dag::new(size, position.floor),
             commit_round: position.round,
@@ -111,8 +114,12 @@ impl LogReplay {
     }
 
     /// Takes one record of any validator's log, in any order. It ignores one that is malformed, repeated or not needed.
-    pub fn insert_record(&mut self, mut bytes: &[u8]) {
-        let Ok(record) = Record::deserialize(&mut bytes) else { return };
+    pub fn insert_record(&mut self, bytes: &[u8]) {
+        let (term_index, mut bytes) = crate::split_term_prefix(bytes);
+        let Some(Ok(record)) = (term_index == self.term_index).then(|| Record::deserialize(&mut bytes))
+        else {
+            return;
+        };
         match record {
             Record::Batch(digest) => {
                 self.logged_digests.push(digest);

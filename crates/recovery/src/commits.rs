@@ -7,7 +7,7 @@ use mojave_consensus::{Commit, LogReplay};
 use mojave_crypto::Digest;
 use mojave_execution::Executor;
 use mojave_types::{Certificate, Height, ItemVerifier, Network, ShardId};
-use mojave_validator::{ArchivedCommit, VerifiedCommit};
+use mojave_validator::{ArchivedCommit, VerifiedCommit, start_log_replay};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use rayon::prelude::*;
@@ -63,6 +63,10 @@ impl<'a> CommitReader<'a> {
         refuted_digests: &BTreeSet<Digest>,
         rng: &mut ChaCha20Rng,
     ) -> Result<Option<(VerifiedCommit, Origin)>, PlanError> {
+        if executor.has_ended_term() && self.logs.take().is_some() {
+            // The later commits of that committee are void.
+            (self.queue, self.has_ended) = (VecDeque::new(), false);
+        }
         if self.queue.is_empty() && !self.has_ended {
             let mut run = self.read_archived_run(executor.get_height(), refuted_digests, rng)?;
             if run.is_empty() {
@@ -127,8 +131,10 @@ impl<'a> CommitReader<'a> {
         let logs = match &mut self.logs {
             Some(logs) => logs,
             vacant => {
-                let replay = LogReplay::new(self.network, self.shard, executor.get_position(), rng.random())
-                    .map_err(PlanError::UnsupportedVersion)?;
+                let Some(replay) = start_log_replay(self.network, executor, rng.random()) else {
+                    return Ok(Vec::new());
+                };
+                let replay = replay.map_err(PlanError::UnsupportedVersion)?;
                 vacant.insert(MergedLogs { replay, record_counts: vec![0; self.sources.len()] })
             }
         };

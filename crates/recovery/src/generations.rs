@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use mojave_types::{BlockHeader, Certificate, Genesis, Network};
+use mojave_types::{BlockHeader, Certificate, Genesis, Handover, Network};
 use rand_chacha::ChaCha20Rng;
 
 pub struct Generations(Vec<Arc<Network>>);
@@ -10,8 +10,16 @@ pub struct Generations(Vec<Arc<Network>>);
 impl Generations {
     pub fn new(network: &Arc<Network>) -> Self {
         let truncate_restores = |count| {
-            let genesis =
-                Genesis { restores: network.genesis.restores[..count].to_vec(), ..network.genesis.clone() };
+            let mut genesis = Genesis {
+                restores: network.genesis.restores[..count].to_vec(),
+                ..network.build_current_genesis()
+            };
+            // Only a later restore authenticates these, and no block of their generation follows them.
+            let is_named_later = |handover: &mut Handover| {
+                handover.certificate.signatures.is_empty()
+                    && handover.certificate.header.epoch.get_generation() >= count
+            };
+            genesis.handovers.retain_mut(|handover| !is_named_later(handover));
             Arc::new(Network::new(genesis).expect("a valid genesis stays valid without its last restores"))
         };
         Self((0..network.get_generation()).map(truncate_restores).chain([network.clone()]).collect())

@@ -49,6 +49,10 @@ pub enum Event {
     Fault(Fault),
     /// These three repeat until the network is healed.
     DrawFault,
+    DrawReplacement,
+    AdvanceReplacement,
+    /// Replaces `DeliverToNode` once two nodes can have one index, for the frame of a sender to a recipient.
+    DeliverToPeer((NodeIndex, NodeIndex), Frame),
     SendRequest,
     ReadControlState,
 }
@@ -77,8 +81,12 @@ impl Agenda {
 
     /// Loses every frame in transit.
     pub fn drop_deliveries(&mut self) {
-        self.events
-            .retain(|_, event| !matches!(event, Event::DeliverToNode(..) | Event::DeliverToClient { .. }));
+        self.events.retain(|_, event| {
+            !matches!(
+                event,
+                Event::DeliverToNode(..) | Event::DeliverToPeer(..) | Event::DeliverToClient { .. }
+            )
+        });
     }
 
     /// Advances the clock to the next event and returns it. If there is none until `deadline`, advances it to that.

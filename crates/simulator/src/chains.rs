@@ -61,8 +61,19 @@ impl Chains {
         for member in cluster.nodes.iter_mut().filter(|member| member.id().shard == shard) {
             member.usage.written_bytes += bytes.len() as u64;
         }
-        let block = decode(&bytes).map_err(|error| format!("an archived block is malformed: {error}"))?;
+        let block: CertifiedBlock =
+            decode(&bytes).map_err(|error| format!("an archived block is malformed: {error}"))?;
         check_time_lead(&block, cluster.agenda.now + cluster.scenario.max_clock_skew)?;
+        if let Some(handover) = mojave_types::Handover::from_block(&block.certificate, &block.events) {
+            cluster.count(Counter::Handovers);
+            // A restore installs one that it has kept without a certificate.
+            if !handover.certificate.signatures.is_empty() {
+                cluster
+                    .network
+                    .add_handover(&handover)
+                    .map_err(|error| format!("a handover is invalid: {error}"))?;
+            }
+        }
         self.count_block_contents(cluster, &block);
         self.blocks[shard.index()].push(block);
         cluster.records.summary.extend_fingerprint(cluster.agenda.now, &bytes);

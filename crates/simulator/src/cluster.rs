@@ -13,6 +13,7 @@ use rand_chacha::ChaCha20Rng;
 use crate::agenda::Agenda;
 use crate::client_host::{ClientHost, Records};
 use crate::fault::NodeIndex;
+use crate::handovers::fork_network;
 use crate::invariants::signatures::SignatureMonitor;
 use crate::links::Links;
 use crate::node::Node;
@@ -31,7 +32,7 @@ pub struct Cluster {
     pub rng: ChaCha20Rng,
     pub agenda: Agenda,
     pub links: Links,
-    /// In the order of `Network::validators`, followed by the second process of each twin.
+    /// In the order of `Network::validators`, followed by the second process of each twin, and then by new members.
     pub nodes: Vec<Node>,
     pub clients: Vec<ClientHost>,
     /// What validators have sent to raw connections, by client number.
@@ -39,6 +40,8 @@ pub struct Cluster {
     pub monitor: SignatureMonitor,
     pub records: Records,
     pub is_healed: bool,
+    /// Whether a node was added for the index of another.
+    pub has_successors: bool,
 }
 
 impl Cluster {
@@ -59,7 +62,7 @@ impl Cluster {
                 tuning.supported_protocol = ProtocolVersion::V1;
             }
             let config = Config {
-                network: network.clone(),
+                network: fork_network(&network),
                 id,
                 secret_key: derive_validator_key(id),
                 coin_secret: coin_secrets[id.shard.index()][id.index.index()].clone(),
@@ -76,13 +79,14 @@ impl Cluster {
         }
         Self {
             clients: (0..CLIENT_COUNT)
-                .map(|index| ClientHost::new(index, network.clone(), &scenario, rng.random()))
+                .map(|index| ClientHost::new(index, fork_network(&network), &scenario, rng.random()))
                 .collect(),
             links: Links::new(&scenario, ChaCha20Rng::from_rng(&mut rng)),
             raw_replies: Vec::new(),
             monitor: SignatureMonitor::default(),
             records: Records::default(),
             is_healed: false,
+            has_successors: false,
             scenario,
             network,
             coin_secrets,
@@ -102,10 +106,16 @@ impl Cluster {
     }
 
     pub fn get_node_index(&self, id: ValidatorId) -> NodeIndex {
-        id.shard.index() * self.network.committee_size.0 + id.index.index()
+        let newest = self.network.get_validator(id).filter(|_| self.has_successors);
+        let node = newest.and_then(|info| self.find_node(id, info.public_key));
+        node.unwrap_or(id.shard.index() * self.network.committee_size.0 + id.index.index())
     }
 
     pub fn list_nodes(&self, shard: ShardId) -> Vec<NodeIndex> {
-        self.nodes.iter().filter(|node| node.id().shard == shard).map(|node| node.index).collect()
+        self.nodes
+            .iter()
+            .filter(|node| node.id().shard == shard && !node.is_retired)
+            .map(|node| node.index)
+            .collect()
     }
 }

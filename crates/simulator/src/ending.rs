@@ -28,6 +28,7 @@ impl World {
         self.heal()?;
         self.run_until("all requests to resolve", Self::are_clients_idle)?;
         self.cluster.end_coalition();
+        self.run_until("the handover", Self::is_replacement_complete)?;
         self.finish_moves()?;
         for index in 0..FINAL_RESEND_COUNT {
             if let Some(request) = self.workload.traffic.draw_resend() {
@@ -82,6 +83,7 @@ impl World {
         let mut nodes = self.cluster.nodes.iter().filter(|node| node.id().shard == shard && node.is_honest());
         let is_settled = nodes.all(|node| {
             node.role == Some(Role::Crash)
+                || node.is_retired
                 || node.get_status(&self.cluster.agenda).is_some_and(|status| {
                     status.is_ready
                         && (status.certified_height, status.executed_height) == (height, height)

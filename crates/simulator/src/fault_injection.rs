@@ -46,6 +46,7 @@ impl Cluster {
                 self.crash_node(node)?;
                 self.count(Counter::Wipes);
                 self.nodes[node].disk.wipe();
+                self.forget_handovers(node);
                 (self.nodes[node].was_wiped, self.nodes[node].has_lost_log) = (true, true);
             }
             Fault::Partition(pairs) => {

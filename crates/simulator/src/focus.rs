@@ -29,6 +29,10 @@ pub fn run_focus(world: &mut World) -> Result<(), String> {
         start_random_faults(&mut world.cluster);
         world.step_faults = Some(StepFaults::default());
     }
+    if world.cluster.scenario.has_handovers() {
+        let delay = world.cluster.draw_duration(20);
+        world.cluster.agenda.schedule_after(delay, Event::DrawReplacement);
+    }
     let has_upgrade = world.cluster.scenario.has_upgrade;
     if has_upgrade {
         schedule_upgrades(&mut world.cluster);

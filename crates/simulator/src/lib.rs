@@ -19,6 +19,7 @@ mod fault;
 mod fault_injection;
 mod focus;
 mod generation;
+mod handovers;
 mod heap;
 mod invariants;
 mod leader_scheduler;

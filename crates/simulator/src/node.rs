@@ -27,6 +27,11 @@ pub struct Node {
     pub is_paused: bool,
     /// While set, `start` does nothing.
     pub is_stopped: bool,
+    /// A handover has replaced it, and it never starts again.
+    pub is_retired: bool,
+    /// Of the term that its last process has run.
+    pub term_index: u32,
+    pub has_synced: bool,
     pub was_wiped: bool,
     /// Whether its disk was wiped since the last restore.
     pub has_lost_log: bool,
@@ -78,6 +83,9 @@ impl Node {
             disk,
             is_paused: false,
             is_stopped: false,
+            is_retired: false,
+            term_index: 0,
+            has_synced: false,
             was_wiped: false,
             has_lost_log: false,
             incarnation: 0,
@@ -105,7 +113,7 @@ impl Node {
     }
 
     pub fn start(&mut self, agenda: &mut Agenda) {
-        if self.process.is_some() || self.is_stopped {
+        if self.process.is_some() || self.is_stopped || self.is_retired || self.awaits_handover() {
             return;
         }
         self.incarnation += 1;
@@ -113,8 +121,14 @@ impl Node {
         let adversary =
             self.behavior.map(|behavior| Adversary::new(behavior, &config, self.coalition.clone()));
         self.initial_clock_lag = self.clock_lag;
-        self.process = Some(Process::start(config, &self.disk, adversary, self.get_local_time(agenda)));
+        let process = Process::start(config, &self.disk, adversary, self.get_local_time(agenda));
+        (self.term_index, self.process) = (process.validator.get_term().index, Some(process));
         self.wake(agenda);
+    }
+
+    pub fn add_coin_secret(&mut self, secret: mojave_crypto::coin::CoinSecret) {
+        self.process.iter_mut().for_each(|process| process.validator.add_coin_secret(secret.clone()));
+        self.config.later_coin_secrets.push(secret);
     }
 
     fn get_local_time(&self, agenda: &Agenda) -> Micros {
@@ -249,6 +263,7 @@ impl Node {
         let (mut effects, deadline) =
             forbid_blocking_reads(|| process.run_turn(&mut self.usage, agenda.now, local_time));
         process.busy_until = agenda.now + self.cpu_slowdown.unwrap_or(1) * (process.busy_until - agenda.now);
+        self.term_index = process.validator.get_term().index;
         let (node, incarnation) = (self.index, self.incarnation);
         if let Some(time) = deadline {
             self.poll_timer.request(time.max(agenda.now + TURN_DURATION), Event::PollNode(node), agenda);

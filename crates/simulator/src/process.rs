@@ -11,6 +11,7 @@ use mojave_types::{ClientId, ClientMessage, Item, Micros, decode};
 use mojave_validator::{Config, Effect, JobQueue, PeerMessage, Storage, Validator};
 
 use crate::agenda::Input;
+use crate::cluster::CLIENT_COUNT;
 use crate::cpu::{CpuMeter, JobThread, Usage};
 
 /// One turn reads no further frame from a connection after this many bytes, like the transport.
@@ -35,6 +36,8 @@ pub struct Process {
     pub reported_sync_count: u64,
     pub reported_refuted_count: u64,
     has_clock_report: bool,
+    /// Whether each production client follows the handovers, as it does from the start of each connection.
+    has_subscriptions: [bool; CLIENT_COUNT],
 }
 
 fn find_signature(effect: &Effect) -> Option<(u64, Signature)> {
@@ -104,6 +107,7 @@ impl Process {
             reported_sync_count: 0,
             reported_refuted_count: 0,
             has_clock_report: false,
+            has_subscriptions: [false; CLIENT_COUNT],
         }
     }
 
@@ -112,7 +116,7 @@ impl Process {
         meter.add_io(1, frame_bytes);
         match input {
             Input::Peer(from, frame) => {
-                if let Ok(message) = decode(&frame)
+                if let Some(message) = self.validator.decode_peer_frame(from, &frame, local_time)
                     && adversary.is_none_or(|adversary| adversary.accepts_peer_message(from, &message))
                 {
                     self.validator.handle_peer_message(from, message, local_time);
@@ -153,12 +157,20 @@ impl Process {
                     local_time,
                 );
             }
+            if let Input::Client(client @ ..CLIENT_COUNT, _) = input
+                && !std::mem::replace(&mut self.has_subscriptions[client], true)
+            {
+                let request = ClientMessage::FollowHandovers { counts: Vec::new() };
+                self.validator.handle_client_message(ClientId(client as u64), request, local_time);
+            }
             self.handle_input(input, &mut meter, usage, local_time);
         }
         self.adversary
             .iter_mut()
             .for_each(|adversary| adversary.query_validator(&mut self.validator, local_time));
+        let term_index = self.validator.get_term().index;
         self.validator.poll(local_time);
+        self.newest_signature.take_if(|_| self.validator.get_term().index != term_index);
         let (mut effects, mut deadline) = (self.validator.take_effects(), self.validator.next_deadline());
 
         let logged_bytes = self.log.get_end().0 - initial_log_end.0;

@@ -17,12 +17,13 @@ use mojave_types::checkpoint::{CertifiedCheckpoint, ManifestPage};
 use mojave_types::storage::Log;
 use mojave_types::volume::SharedVolumeStore;
 use mojave_types::{
-    BlockHeader, Certificate, Genesis, HeaderTree, Network, Restore, RestoreNonce, ShardId, ShardManifest,
-    encode,
+    BlockHeader, Certificate, Genesis, Handover, HeaderTree, Network, Restore, RestoreNonce, ShardId,
+    ShardManifest, encode,
 };
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
+use crate::handovers::fork_network;
 use crate::node::Node;
 use crate::summary::Counter;
 use crate::world::World;
@@ -126,8 +127,12 @@ impl World {
     fn choose_survivors(&mut self) -> Option<Vec<SurvivingDisk>> {
         let (cluster, mut disks) = (&mut self.cluster, Vec::new());
         for shard in cluster.network.shards() {
-            let is_intact =
-                |node: &&Node| node.id().shard == shard && node.role.is_none() && !node.has_lost_log;
+            let is_intact = |node: &&Node| {
+                node.id().shard == shard
+                    && node.role.is_none()
+                    && !node.has_lost_log
+                    && cluster.can_reproduce_blocks(node)
+            };
             let mut nodes: Vec<_> = cluster.nodes.iter().filter(is_intact).collect();
             nodes.shuffle(&mut cluster.rng);
             disks.extend(
@@ -200,9 +205,14 @@ impl World {
             self.extend_restore(&mut restore, cut.get_header(), blocks)?;
         }
         let restores = [&lost.genesis.restores[..], &[restore]].concat();
-        let network = Arc::new(
-            Network::new(Genesis { restores, ..lost.genesis.clone() }).map_err(|error| error.to_string())?,
-        );
+        let mut genesis = Genesis { restores, ..lost.build_current_genesis() };
+        let last_blocks = lost.shards().filter_map(|shard| self.get_blocks(shard).last());
+        for handover in
+            last_blocks.filter_map(|block| Handover::from_block(&block.certificate, &block.events))
+        {
+            genesis.handovers.extend((!genesis.handovers.contains(&handover)).then_some(handover));
+        }
+        let network = Arc::new(Network::new(genesis).map_err(|error| error.to_string())?);
         let (generations, mut disks) = (Generations::new(&network), Vec::new());
         for shard in network.shards() {
             let sources = list_sources(&self.surviving_disks, shard);
@@ -226,13 +236,13 @@ impl World {
             node.crash()?;
             (node.disk, node.backup) =
                 (disks[node.id().shard.index()].clone(), disks[node.id().shard.index()].clone());
-            (node.config.network, node.was_wiped, node.has_lost_log) = (network.clone(), true, false);
+            (node.config.network, node.was_wiped, node.has_lost_log) = (fork_network(&network), true, false);
         }
         cluster.agenda.drop_deliveries();
         cluster.monitor.start_generation(&network);
         for client in &mut cluster.clients {
             client.replace_network(
-                network.clone(),
+                fork_network(&network),
                 &cluster.scenario,
                 cluster.rng.random(),
                 &mut cluster.agenda,

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use mojave_byzantine::mutate_bytes;
+use mojave_crypto::PublicKey;
 use mojave_types::{Micros, Refusal, ServerMessage, ShardId, ValidatorId, ValidatorSet, encode};
 use rand::RngExt;
 
@@ -17,8 +18,16 @@ const MUTATING_CLIENT: usize = usize::MAX;
 
 impl Cluster {
     /// Returns the nodes that hear what process number `sender` sends to `to`: for twins, one of them or both.
-    fn list_recipients(&self, to: ValidatorId, sender: usize) -> impl Iterator<Item = NodeIndex> + use<> {
-        let Some(first) = self.network.get_validator(to).map(|_| self.get_node_index(to)) else {
+    /// `key` is the one that the sender expects.
+    fn list_recipients(
+        &self,
+        to: ValidatorId,
+        key: Option<PublicKey>,
+        sender: usize,
+    ) -> impl Iterator<Item = NodeIndex> + use<> {
+        let find_node =
+            |key| if self.has_successors { self.find_node(to, key) } else { Some(self.get_node_index(to)) };
+        let Some(first) = key.and_then(find_node) else {
             return [None, None].into_iter().flatten();
         };
         let mut nodes = [Some(first), None];
@@ -33,7 +42,9 @@ impl Cluster {
     }
 
     pub fn send_client_frame(&mut self, client: usize, to: ValidatorId, frame: &Frame) {
-        for node in self.list_recipients(to, client) {
+        let network = self.clients.get(client).map_or(&self.network, |client| client.core.network());
+        let key = network.get_validator(to).map(|info| info.public_key);
+        for node in self.list_recipients(to, key, client) {
             for delay in self.links.draw_client_deliveries() {
                 self.agenda
                     .schedule_after(delay, Event::DeliverToNode(node, Input::Client(client, frame.clone())));
@@ -72,7 +83,8 @@ impl Cluster {
     ) -> ValidatorSet {
         let (from, mut reached) = (self.nodes[sender].id(), ValidatorSet::default());
         for index in to.iter() {
-            for recipient in self.list_recipients(ValidatorId { shard, index }, sender) {
+            let id = ValidatorId { shard, index };
+            for recipient in self.list_recipients(id, self.nodes[sender].find_peer_key(id), sender) {
                 let is_open = self.links.is_open(sender, recipient);
                 for delay in self.links.draw_deliveries().filter(|_| is_open) {
                     reached.insert(index);
@@ -80,11 +92,11 @@ impl Cluster {
                         [sender, recipient].iter().all(|node| !self.nodes[*node].is_honest());
                     self.agenda.faulty_delivery_count += u64::from(is_between_faulty);
                     let queue_delay = self.links.queue_frame(sender, recipient, frame.len(), self.agenda.now);
-                    let input = Input::Peer(from, frame.clone());
-                    self.agenda.schedule_after(
-                        hold_time + queue_delay + delay,
-                        Event::DeliverToNode(recipient, input),
-                    );
+                    let event = match self.has_successors {
+                        true => Event::DeliverToPeer((sender, recipient), frame.clone()),
+                        false => Event::DeliverToNode(recipient, Input::Peer(from, frame.clone())),
+                    };
+                    self.agenda.schedule_after(hold_time + queue_delay + delay, event);
                 }
             }
             if !reached.contains(index) {
@@ -110,6 +122,15 @@ impl Cluster {
             _ => {}
         }
         let (from, frame) = (self.nodes[node].id(), Rc::new(encode(&message)));
+        let accepted = self.clients[client].core.network().get_validator(from);
+        if self.has_successors && accepted.is_none_or(|info| info.public_key != self.nodes[node].get_key()) {
+            return;
+        }
+        // A real connection delivers it before the replies that follow, or closes.
+        if let ServerMessage::Handovers(_) = message {
+            self.clients[client].core.handle_frame(from, &frame, self.agenda.now);
+            return self.clients[client].wake(&mut self.agenda);
+        }
         for delay in self.links.draw_client_deliveries() {
             self.agenda.schedule_after(delay, Event::DeliverToClient { client, from, frame: frame.clone() });
         }

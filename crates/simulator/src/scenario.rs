@@ -125,6 +125,11 @@ impl Scenario {
         self.seed >= 400 && self.seed.is_multiple_of(3) && self.focus.has_random_faults()
     }
 
+    /// Returns whether members are replaced during the fault phase. The seeds below 2000 have none.
+    pub fn has_handovers(&self) -> bool {
+        self.seed >= 2000 && self.seed % 4 == 2 && self.focus.has_random_faults() && !self.has_upgrade
+    }
+
     /// Returns a network with even delays, default settings and no faulty validator, for a directed test.
     pub fn create_quiet(shard_count: u16, committee_size: u8) -> Self {
         Self {

@@ -45,6 +45,9 @@ define_counters! {
     /// Signed blocks that were reproduced from the durable bytes of their signer.
     DurableReplays,
     Restores,
+    Handovers,
+    /// Frames that a validator has refused because it has another key for the sender's index.
+    RefusedPeerFrames,
     /// The blocks that a restore has kept although no validator had archived their certificates.
     RestoredUncertifiedBlocks,
     Crashes,

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use mojave_consensus::Message;
+use mojave_consensus::{Message, encode_term_prefix};
 use mojave_types::{
     MAX_PEER_FRAME_BYTES, Micros, ProtocolVersion, Query, ShardId, ValidatorId, ValidatorSet, encode,
 };
@@ -44,6 +44,7 @@ pub struct World {
     pub(crate) cluster: Cluster,
     pub(crate) workload: Workload,
     pub(crate) chains: Chains,
+    pub(crate) replacement: Option<crate::handovers::Replacement>,
     pub(crate) filter: Option<MessageFilter>,
     pub(crate) leader_scheduler: Option<LeaderScheduler>,
     pub(crate) batch_shadowing: Option<BatchShadowing>,
@@ -67,6 +68,7 @@ impl World {
         Self {
             workload: Workload::new(&mut cluster),
             chains: Chains::new(cluster.network.shard_count()),
+            replacement: None,
             filter: None,
             leader_scheduler: None,
             batch_shadowing: None,
@@ -149,7 +151,10 @@ impl World {
             Event::ReleaseHeldMessages => {
                 self.leader_scheduler.iter_mut().for_each(|scheduler| scheduler.poll(&mut self.cluster))
             }
+            Event::DeliverToPeer(nodes, frame) => self.cluster.deliver_peer_frame(nodes, frame),
+            Event::AdvanceReplacement => self.advance_replacement()?,
             _ if self.cluster.is_healed => {}
+            Event::DrawReplacement => self.draw_replacement(),
             Event::Fault(fault) => self.cluster.inject_fault(fault)?,
             Event::DrawFault => draw_fault(&mut self.cluster),
             Event::SendRequest => self.workload.send_random_request(&mut self.cluster),
@@ -174,7 +179,7 @@ impl World {
         if let Some(block) =
             signed_block.filter(|(height, _)| *height > self.chains.get_height(signer.id().shard))
             && signer.is_honest()
-            && self.durable_replay.observe_signature(&signer.config, &signer.disk, block)
+            && self.durable_replay.observe_signature(&signer.config, &signer.disk, block, signer.has_synced)
         {
             self.cluster.count(Counter::DurableReplays);
         }
@@ -182,6 +187,7 @@ impl World {
         self.cluster.records.summary.add(Counter::RefutedCommits, refuted_count);
         for _ in 0..self.cluster.nodes[node].take_sync_count() {
             self.cluster.count(Counter::StateSyncs);
+            self.cluster.nodes[node].has_synced = true;
             let synced = &self.cluster.nodes[node];
             let height = synced.get_status(&self.cluster.agenda).map(|status| status.certified_height);
             let activation_height = self.chains.activation_heights[synced.id().shard.index()];
@@ -204,9 +210,13 @@ impl World {
         mut to: ValidatorSet,
         message: PeerMessage,
     ) -> Result<(), String> {
-        let from = self.cluster.nodes[node].id();
+        let (from, term_index) = (self.cluster.nodes[node].id(), self.cluster.nodes[node].term_index);
         if self.cluster.nodes[node].is_honest() {
-            self.cluster.monitor.observe(from, &message, self.cluster.network.committee_size)?;
+            self.cluster.monitor.observe(
+                (from, term_index),
+                &message,
+                self.cluster.network.committee_size,
+            )?;
             if let PeerMessage::BlockSignature(signature)
             | PeerMessage::TentativeSignature(signature)
             | PeerMessage::PrepareSignature { signature, .. } = &message
@@ -241,7 +251,9 @@ impl World {
             to = shadowing.intercept_message(&mut self.cluster, from, to, &message);
         }
         tracing::trace!(%from, %shard, to = %format_args!("{:b}", to.0), ?message, "sent");
-        let frame = Rc::new(encode(&message));
+        let prefix =
+            encode_term_prefix(if matches!(message, PeerMessage::Consensus(_)) { term_index } else { 0 });
+        let frame = Rc::new([prefix, encode(&message)].concat());
         if frame.len() > MAX_PEER_FRAME_BYTES {
             return Err(format!("validator {from} sent a frame of {} bytes", frame.len()));
         }
@@ -321,9 +333,10 @@ impl World {
         lines.extend(self.cluster.nodes.iter().filter_map(|node| {
             let status = node.get_status(&self.cluster.agenda)?;
             Some(format!(
-                "{} {:?}: ready {}, round {}, executed {}, certified {}, epoch {}, pending requests {}, unacknowledged segments {}",
+                "{} {:?} in term {}: ready {}, round {}, executed {}, certified {}, epoch {}, pending requests {}, unacknowledged segments {}",
                 node.id(),
                 node.role,
+                node.term_index,
                 status.is_ready,
                 status.round,
                 status.executed_height,

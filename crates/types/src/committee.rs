@@ -237,6 +237,11 @@ impl Network {
         terms.get(generation).or(newest).map(|term| &**term).ok_or(ProofError::UnknownCommittee(generation))
     }
 
+    /// Returns the committee with which `shard` began, before any handover or restore.
+    pub fn get_first_committee(&self, shard: ShardId) -> &Committee {
+        &self.terms[shard.index()][0].committee
+    }
+
     /// Returns the first term of the newest generation.
     #[inline]
     pub fn get_first_term(&self, shard: ShardId) -> &Term {

@@ -25,6 +25,12 @@ pub struct Governance {
     pub applied_digests: Vec<Digest>,
     /// Indexed by the validator's key.
     pub addresses: BTreeMap<PublicKey, AnnouncedAddress>,
+    /// The last approved successor of each shard's first committee. Its handover may be yet to come.
+    #[serde(default)]
+    pub committees: BTreeMap<crate::ShardId, Vec<crate::Member>>,
+    /// The keys of all approved successors, so that none returns.
+    #[serde(default)]
+    pub member_keys: std::collections::BTreeSet<PublicKey>,
 }
 
 impl Network {
@@ -68,7 +74,18 @@ impl Governance {
             settings: Settings::for_genesis(genesis),
             applied_digests: Vec::new(),
             addresses: BTreeMap::new(),
+            committees: BTreeMap::new(),
+            member_keys: Default::default(),
         }
+    }
+
+    /// Returns the last approved committee of each shard. Unlike `Network::get_committee`, it is the same on all validators.
+    pub fn list_committees(&self, network: &Network) -> Vec<crate::Committee> {
+        let get_committee = |shard| match self.committees.get(&shard) {
+            Some(members) => crate::Committee::from_members(members),
+            None => network.get_first_committee(shard).clone(),
+        };
+        network.shards().map(get_committee).collect()
     }
 
     /// Returns a number that grows with each proposal and announcement, so that the newer of two states is known.
@@ -120,6 +137,10 @@ impl Governance {
             }
             Change::LimitCredentials { issuer, client_keys } => {
                 settings.former_operator_keys.insert(*issuer, Some(client_keys.clone()));
+            }
+            Change::ReplaceCommittee { shard, members } => {
+                self.member_keys.extend(members.iter().map(|member| member.public_key));
+                self.committees.insert(*shard, members.clone());
             }
             Change::SetPlannerKey(key) => settings.planner_key = *key,
             Change::SetRegistrar(account) => settings.registrar = *account,

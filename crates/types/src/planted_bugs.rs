@@ -12,6 +12,10 @@ pub enum PlantedBug {
     LogPrunedBehindSnapshot,
     /// A rejected cart does not return the seats of an offer that arrives later.
     LateOfferDropped,
+    /// A validator goes on executing the commits of a committee that has ended, until it starts the next one.
+    CommitsAfterHandover,
+    /// A validator that has lost its log votes at once in the next committee.
+    HandoverForgetsLostLog,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -33,6 +33,11 @@ pub enum Change {
         validator_key: PublicKey,
         address: String,
     },
+    /// Makes the committee of `shard` hand over to `members`, who have a new coin.
+    ReplaceCommittee {
+        shard: crate::ShardId,
+        members: Vec<crate::Member>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

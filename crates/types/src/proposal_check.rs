@@ -109,6 +109,15 @@ impl GovernanceView {
                 }
                 Change::SetRegistrar(_) | Change::SetParameters(_) => _ = shards.insert(CONTROL_SHARD),
                 Change::SetPlannerKey(_) | Change::LimitCredentials { .. } => {}
+                Change::ReplaceCommittee { shard, members } => {
+                    shards.insert(*shard);
+                    named_keys.extend(
+                        members
+                            .iter()
+                            .map(|member| member.public_key)
+                            .filter(|key| !self.is_validator_key(key)),
+                    );
+                }
                 Change::SetAddress { validator_key, .. } => _ = named_keys.insert(*validator_key),
             }
         }
@@ -185,10 +194,47 @@ impl GovernanceView {
         require(key.is_registrable(), || format!("{role} {key} is invalid"))?;
         let is_used = settings.is_role_key(key)
             || settings.former_operator_keys.contains_key(key)
+            || self.governance.member_keys.contains(key)
             || self.is_validator_key(key);
         require(!is_used, || {
             format!("{role} {key} is or was the key of an operator, the planner or a validator")
         })
+    }
+
+    fn check_successor(
+        &self,
+        network: &Network,
+        proposal: &Proposal,
+        shard: ShardId,
+        members: &[crate::Member],
+    ) -> Result<(), ProposalRejection> {
+        let invalid =
+            |cause: &dyn fmt::Display| ProposalRejection::Invalid(format!("shard {shard}: {cause}"));
+        let committee = self.committees.get(shard.index()).ok_or_else(|| invalid(&"it does not exist"))?;
+        let is_for_shard = |change: &&Change| matches!(change, Change::ReplaceCommittee { shard: other, .. } if *other == shard);
+        require(proposal.changes.iter().filter(is_for_shard).count() == 1, || {
+            format!("a proposal may replace the committee of shard {shard} only once")
+        })?;
+        committee.check_successor(members).map_err(|error| invalid(&error))?;
+        for index in committee.list_replaced_indexes(members).iter() {
+            let key = &members[index.index()].public_key;
+            self.check_new_key("member key", key)?;
+            let mut first_members =
+                network.shards().flat_map(|shard| &network.get_first_committee(shard).validators);
+            require(first_members.all(|info| info.public_key != *key), || {
+                format!("member key {key} is retired")
+            })?;
+        }
+        for (member, previous) in members.iter().zip(&committee.validators) {
+            let (key, address) = (member.public_key, &member.address);
+            require(is_valid_address(address), || {
+                format!("the address of member {key} must be host:port, got {address:?}")
+            })?;
+            require(member.coin_key != previous.coin_key, || {
+                format!("member {key} must have a share of a new coin")
+            })?;
+        }
+        Ok(())
     }
 
     fn check_change(
@@ -222,6 +268,9 @@ impl GovernanceView {
             }
             Change::SetPlannerKey(key) => self.check_new_key("planner key", key),
             Change::SetRegistrar(_) => Ok(()),
+            Change::ReplaceCommittee { shard, members } => {
+                self.check_successor(network, proposal, *shard, members)
+            }
             Change::SetParameters(parameters) => {
                 let strictness = if network.genesis.is_test_network {
                     Strictness::Simulated

@@ -35,6 +35,11 @@ impl HandoverExchange {
         Self { counts: network.count_handovers(), handovers, reply_count }
     }
 
+    /// Returns the start of an exchange, without handovers.
+    pub fn for_request(network: &Network) -> Self {
+        Self::new(network, &network.count_handovers(), MAX_REPLY_COUNT)
+    }
+
     /// Adds the valid handovers to `network`, and returns the reply if one is due.
     pub fn apply(&self, network: &Network) -> Option<Self> {
         let mut handovers = self.handovers.iter().take(MAX_HANDOVERS_PER_MESSAGE);
@@ -168,7 +173,7 @@ impl HandoverGossip {
             self.unconfirmed.extend(outbox.peers.iter().map(|index| ValidatorId { index, ..self.id }));
         }
         if !self.unconfirmed.is_empty() && outbox.timers.poll_retry(&mut self.timer, self.backoff, now) {
-            let exchange = HandoverExchange::new(network, &self.counts, MAX_REPLY_COUNT);
+            let exchange = HandoverExchange::for_request(network);
             for peer in &self.unconfirmed {
                 outbox.send(*peer, PeerMessage::Handovers(Box::new(exchange.clone())));
             }

@@ -45,7 +45,7 @@ pub use commit_index::{ArchivedCommit, list_required_roots};
 pub use config::{Config, Storage, Tuning};
 pub use disk_space::{DiskPressure, DiskSpace};
 pub use effect::{Completion, Effect, HaltCause, JobQueue};
-pub use execution::{Replay, ReplayError, VerifiedCommit};
+pub use execution::{Replay, ReplayError, VerifiedCommit, start_log_replay};
 pub use handover_gossip::HandoverExchange;
 pub use message::{BlockSignature, BundlePurpose, ChannelPull, PeerMessage};
 pub use mojave_volume::INSPECTION_INTERVAL as MAX_POLL_INTERVAL;

@@ -48,6 +48,7 @@ mod credential;
 mod genesis;
 mod host;
 mod keygen;
+mod member;
 mod plan;
 mod planner;
 mod proposal;
@@ -87,6 +88,7 @@ define_commands! {
     Plan => plan,
     Protocol => protocol,
     Proposal => proposal,
+    Member => member,
     Credential => credential,
     Keygen => keygen,
     Ceremony => ceremony,

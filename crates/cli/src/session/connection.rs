@@ -74,6 +74,10 @@ impl NetworkArguments {
         self.format.print(text, json)
     }
 
+    pub fn print_progress(&self, text: impl std::fmt::Display) {
+        self.format.print_progress(text);
+    }
+
     pub fn prints_json(&self) -> bool {
         self.format.json
     }

@@ -55,9 +55,8 @@ impl Executor {
         self.committees.find_record(self.shard).is_some_and(|record| record.first_height > self.get_height())
     }
 
-    /// Makes `members` take over after the committees that are scheduled already. Call it only while executing a commit, or
-    /// on every replica at the same height.
-    pub fn schedule_handover(&mut self, members: Vec<Member>) {
+    /// Makes `members` take over after the committees that are scheduled already.
+    pub(super) fn schedule_handover(&mut self, members: Vec<Member>) {
         self.committees.successors.push_back(members);
     }
 

@@ -57,6 +57,13 @@ impl Executor {
         if let Some(control) = &mut self.control {
             Arc::make_mut(control).set_parameters(parameters);
         }
+        for change in &signed.proposal.changes {
+            if let mojave_types::Change::ReplaceCommittee { shard, members } = change
+                && *shard == self.shard
+            {
+                self.schedule_handover(members.clone());
+            }
+        }
         self.block.events.push(ShardEvent::ProposalApplied(Box::new(signed.clone())));
     }
 }
@@ -71,6 +78,6 @@ pub(crate) fn build_governance_view(network: &Network, ledger_time_ms: u64) -> G
     GovernanceView {
         ledger_time_ms,
         governance: Governance::clone(&network.governance),
-        committees: network.genesis.committees.clone(),
+        committees: network.governance.list_committees(network),
     }
 }

@@ -14,14 +14,14 @@ use hpke::kdf::HkdfSha256;
 use hpke::kem::X25519HkdfSha256;
 use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable};
 use mojave_crypto::coin::CoinSecret;
-use mojave_crypto::{Digest, SecretKey};
+use mojave_crypto::{Digest, PublicKey, SecretKey};
 use mojave_types::{Committee, CommitteeSize, Network, ValidatorId, ValidatorInfo, encode, hash_value};
 use serde::{Deserialize, Serialize};
 
 use super::ciphersuite::Ristretto255;
 use super::dealer::{list_genesis_keys, refuse_derived_keys};
 use super::exchange::{Confirmation, EncryptedShare, HexBytes, Identity, Shares, Signed};
-use super::{ExchangeDirectory, HostDirectory, HostsFile, Placement};
+use super::{Assignment, ExchangeDirectory, HostDirectory, HostsFile, Placement};
 use crate::files::{Access, FormatVersion, read_json, write_json};
 use crate::keys::{KeyFile, SecretBytes};
 
@@ -114,8 +114,21 @@ fn encrypt_share(share: &Share, recipient: &Identity, context: &[u8]) -> Result<
     Ok(EncryptedShare { encapsulated_key, ciphertext: HexBytes(ciphertext) })
 }
 
-fn has_file(path: &Path) -> Result<bool> {
+pub(super) fn has_file(path: &Path) -> Result<bool> {
     path.try_exists().with_context(|| format!("cannot examine {}", path.display()))
+}
+
+pub(super) fn create_ceremony_secret(id: ValidatorId, size: CommitteeSize, path: &Path) -> Result<()> {
+    let (polynomial, commitment) =
+        dkg::part1(get_identifier(id), size.0 as u16, size.quorum() as u16, rand_core::OsRng)?;
+    let secret = CeremonySecret {
+        format_version: FormatVersion,
+        encryption_seed: SecretBytes(rand::random()),
+        polynomial,
+        commitment: HexBytes(postcard::to_allocvec(&commitment)?),
+        roster: None,
+    };
+    write_json(path, &secret, Access::Private)
 }
 
 /// Step 1: creates the validator's private files and publishes its identity. Existing keys are kept.
@@ -125,28 +138,17 @@ pub fn generate_validator_keys(
     directory: &HostDirectory,
     exchange: &ExchangeDirectory,
 ) -> Result<()> {
-    let (key_path, secret_path) = (directory.get_key_path(id), directory.get_ceremony_secret_path(id));
-    if !has_file(&key_path)? {
-        let (polynomial, commitment) =
-            dkg::part1(get_identifier(id), size.0 as u16, size.quorum() as u16, rand_core::OsRng)?;
-        let secret = CeremonySecret {
-            format_version: FormatVersion,
-            encryption_seed: SecretBytes(rand::random()),
-            polynomial,
-            commitment: HexBytes(postcard::to_allocvec(&commitment)?),
-            roster: None,
-        };
-        write_json(&secret_path, &secret, Access::Private)?;
-        KeyFile::new(SecretBytes(rand::random())).save(&key_path)?;
+    let files = CeremonyFiles::for_first_coin(id, directory);
+    if !has_file(&files.key_path)? {
+        create_ceremony_secret(id, size, &files.secret_path)?;
+        KeyFile::new(SecretBytes(rand::random())).save(&files.key_path)?;
     }
-    let key_file = KeyFile::load(&key_path)?;
     ensure!(
-        key_file.coin_secret.is_none(),
+        KeyFile::load(&files.key_path)?.coin_secret.is_none(),
         "{} is already complete; use a new directory",
-        key_path.display()
+        files.key_path.display()
     );
-    let secret: CeremonySecret = read_json(&secret_path, Access::Private)?;
-    exchange.publish(id, &key_file.get_secret_key(), secret.build_identity())
+    files.publish_identity(id, exchange)
 }
 
 /// Steps 2 and 3, as far as the files in `exchange` allow. It may be repeated.
@@ -156,66 +158,106 @@ pub fn advance_ceremony(
     directory: &HostDirectory,
     exchange: &ExchangeDirectory,
 ) -> Result<CeremonyProgress> {
-    let (key_path, secret_path) = (directory.get_key_path(id), directory.get_ceremony_secret_path(id));
-    let mut key_file = KeyFile::load(&key_path)?;
-    if key_file.coin_secret.is_some() && !has_file(&secret_path)? {
-        return Ok(CeremonyProgress::Finished);
-    }
-    let mut secret: CeremonySecret = read_json(&secret_path, Access::Private)?;
-    let members: Vec<_> = size.members().iter().map(|index| ValidatorId { index, ..id }).collect();
-    let missing_files = exchange.list_missing_files::<Identity>(&members);
-    if !missing_files.is_empty() {
-        return Ok(CeremonyProgress::Waiting(missing_files));
-    }
-    let (key, roster) = (key_file.get_secret_key(), Roster::read(exchange, &members)?);
-    exchange.read_body::<Identity>(id, &key.public_key())?;
-    ensure!(
-        *secret.roster.get_or_insert(roster.digest) == roster.digest,
-        "an identity of shard {} changed after {id} dealt its shares; start again with new keys",
-        id.shard
-    );
-    write_json(&secret_path, &secret, Access::Private)?;
+    CeremonyFiles::for_first_coin(id, directory).advance_ceremony(id, size, exchange, None)
+}
 
-    let mut commitments = BTreeMap::new();
-    for (member, identity) in roster.list_others(id) {
-        let package: round1::Package<Ristretto255> = postcard::from_bytes(&identity.body.commitment.0)
-            .with_context(|| format!("commitment of {member}"))?;
-        // FROST checks this too, but blames nobody.
-        let threshold = package.commitment().serialize()?.len();
+/// The private files of one validator in one ceremony.
+pub(super) struct CeremonyFiles {
+    pub key_path: PathBuf,
+    pub secret_path: PathBuf,
+}
+
+impl CeremonyFiles {
+    fn for_first_coin(id: ValidatorId, directory: &HostDirectory) -> Self {
+        Self { key_path: directory.get_key_path(id), secret_path: directory.get_ceremony_secret_path(id) }
+    }
+
+    pub fn publish_identity(&self, id: ValidatorId, exchange: &ExchangeDirectory) -> Result<()> {
+        let secret: CeremonySecret = read_json(&self.secret_path, Access::Private)?;
+        exchange.publish(id, &KeyFile::load(&self.key_path)?.get_secret_key(), secret.build_identity())
+    }
+
+    /// It deals no share unless the members have `expected_keys`, if those are known.
+    pub fn advance_ceremony(
+        &self,
+        id: ValidatorId,
+        size: CommitteeSize,
+        exchange: &ExchangeDirectory,
+        expected_keys: Option<&[PublicKey]>,
+    ) -> Result<CeremonyProgress> {
+        let Self { key_path, secret_path } = self;
+        let mut key_file = KeyFile::load(key_path)?;
+        if key_file.coin_secret.is_some() && !has_file(secret_path)? {
+            return Ok(CeremonyProgress::Finished);
+        }
+        let mut secret: CeremonySecret = read_json(secret_path, Access::Private)?;
+        let members: Vec<_> = size.members().iter().map(|index| ValidatorId { index, ..id }).collect();
+        let missing_files = exchange.list_missing_files::<Identity>(&members);
+        if !missing_files.is_empty() {
+            return Ok(CeremonyProgress::Waiting(missing_files));
+        }
+        let (key, roster) = (key_file.get_secret_key(), Roster::read(exchange, &members)?);
+        exchange.read_body::<Identity>(id, &key.public_key())?;
+        for ((member, identity), expected) in roster.members.iter().zip(expected_keys.unwrap_or_default()) {
+            ensure!(
+                identity.public_key == *expected,
+                "the identity file of {member} has another key than the plan"
+            );
+        }
         ensure!(
-            threshold == size.quorum(),
-            "the commitment of validator {member} has the threshold {threshold}, expected {}; its hosts file has \
-             another validators_per_shard",
-            size.quorum()
+            *secret.roster.get_or_insert(roster.digest) == roster.digest,
+            "an identity of shard {} changed after {id} dealt its shares; start again with new keys",
+            id.shard
         );
-        commitments.insert(get_identifier(*member), package);
-    }
-    let (state, shares) =
-        dkg::part2(secret.polynomial.clone(), &commitments).map_err(|error| roster.explain_error(error))?;
-    if !has_file(&exchange.get_path::<Shares>(id))? {
-        publish_shares(id, &key, &roster, &shares, exchange)?;
-    }
-    let missing_files = exchange.list_missing_files::<Shares>(&members);
-    if !missing_files.is_empty() {
-        return Ok(CeremonyProgress::Waiting(missing_files));
-    }
+        write_json(secret_path, &secret, Access::Private)?;
 
-    let received_shares = receive_shares(id, &secret, &roster, exchange)?;
-    let (own_keys, public_keys) =
-        dkg::part3(&state, &commitments, &received_shares).map_err(|error| roster.explain_error(error))?;
-    let coin_keys = public_keys.verifying_shares().values().map(|key| Ok(HexBytes(key.serialize()?)));
-    let coin_secret = own_keys.signing_share().serialize().try_into().ok();
-    let coin_secret =
-        coin_secret.and_then(|bytes| CoinSecret::from_bytes(&bytes)).context("invalid coin secret")?;
-    key_file.coin_secret = Some(SecretBytes(coin_secret.to_bytes()));
-    key_file.save(&key_path)?;
-    exchange.publish(
-        id,
-        &key,
-        Confirmation { roster: roster.digest, coin_keys: coin_keys.collect::<Result<_>>()? },
-    )?;
-    std::fs::remove_file(&secret_path).with_context(|| format!("cannot delete {}", secret_path.display()))?;
-    Ok(CeremonyProgress::Finished)
+        let mut commitments = BTreeMap::new();
+        for (member, identity) in roster.list_others(id) {
+            let package: round1::Package<Ristretto255> = postcard::from_bytes(&identity.body.commitment.0)
+                .with_context(|| format!("commitment of {member}"))?;
+            // FROST checks this too, but blames nobody.
+            let threshold = package.commitment().serialize()?.len();
+            ensure!(
+                threshold == size.quorum(),
+                "the commitment of validator {member} has the threshold {threshold}, expected {}; its hosts file has \
+             another validators_per_shard",
+                size.quorum()
+            );
+            commitments.insert(get_identifier(*member), package);
+        }
+        let (state, shares) = dkg::part2(secret.polynomial.clone(), &commitments)
+            .map_err(|error| roster.explain_error(error))?;
+        if !has_file(&exchange.get_path::<Shares>(id))? {
+            publish_shares(id, &key, &roster, &shares, exchange)?;
+        }
+        let missing_files = exchange.list_missing_files::<Shares>(&members);
+        if !missing_files.is_empty() {
+            return Ok(CeremonyProgress::Waiting(missing_files));
+        }
+
+        let received_shares = receive_shares(id, &secret, &roster, exchange)?;
+        let (own_keys, public_keys) = dkg::part3(&state, &commitments, &received_shares)
+            .map_err(|error| roster.explain_error(error))?;
+        let coin_keys = public_keys.verifying_shares().values().map(|key| Ok(HexBytes(key.serialize()?)));
+        let coin_secret = own_keys.signing_share().serialize().try_into().ok();
+        let coin_secret =
+            coin_secret.and_then(|bytes| CoinSecret::from_bytes(&bytes)).context("invalid coin secret")?;
+        let bytes = SecretBytes(coin_secret.to_bytes());
+        if key_file.coin_secret.get_or_insert(bytes).0 != bytes.0
+            && key_file.later_coin_secrets.iter().all(|known| known.0 != bytes.0)
+        {
+            key_file.later_coin_secrets.push(bytes);
+        }
+        key_file.save(key_path)?;
+        exchange.publish(
+            id,
+            &key,
+            Confirmation { roster: roster.digest, coin_keys: coin_keys.collect::<Result<_>>()? },
+        )?;
+        std::fs::remove_file(secret_path)
+            .with_context(|| format!("cannot delete {}", secret_path.display()))?;
+        Ok(CeremonyProgress::Finished)
+    }
 }
 
 fn publish_shares(
@@ -257,6 +299,31 @@ fn receive_shares(
     roster.list_others(id).map(receive_share).collect()
 }
 
+/// Returns the key and the coin key of each of `members`, if all have confirmed the same.
+pub(super) fn read_confirmed_keys(
+    exchange: &ExchangeDirectory,
+    members: &[ValidatorId],
+) -> Result<Vec<(PublicKey, [u8; 32])>> {
+    let roster = Roster::read(exchange, members)?;
+    let mut first_confirmation = None;
+    let mut keys = Vec::new();
+    for (id, identity) in &roster.members {
+        let confirmation: Confirmation = exchange.read_body(*id, &identity.public_key)?;
+        ensure!(confirmation.roster == roster.digest, "validator {id} confirmed other identity files");
+        let coin_keys = confirmation.coin_keys;
+        let coin_key = coin_keys.get(id.index.index()).and_then(|key| key.0.as_slice().try_into().ok());
+        let coin_key =
+            coin_key.with_context(|| format!("validator {id} confirmed no coin key of its own"))?;
+        ensure!(
+            *first_confirmation.get_or_insert_with(|| coin_keys.clone()) == coin_keys,
+            "validators {} and {id} confirmed different coin keys",
+            members[0]
+        );
+        keys.push((identity.public_key, coin_key));
+    }
+    Ok(keys)
+}
+
 /// Builds the genesis of a real network, if all members of each committee have confirmed the same keys.
 pub fn assemble_genesis(
     file: &HostsFile,
@@ -266,27 +333,13 @@ pub fn assemble_genesis(
     let mut committees = Vec::new();
     for assignments in &placement.committees {
         let members: Vec<_> = assignments.iter().map(|assignment| assignment.id).collect();
-        let roster = Roster::read(exchange, &members)?;
-        let mut first_confirmation = None;
-        let mut validators = Vec::new();
-        for ((id, identity), assignment) in roster.members.iter().zip(assignments) {
-            let confirmation: Confirmation = exchange.read_body(*id, &identity.public_key)?;
-            ensure!(confirmation.roster == roster.digest, "validator {id} confirmed other identity files");
-            let coin_keys = confirmation.coin_keys;
-            let coin_key = coin_keys.get(id.index.index()).and_then(|key| key.0.as_slice().try_into().ok());
-            let coin_key =
-                coin_key.with_context(|| format!("validator {id} confirmed no coin key of its own"))?;
-            ensure!(
-                *first_confirmation.get_or_insert_with(|| coin_keys.clone()) == coin_keys,
-                "validators {} and {id} confirmed different coin keys",
-                members[0]
-            );
-            validators.push(ValidatorInfo {
-                address: assignment.address.clone(),
-                public_key: identity.public_key,
-                coin_key,
-            });
-        }
+        let build_info = |((public_key, coin_key), assignment): (_, &Assignment)| ValidatorInfo {
+            address: assignment.address.clone(),
+            public_key,
+            coin_key,
+        };
+        let validators =
+            read_confirmed_keys(exchange, &members)?.into_iter().zip(assignments).map(build_info).collect();
         committees.push(Committee { validators });
     }
     let genesis = file.build_genesis(committees, false)?;

@@ -55,7 +55,7 @@ impl HostDirectory {
     }
 }
 
-pub(super) fn parse_validator_id(text: &str) -> Option<ValidatorId> {
+pub fn parse_validator_id(text: &str) -> Option<ValidatorId> {
     let (shard, index) = text.split_once('-')?;
     Some(ValidatorId { shard: ShardId(shard.parse().ok()?), index: ValidatorIndex(index.parse().ok()?) })
 }

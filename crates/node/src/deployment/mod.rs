@@ -7,13 +7,15 @@ mod directory;
 mod exchange;
 mod hosts;
 mod placement;
+mod replacement;
 mod restore_nonces;
 
 pub use ceremony::{CeremonyProgress, advance_ceremony, assemble_genesis, generate_validator_keys};
 pub use dealer::{TestNetwork, derive_test_network, rederive_test_network, refuse_derived_keys};
-pub use directory::HostDirectory;
+pub use directory::{HostDirectory, parse_validator_id};
 pub use exchange::ExchangeDirectory;
 pub use hosts::{Host, HostsFile};
 pub use placement::{Assignment, Placement};
+pub use replacement::{PlannedMember, Replacement, ReplacementPlan, create_candidate, initialize_candidate};
 pub use restore_nonces::RestoreNonces;
 pub(crate) use restore_nonces::delete_nonce;

@@ -3,17 +3,19 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::mpsc::Receiver;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use mojave_crypto::PublicKey;
 use mojave_network::{Endpoint, Event, Peer};
 use mojave_types::{Handover, Height, Lane, Micros, Network, ValidatorId, decode, encode};
-use mojave_validator::{PeerMessage, Validator, choose_term};
+use mojave_validator::{HandoverExchange, PeerMessage, Validator, choose_term};
 
 use super::input::Input;
 use crate::ValidatorKeys;
 use crate::files::{Access, read_json, write_json};
 
+const REQUEST_INTERVAL: Duration = Duration::from_secs(5);
 const KEY_RELOAD_INTERVAL: Micros = 1_000_000;
 
 fn get_handovers_path(data_directory: &Path) -> PathBuf {
@@ -58,7 +60,16 @@ pub(super) fn wait_for_handover(
     inputs: &Receiver<Input>,
 ) -> Result<bool> {
     tracing::info!(%key, "waiting for the handover that makes this key a member");
+    let (request, mut next_request_at) =
+        (PeerMessage::Handovers(HandoverExchange::for_request(network).into()), Instant::now());
     while choose_term(network, id, key, Height(0)).is_none() {
+        // Members that have sent it once do not repeat it, though this validator may have lost it with its disk.
+        if next_request_at <= Instant::now() {
+            next_request_at = Instant::now() + REQUEST_INTERVAL;
+            let peers = network.validators().filter(|peer| peer.shard == id.shard && *peer != id);
+            peers.for_each(|peer| endpoint.send(Peer::Validator(peer), Lane::Data, &encode(&request)));
+            endpoint.flush();
+        }
         if inputs.try_iter().any(|input| matches!(input, Input::Stop)) {
             return Ok(false);
         }
@@ -72,7 +83,7 @@ pub(super) fn wait_for_handover(
                 );
             }
         };
-        endpoint.poll(None, &mut handle_event).context("cannot poll the sockets")?;
+        endpoint.poll(Some(REQUEST_INTERVAL), &mut handle_event).context("cannot poll the sockets")?;
         replies.into_iter().for_each(|(peer, reply)| endpoint.send(peer, Lane::Data, &encode(&reply)));
         endpoint.flush();
     }

@@ -2,16 +2,17 @@
 //!
 //! The replay trusts only genesis. It verifies the checkpoint, the staged buckets and the log as a restore must.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use mojave_consensus::{Commit, LogReplay};
+use mojave_consensus::Commit;
 use mojave_crypto::Digest;
+use mojave_execution::Executor;
 use mojave_storage::memory::MemoryDisk;
 use mojave_sync::{StateStore, StoredInputs, StoredRows, decode_chunks};
 use mojave_types::storage::Log;
 use mojave_types::{Height, ItemVerifier, MoveId, ShardId, ValidatorId};
-use mojave_validator::{Config, Effect, PeerMessage, Replay, VerifiedCommit};
+use mojave_validator::{Config, Effect, PeerMessage, Replay, VerifiedCommit, start_log_replay};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
@@ -53,7 +54,12 @@ fn ingest_rows(
 
 /// Returns why `disk` does not reproduce `block` after a loss of power. It is false if the disk need not, because it has had no
 /// checkpoint since the activation or the last restore.
-fn reproduce_block(config: &Config, disk: &MemoryDisk, block: SignedBlock) -> Result<bool, String> {
+fn reproduce_block(
+    config: &Config,
+    disk: &MemoryDisk,
+    block: SignedBlock,
+    has_synced: bool,
+) -> Result<bool, String> {
     let (network, shard, mut rng) = (&config.network, config.id.shard, ChaCha20Rng::from_seed([0; 32]));
     let mut disk = disk.clone();
     disk.crash();
@@ -78,17 +84,17 @@ fn reproduce_block(config: &Config, disk: &MemoryDisk, block: SignedBlock) -> Re
     };
     let mut replay = Replay::open(network.clone(), shard, store.clone(), config.tuning.cache.clone());
     let first_height = replay.get_executor().get_height();
-    let mut log = LogReplay::new(network, shard, replay.get_executor().get_position(), [0; 32])
-        .map_err(|version| format!("protocol {version} is not supported"))?;
-    directory.log.replay(&mut |_, record| log.insert_record(record));
+    let read_commits = |executor: &Executor| {
+        let Some(log) = start_log_replay(network, executor, [0; 32]) else { return Ok(VecDeque::new()) };
+        let mut log = log.map_err(|version| format!("protocol {version} is not supported"))?;
+        directory.log.replay(&mut |_, record| log.insert_record(record));
+        let mut commits: VecDeque<Commit> = std::iter::from_fn(|| log.next_commit()).collect();
+        commits.extend(log.peek_tentative_commit());
+        Ok::<_, String>(commits)
+    };
 
-    let mut blocks = BTreeSet::new();
-    let mut commits: Vec<Commit> = std::iter::from_fn(|| log.next_commit()).collect();
-    commits.extend(log.peek_tentative_commit());
-    for commit in commits {
-        if replay.get_executor().get_height() >= block.0 {
-            break;
-        }
+    let (mut blocks, mut commits) = (BTreeSet::new(), read_commits(replay.get_executor())?);
+    while let Some(commit) = commits.pop_front().filter(|_| replay.get_executor().get_height() < block.0) {
         for (id, root) in replay.list_missing_buckets() {
             ingest_rows(&*store, inputs.find_bucket(id), (Some(id), root))
                 .ok_or(format!("it lacks the certified bucket of move {id}"))?;
@@ -97,6 +103,13 @@ fn reproduce_block(config: &Config, disk: &MemoryDisk, block: SignedBlock) -> Re
         let commit = VerifiedCommit::new(commit, ItemVerifier { network, shard }, &mut rng);
         let executed = replay.execute_commit(&commit).map_err(|error| error.to_string())?;
         blocks.extend(executed.iter().map(|block| (block.header.height, block.header.compute_hash())));
+        if replay.get_executor().has_ended_term() {
+            commits = read_commits(replay.get_executor())?;
+        }
+    }
+    // It has installed the last snapshot of the previous committee, which is not certified yet.
+    if replay.get_executor().get_height() + 1 < network.get_term(shard, block.0).first_height && has_synced {
+        return Ok(false);
     }
     if block.0 <= first_height || blocks.contains(&block) {
         return Ok(true);
@@ -106,14 +119,20 @@ fn reproduce_block(config: &Config, disk: &MemoryDisk, block: SignedBlock) -> Re
 
 impl DurableReplayMonitor {
     /// Call it when an honest validator has just sent its signature. Returns whether it has reproduced the block.
-    pub fn observe_signature(&mut self, config: &Config, disk: &MemoryDisk, block: SignedBlock) -> bool {
+    pub fn observe_signature(
+        &mut self,
+        config: &Config,
+        disk: &MemoryDisk,
+        block: SignedBlock,
+        has_synced: bool,
+    ) -> bool {
         self.signature_count += 1;
         if self.signature_count < self.next_sample_count {
             return false;
         }
         self.next_sample_count =
             self.signature_count + MIN_SAMPLE_INTERVAL + self.signature_count / SAMPLE_INTERVAL_DIVISOR;
-        reproduce_block(config, disk, block).unwrap_or_else(|cause| {
+        reproduce_block(config, disk, block, has_synced).unwrap_or_else(|cause| {
             self.unreproduced.insert((config.id, block), cause);
             false
         })

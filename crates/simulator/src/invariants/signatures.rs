@@ -11,7 +11,7 @@ use mojave_validator::{BlockSignature, PeerMessage};
 pub struct SignatureMonitor {
     headers: BTreeMap<(ShardId, Height), Digest>,
     tentative_signers: BTreeMap<(ShardId, Height, Digest), ValidatorSet>,
-    votes: BTreeMap<(ValidatorId, VertexId), Digest>,
+    votes: BTreeMap<(ValidatorId, u32, VertexId), Digest>,
     /// A rollback that no replying peer can reveal counts among the f faults.
     rolled_back: BTreeSet<ValidatorId>,
 }
@@ -33,8 +33,12 @@ impl SignatureMonitor {
         self.headers.get(&(shard, height)).copied()
     }
 
-    fn observe_vote(&mut self, voter: ValidatorId, vote: VertexRef) -> Result<(), String> {
-        let first_digest = *self.votes.entry((voter, vote.id)).or_insert(vote.digest);
+    fn observe_vote(
+        &mut self,
+        (voter, term_index): (ValidatorId, u32),
+        vote: VertexRef,
+    ) -> Result<(), String> {
+        let first_digest = *self.votes.entry((voter, term_index, vote.id)).or_insert(vote.digest);
         if first_digest == vote.digest || self.rolled_back.contains(&voter) {
             return Ok(());
         }
@@ -51,7 +55,7 @@ impl SignatureMonitor {
 
     pub fn observe(
         &mut self,
-        sender: ValidatorId,
+        (sender, term_index): (ValidatorId, u32),
         message: &PeerMessage,
         size: CommitteeSize,
     ) -> Result<(), String> {
@@ -74,10 +78,10 @@ impl SignatureMonitor {
                 }
             }
             PeerMessage::Consensus(Message::Proposal(proposal)) => {
-                self.observe_vote(sender, proposal.vertex.compute_reference())
+                self.observe_vote((sender, term_index), proposal.vertex.compute_reference())
             }
             PeerMessage::Consensus(Message::Votes(votes)) => {
-                votes.references.iter().try_for_each(|vote| self.observe_vote(sender, *vote))
+                votes.references.iter().try_for_each(|vote| self.observe_vote((sender, term_index), *vote))
             }
             _ => Ok(()),
         }

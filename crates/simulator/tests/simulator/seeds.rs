@@ -6,6 +6,7 @@ use rayon::prelude::*;
 const SEED_COUNT: u64 = 400;
 /// Only later seeds reach these.
 const CLOCK_COUNTERS: [Counter; 2] = [Counter::ClockLags, Counter::ClockLeads];
+const HANDOVER_COUNTERS: [Counter; 2] = [Counter::Handovers, Counter::RefusedPeerFrames];
 const RESTORE_COUNTERS: [Counter; 2] = [Counter::Restores, Counter::RestoredUncertifiedBlocks];
 
 const PROPOSAL_COUNTERS: [Counter; 1] = [Counter::AppliedProposals];
@@ -19,7 +20,9 @@ fn run_seed(seed: u64) -> RunSummary {
 fn first_seeds_pass_and_reach_every_counted_state() {
     let summary = (0..SEED_COUNT).par_bridge().map(run_seed).reduce(RunSummary::default, RunSummary::merge);
     for counter in Counter::ALL.iter().filter(|counter| {
-        ![&CLOCK_COUNTERS[..], &RESTORE_COUNTERS, &PROPOSAL_COUNTERS].concat().contains(counter)
+        ![&CLOCK_COUNTERS[..], &RESTORE_COUNTERS, &HANDOVER_COUNTERS, &PROPOSAL_COUNTERS]
+            .concat()
+            .contains(counter)
     }) {
         assert!(summary.get_count(*counter) > 0, "no seed reached {counter:?}:\n{summary}");
     }
@@ -47,6 +50,15 @@ fn first_seeds_with_proposals_pass() {
     assert!(
         PROPOSAL_COUNTERS.iter().all(|counter| summary.get_count(*counter) > 5),
         "too few proposals:\n{summary}"
+    );
+}
+
+#[test]
+fn first_seeds_with_handovers_pass() {
+    let summary = run_matching_seeds(40, |scenario| scenario.has_handovers());
+    assert!(
+        HANDOVER_COUNTERS.iter().all(|counter| summary.get_count(*counter) > 40),
+        "too few handovers:\n{summary}"
     );
 }
 

@@ -11,7 +11,7 @@ use mojave_execution::{BlockInput, Execution, Executor};
 use mojave_types::VerifiedItems;
 use mojave_types::checkpoint::CommitSummary;
 
-pub use self::replay::{Replay, ReplayError};
+pub use self::replay::{Replay, ReplayError, start_log_replay};
 pub use self::verified_commit::VerifiedCommit;
 
 /// Executes `commit`. `batches` has the items of each of its batches that are valid under the executor's protocol.

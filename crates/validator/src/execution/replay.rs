@@ -3,13 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use mojave_consensus::LogReplay;
 use mojave_crypto::Digest;
 use mojave_execution::{CacheConfig, ExecutedBlock, ExecutionError, Executor};
 use mojave_sync::StateStore;
 use mojave_types::checkpoint::SnapshotScope;
 use mojave_types::storage::{StateChanges, StateReader, Watermarks};
 use mojave_types::volume::SealTask;
-use mojave_types::{Height, MoveId, MoveTask, Network, ShardId, ValidatorIndex};
+use mojave_types::{Height, MoveId, MoveTask, Network, ProtocolVersion, ShardId, ValidatorIndex};
 
 use super::{VerifiedCommit, execute_commit};
 
@@ -19,6 +20,19 @@ pub enum ReplayError {
     MissingBucket { id: MoveId, height: Height },
     #[error(transparent)]
     Execution(#[from] ExecutionError),
+}
+
+/// Returns the reader of the commits that follow the state of `executor`, or `None` if `network` lacks their committee.
+pub fn start_log_replay(
+    network: &Network,
+    executor: &Executor,
+    seed: [u8; 32],
+) -> Option<Result<LogReplay, ProtocolVersion>> {
+    let shard = executor.get_header().shard;
+    let term = network.get_term(shard, executor.get_height() + 1);
+    let position = executor.get_position().filter(|_| !executor.has_ended_term());
+    (term.get_handover_record() == executor.get_committees().find_record(shard))
+        .then(|| LogReplay::new(&network.pin_term(shard, term), shard, position, seed))
 }
 
 /// It flushes each snapshot at once, without a certificate, so its store is no validator's until a restore has marked it.

@@ -17,6 +17,7 @@ use std::sync::Arc;
 use mojave_consensus::Commit;
 use mojave_execution::{ExecutedBlock, Executor};
 use mojave_sync::{FlushRequest, StateStore, SyncService};
+use mojave_types::planted_bugs::{PlantedBug, is_selected};
 use mojave_types::storage::{BlockArchive, LogPosition};
 use mojave_types::{Height, Micros, VerifiedItems};
 use rand::SeedableRng;
@@ -122,7 +123,8 @@ impl Pipeline {
     /// Returns whether the next commit of consensus follows the decided state.
     pub fn is_in_term(&self) -> bool {
         let record = self.executor().get_committees().find_record(self.config.id.shard);
-        let is_undecided = self.speculation.find_decided_height().is_some();
+        let is_undecided = self.speculation.find_decided_height().is_some()
+            || is_selected(PlantedBug::CommitsAfterHandover) && self.executor().has_ended_term();
         !self.has_skipped_blocks()
             && (is_undecided || record.map(|record| record.first_height) == self.term_start)
     }
@@ -144,10 +146,11 @@ impl Pipeline {
 
     /// Returns the consensus position from which the next commit must continue.
     pub fn get_position(&self) -> Option<&[u8]> {
-        match self.speculation.get_tentative() {
-            Some(tentative) => tentative.previous_position.as_deref(),
-            None => self.executor().get_position(),
-        }
+        let (height, position) = match self.speculation.get_tentative() {
+            Some(tentative) => (tentative.previous_header.height, tentative.previous_position.as_deref()),
+            None => (self.executor().get_height(), self.executor().get_position()),
+        };
+        position.filter(|_| self.term_start != Some(height + 1))
     }
 
     pub fn count_executed_entries(&self) -> u64 {

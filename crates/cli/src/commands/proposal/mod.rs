@@ -92,7 +92,7 @@ pub(super) fn write_proposal(path: &Path, signed: &SignedProposal) -> Result<()>
 }
 
 /// Loads the key file of a role or of a validator.
-fn load_secret_key(options: &NetworkArguments, name: &str) -> Result<SecretKey> {
+pub(super) fn load_secret_key(options: &NetworkArguments, name: &str) -> Result<SecretKey> {
     let path = options.get_names().get_key_path(name);
     mojave_node::load_validator_secret_key(&path).or_else(|_| Ok(KeyFile::load(&path)?.secret_key))
 }
@@ -144,12 +144,18 @@ fn require_lasting_credential(session: &Session, proposal: &Proposal) -> Result<
     Ok(())
 }
 
-pub(super) fn submit_proposal(session: &Session, signed: &SignedProposal) -> Result<()> {
+/// Like [`submit_proposal`], without printing the result.
+pub(super) fn apply_proposal(session: &Session, signed: &SignedProposal) -> Result<()> {
     require_lasting_credential(session, &signed.proposal)?;
     let governance = session.client.submit_proposal(signed)?.governance;
     if let Err(error) = install_governance(session, &governance) {
         print_notice(format_args!("warning: {error:#}; run `mojave proposal install`"));
     }
+    Ok(())
+}
+
+pub(super) fn submit_proposal(session: &Session, signed: &SignedProposal) -> Result<()> {
+    apply_proposal(session, signed)?;
     let digest = signed.proposal.compute_digest();
     session.options.print(format!("applied   {digest}"), json!({ "applied": digest }))
 }

@@ -40,6 +40,12 @@ fn describe_change(change: &Change, settings: &Settings) -> String {
             let lines: String = list_parameters(parameters).into_iter().map(describe).collect();
             format!("the parameters become{lines}")
         }
+        Change::ReplaceCommittee { shard, members } => {
+            let describe = |member: &mojave_types::Member| {
+                format!("\n            {} at {:?}", member.public_key, member.address)
+            };
+            format!("the members of shard {shard} become{}", String::from_iter(members.iter().map(describe)))
+        }
         Change::SetAddress { validator_key, address } => {
             format!("the address of validator {validator_key} becomes {address:?}")
         }
