@@ -181,6 +181,22 @@ def check_lookups(history: History) -> None:
             require_equal(record.digest, executed[lookup.key].signed.digest, lookup)
 
 
+def check_references(history: History) -> None:
+    """The index finds exactly the hops of a request or a reference, and the ledger has the model's claims."""
+    by_request, by_reference = defaultdict(list), defaultdict(list)
+    for entry in history.feed:
+        by_request[get_key(entry)].append(entry.sequence)
+        if entry.reference:
+            by_reference[entry.sender, entry.reference.id].append(entry.sequence)
+    for key, entries in history.request_entries.items():
+        require_equal([entry.sequence for entry in entries], by_request[key], ("the hops of", key))
+    for key, entries in history.reference_entries.items():
+        require_equal([entry.sequence for entry in entries], by_reference[key][::-1], ("the hops with", key))
+    claims = {key: body.request_id for key, body in Model(history).claims.requests.items()}
+    for claim_key, request_id in history.reference_claims.items():
+        require_equal(request_id, claims.get(claim_key), ("the claim of", claim_key))
+
+
 def matches_state(value: mojave.Account | list[mojave.Ticket] | None, state: AccountState | None) -> bool:
     if isinstance(value, list):
         tickets = state.tickets if state else {}
@@ -258,5 +274,6 @@ CHECKS = (
     check_archive,
     check_statements,
     check_lookups,
+    check_references,
     check_linearizability,
 )

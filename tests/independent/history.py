@@ -97,6 +97,11 @@ class History:
     seat_ranges: dict[mojave.EventId, list[mojave.SeatRange]] = field(default_factory=dict)
     statements: dict[str, list[mojave.Entry]] = field(default_factory=dict)
     rebuilt_statements: dict[str, list[mojave.Entry]] = field(default_factory=dict)
+    request_entries: dict[RequestKey, list[mojave.Entry]] = field(default_factory=dict)
+    # By sender and reference id.
+    reference_entries: dict[tuple[str, str], list[mojave.Entry]] = field(default_factory=dict)
+    # The claiming request's id, by sender, reference id and code.
+    reference_claims: dict[tuple[str, str, int], str | None] = field(default_factory=dict)
     # The SHA-256 hashes of all contents that each object of the archive was seen with.
     object_hashes: dict[str, set[str]] = field(default_factory=dict)
 

@@ -9,6 +9,7 @@ import mojave_ledger as mojave
 
 from cluster import SHARD_COUNT
 from history import History, RequestKey, Submission, ViolationError, get_key, is_failed_hop, require_equal
+from reference_model import ReferenceClaims
 from sale_model import OrderRates, RejectionError, SaleState, reject_if
 
 BASIS_POINTS = 10_000
@@ -110,6 +111,7 @@ class Model:
         self.events: dict[mojave.EventId, EventState] = {}
         self.versions = {name: [Version(0, 0, state, 0.0)] for name, state in self.accounts.items()}
         self.sold_seats: dict[RequestKey, list[int]] = {}
+        self.claims = ReferenceClaims()
         self._history = history
         self._cancellations = Cancellations(history)
         self._submissions = history.find_executed_submissions()
@@ -140,6 +142,7 @@ class Model:
         submission = self._submissions.get(get_key(entry))
         if submission is None or submission.kind == "forged":
             raise ViolationError(f"no valid request has a certificate for {entry}")
+        require_equal(entry.reference, submission.body.reference, ("the reference of", entry))
         balance_before = self._get_balance(entry.account)
         result = self._apply_hop(entry, submission)
         balance = self._get_balance(entry.account)
@@ -175,7 +178,10 @@ class Model:
                 self._next_receipts[key] = self._apply_receipt(receipt, submission, entry)
             else:
                 self._next_receipts[key] = self._apply_request(submission, entry)
+                self.claims.add_claim(submission.body)
         except RejectionError as error:
+            if receipt:
+                self.claims.remove_claim(submission.body)
             return "rejected", str(error)
         emitted = self._next_receipts[key]
         if emitted and emitted.rejection:
@@ -208,6 +214,7 @@ class Model:
         if not isinstance(operation, KEY_OPERATIONS):
             reject_if(state.is_frozen, "account_frozen")
             reject_if(submission.public_key != state.key, "not_authorized")
+        self.claims.check_request(submission.body)
         is_restricted = state.recovery_key not in (None, submission.public_key)
         match operation:
             case mojave.OpenAccount():

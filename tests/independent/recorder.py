@@ -27,6 +27,7 @@ REQUESTS_PER_BURST = 48
 BURST_INTERVAL_S = 1.0
 PAYOUT_INTERVAL_S = 1.0
 PAGE_SIZE = 1000
+INDEX_LOOKUP_COUNT = 50
 READ_ERROR_CODES = ("timeout", "overloaded", "unavailable", "unreachable", "outcome_unknown")
 
 
@@ -256,6 +257,13 @@ class Recorder:
                 history.tickets[name] = list(ledger.list_tickets(name))
                 history.statements[name] = list(ledger.list_statement(name, page_size=PAGE_SIZE))
         bodies = [submission.body for submission in self._created]
+        for item in self._random.sample(self._created, INDEX_LOOKUP_COUNT):
+            history.request_entries[item.key] = ledger.list_request_entries(*item.key)
+        references = [(body.sender, body.reference) for body in bodies if body.reference]
+        for sender, reference in self._random.choices(references, k=INDEX_LOOKUP_COUNT):
+            history.reference_entries[sender, reference.id] = list(ledger.list_reference_entries(sender, reference.id))
+            claim = ledger.get_reference_claim(sender, reference.id, code=reference.code)
+            history.reference_claims[sender, reference.id, reference.code] = claim
         issues = [(b.sender, b.operation.event_number) for b in bodies if isinstance(b.operation, mojave.IssueTickets)]
         for event in {mojave.EventId(*issue) for issue in issues}:
             if view := ledger.get_event(event):

@@ -146,6 +146,19 @@ def leave_a_range_split(history: History) -> None:
     history.seat_ranges[event] = parts + ranges[1:]
 
 
+def pay_a_duplicate_top_up(history: History) -> None:
+    index = next(index for index, entry in enumerate(history.feed) if entry.rejection == "duplicate_reference")
+    history.feed[index] = replace(history.feed[index], status="saved", rejection=None)
+
+
+def drop_a_reference_from_a_hop(history: History) -> None:
+    history.feed = [replace(entry, reference=None) if entry.kind == "credit" else entry for entry in history.feed]
+
+
+def omit_a_hop_from_a_lookup(history: History) -> None:
+    history.request_entries = {key: entries[1:] for key, entries in history.request_entries.items()}
+
+
 @pytest.mark.parametrize(
     ("corrupt_history", "check"),
     [
@@ -172,6 +185,9 @@ def leave_a_range_split(history: History) -> None:
         (drop_a_statement_entry, checks.check_statements),
         (omit_sale_amounts_after_delivery, checks.check_statements),
         (omit_final_sale_amounts, checks.check_statements),
+        (pay_a_duplicate_top_up, checks.check_execution),
+        (drop_a_reference_from_a_hop, checks.check_execution),
+        (omit_a_hop_from_a_lookup, checks.check_references),
         (forget_a_request, checks.check_lookups),
         (read_a_stale_balance, checks.check_linearizability),
         (read_a_future_balance, checks.check_linearizability),

@@ -49,6 +49,7 @@ class Workload:
         self.is_payout_enabled = False
         self._sales = SaleWorkload(self.wallets, self._promoters[1], self._random)
         self._payout_count = 0
+        self._charge_count = 0
         self._range_count = 0
         self._holdings: deque[tuple[mojave.Signer, mojave.TicketId]] = deque(maxlen=HINT_COUNT)
         self._listings: deque[tuple[mojave.Signer, mojave.TicketId]] = deque(maxlen=HINT_COUNT // 5)
@@ -63,8 +64,10 @@ class Workload:
         request_id: str | None = None,
         kind: SubmissionKind = "valid",
         expires_at_ms: int | None = None,
+        reference: mojave.Reference | None = None,
     ) -> Submission:
-        body = mojave.Request(signer.account, request_id or mojave.create_request_id(), expires_at_ms, operation)
+        request_id = request_id or mojave.create_request_id()
+        body = mojave.Request(signer.account, request_id, expires_at_ms, operation, reference=reference)
         signed = mojave.SignedRequest.sign(self._network_id, signer.key, body)
         id_age_ms = get_time_ms() - int(body.request_id[:12], 16)
         return Submission(signed, body, signer.key.public_key, kind, time.monotonic(), id_age_ms)
@@ -103,8 +106,28 @@ class Workload:
         if draw < 0.15 and self._holdings:
             holder, ticket = self._random.choice(self._holdings)
             return [self.sign_request(holder, self._create_ticket_operation(ticket)) for _ in range(2)]
+        if draw < 0.19 and self.is_payout_enabled:
+            return self._create_top_ups()
         expires_at_ms = get_time_ms() + self._random.randrange(-200, 500) if draw > 0.95 else None
-        return [self.sign_request(*self._create_operation(wallet), expires_at_ms=expires_at_ms)]
+        reference = None
+        if self.is_payout_enabled and self._random.random() < 0.1:
+            reference = mojave.create_reference(self._random.randbytes(12).hex(), is_unique=draw > 0.6)
+        return [self.sign_request(*self._create_operation(wallet), expires_at_ms=expires_at_ms, reference=reference)]
+
+    def _create_top_ups(self) -> list[Submission]:
+        """Returns two deliveries of a new or an old charge. Some lack funds, return, or differ from the first."""
+        self._charge_count += 1
+        number = self._random.choice([self._charge_count, self._random.randint(0, self._charge_count)])
+        reference = mojave.create_reference(f"charge {number // 2}", code=number % 2, is_unique=True)
+        recipient = self.wallets[number % WALLET_COUNT].account
+        transfers = [
+            mojave.Transfer(recipient, 2),
+            mojave.Transfer(recipient, 3),
+            mojave.Transfer(recipient, 2**60),
+            mojave.Transfer(self._unknown_signer.account, 2),
+        ]
+        choices = self._random.choices(transfers, weights=[5, 1, 1, 1], k=2)
+        return [self.sign_request(self.wallets[number // 2 % 8], item, reference=reference) for item in choices]
 
     def create_burst(self, request_count: int) -> list[Submission]:
         """Returns requests of one sender, so that they share a block."""

@@ -131,6 +131,23 @@ impl Services {
         self.read_bucket(query.get_bucket(), || client.read_with(query, select)).await
     }
 
+    /// An older validator would drop a query that it cannot decode. `subject` is a plural noun.
+    pub fn require_protocol(
+        &self,
+        min_version: mojave_types::ProtocolVersion,
+        subject: &str,
+    ) -> Result<(), ApiError> {
+        let genesis_version = self.client.network().genesis.protocol_version;
+        let version = self.monitor.get_topology().protocol_version.unwrap_or(genesis_version);
+        if version < min_version {
+            let message = format!(
+                "{subject} need protocol {min_version}, and this gateway has seen only {version} active"
+            );
+            return Err(ApiError::new(Code::Unavailable, message));
+        }
+        Ok(())
+    }
+
     pub async fn read_row<T: Send + 'static>(
         &self,
         query: Query,

@@ -15,6 +15,8 @@ use mojave_types::*;
 
 const SHARD_COUNT: u64 = 16;
 const TRANSFERS_PER_BLOCK: u64 = 200;
+/// The ids are then those of 64,000 transfers/s.
+const BLOCK_INTERVAL_MS: u64 = 50;
 const BLOCKS_PER_PAGE: u64 = 8;
 static POPULATION: Population =
     Population { seed: 1, wallet_count: 30_000_000, initial_balance: 100, promoter_accounts: Vec::new() };
@@ -35,8 +37,10 @@ fn derive_wallet(seed: u64) -> AccountId {
 fn generate_entries(shard: u64, height: Height, is_credit: bool) -> impl Iterator<Item = Entry> {
     let first_number = (height.0 * SHARD_COUNT + shard) * TRANSFERS_PER_BLOCK;
     (first_number..first_number + TRANSFERS_PER_BLOCK).map(move |number| {
-        let key =
-            RequestKey { account: derive_wallet(2 * number), id: RequestId::new(height.0, number.into()) };
+        let key = RequestKey {
+            account: derive_wallet(2 * number),
+            id: RequestId::new(height.0 * BLOCK_INTERVAL_MS, number.into()),
+        };
         let to = if number % 8 == 0 { HOT_ACCOUNT } else { derive_wallet(2 * number + 1) };
         let (account, step, status, balance_change) = if is_credit {
             (to, Step::Receipt(ReceiptBody::Credit { amount: 100 }), Status::Settled, 100)
@@ -112,6 +116,20 @@ fn time_statement(reader: &IndexReader, account: AccountId) -> Result<(u64, Vec<
     Ok((entry_count, durations))
 }
 
+/// Returns the sorted times of look-ups by id, for one request of each block of shard 0.
+fn time_lookups(reader: &IndexReader, block_count: u64) -> Result<Vec<Duration>, Box<dyn Error>> {
+    let mut durations = Vec::new();
+    for entry in
+        (1..=block_count.min(200)).filter_map(|height| generate_entries(0, Height(height), false).last())
+    {
+        let started_at = Instant::now();
+        assert_eq!(reader.list_request_entries(entry.key)?.entries.len(), 2);
+        durations.push(started_at.elapsed());
+    }
+    durations.sort();
+    Ok(durations)
+}
+
 fn main() -> Result<(), Box<dyn Error>> {
     let [database, transfer_count] = &std::env::args().skip(1).collect::<Vec<_>>()[..] else {
         return Err("usage: measure_index NEW_DATABASE TRANSFER_COUNT".into());
@@ -143,6 +161,12 @@ fn main() -> Result<(), Box<dyn Error>> {
         println!("up to {indexed_count} transfers: {rate:.0} transfers/s");
         previous = (Instant::now(), indexed_count);
     }
+    let durations = time_lookups(&reader, block_count)?;
+    println!(
+        "look-up by id: median {:?}, maximum {:?}",
+        durations[durations.len() / 2],
+        durations[durations.len() - 1]
+    );
 
     let (entry_count, durations) = time_statement(&reader, HOT_ACCOUNT)?;
     assert_eq!(entry_count, transfer_count / 8);

@@ -1,4 +1,4 @@
-//! What is derived from table `entries`: holdings, seat prices, the facts of entries, and the postings of events and buckets.
+//! What is derived from table `entries`: holdings, seat prices, the facts of entries, and the postings of events, buckets, ids and references.
 //!
 //! A migration applies the entries of an older release again from the first, by the same code as new ones.
 
@@ -53,6 +53,7 @@ impl Books {
         requests: &mut OpenRequests,
     ) -> Result<Vec<Posting>, IndexError> {
         let mut postings = self.shard_changes.examine_entries(connection, entries)?;
+        crate::lookups::append_lookup_postings(entries, &mut postings);
         let mut facts = std::mem::take(&mut requests.derived_facts);
         for (sequence, facts) in &facts {
             postings

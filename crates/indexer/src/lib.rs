@@ -16,6 +16,7 @@ mod follower;
 mod gaps;
 mod holdings;
 mod key_search;
+mod lookups;
 mod open_carts;
 mod open_requests;
 mod partitions;

@@ -28,7 +28,7 @@ const MAX_PAGES_PER_STEP: usize = 64;
 /// The key, then the complement of the sequence number in big-endian order, so that newer entries sort first.
 pub(crate) type Posting = [u8; POSTING_BYTES];
 
-/// A kind byte, then an account id, a bucket's number or the first 16 bytes of the hash of a ticket's or an event's id.
+/// A kind byte, then an account id, a number, or the first 16 bytes of the hash of a ticket's, an event's or a reference's id.
 #[derive(Clone, Copy)]
 pub(crate) struct PostingKey([u8; KEY_BYTES]);
 
@@ -61,6 +61,15 @@ impl PostingKey {
 
     pub fn for_settled_cancellation(event: EventId) -> Self {
         Self::new(16, &hash_value("mojave/event:", &event).0)
+    }
+
+    /// `interval` numbers the intervals of id times.
+    pub fn for_id_interval(interval: u64) -> Self {
+        Self::new(6, &u128::from(interval).to_be_bytes())
+    }
+
+    pub fn for_reference(sender: AccountId, id: mojave_types::ReferenceId) -> Self {
+        Self::new(7, &hash_value("mojave/sender-reference:", &(sender, id)).0)
     }
 
     pub fn build_posting(self, sequence: u64) -> Posting {

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use mojave_types::{AccountId, Amount, EventId, Network, TicketId};
+use mojave_types::{AccountId, Amount, EventId, Network, ReferenceId, RequestKey, TicketId};
 
 use crate::books::has_posting;
 use crate::chain::Cursor;
@@ -12,6 +12,7 @@ use crate::entries::{IndexedEntry, read_entry_range};
 use crate::entry_facts::attach_facts;
 use crate::holdings::{Holding, read_holdings, read_listings, read_sold_events};
 use crate::key_search::KeySearch;
+use crate::lookups::read_request_entries;
 use crate::past_balances::find_balance;
 use crate::postings::{PostingKey, is_in_ticket_history};
 use crate::progress::{LogCut, Progress};
@@ -236,6 +237,41 @@ impl IndexReader {
     /// the current one in the ledger.
     pub fn find_balance(&self, account: AccountId, time_ms: u64) -> Result<Option<Amount>, IndexError> {
         self.read_snapshot(|connection, progress| find_balance(connection, &progress, account, time_ms))
+    }
+
+    /// Lists all hops of the request `key`, oldest first.
+    pub fn list_request_entries(&self, key: RequestKey) -> Result<EntryPage, IndexError> {
+        self.read_snapshot(|connection, progress| {
+            let since_ms =
+                key.id.timestamp_ms().saturating_sub(self.network.genesis.parameters.max_id_lead_ms);
+            let entries = read_request_entries(connection, &progress, key)?;
+            if !entries
+                .first()
+                .is_some_and(|first| matches!(first.entry.step, mojave_types::Step::Request { .. }))
+            {
+                progress.books.retained.require_start_time(since_ms)?;
+            }
+            progress.books.gap_spans.require_times(Some(since_ms), None)?;
+            build_history_page(connection, progress, entries, usize::MAX)
+        })
+    }
+
+    /// Lists the hops of the requests of `sender` whose reference has `id`, newest first.
+    pub fn list_reference_entries(
+        &self,
+        sender: AccountId,
+        id: ReferenceId,
+        cursor: Option<Cursor>,
+        limit: usize,
+    ) -> Result<EntryPage, IndexError> {
+        self.read_snapshot(|connection, progress| {
+            progress.require_current_books()?;
+            let end = progress.resolve_end_cursor(connection, cursor)?;
+            let mut search =
+                KeySearch { connection, progress: &progress, key: PostingKey::for_reference(sender, id) };
+            let entries = search.read_selected(0..end, limit.saturating_add(1), |_| true)?;
+            build_history_page(connection, progress, entries, limit)
+        })
     }
 
     /// Lists the entries about `ticket`, newest first.

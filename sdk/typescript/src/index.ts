@@ -8,6 +8,7 @@ export * from "./errors.js";
 export * from "./ledger.js";
 export { Network } from "./network.js";
 export type * from "./operations.js";
+export * from "./references.js";
 export * from "./signing.js";
 export type { SubmitResult, WaitFor } from "./submission.js";
 export type * from "./views.js";

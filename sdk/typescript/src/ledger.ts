@@ -16,12 +16,14 @@ import type {
   EventId,
   Operation,
   OrderLimits,
+  Reference,
   Request,
   RequestId,
   ScanPermit,
   TicketId,
 } from "./operations.js";
 import { getDefaultToken } from "./platform.js";
+import { createReference } from "./references.js";
 import { decodeToken, signPermit, signPermitAsync } from "./scan-tokens.js";
 import { createRequestId, SignedRequest, type Signer } from "./signing.js";
 import { Submission, type SubmitResult, type WaitFor } from "./submission.js";
@@ -76,6 +78,7 @@ export interface AvailabilityOptions {
 export interface SignOptions {
   expiresAtMs?: number;
   requestId?: RequestId;
+  reference?: Reference;
 }
 
 export interface SubmitOptions {
@@ -164,9 +167,9 @@ export class Ledger {
   }
 
   #createRequest(sender: AccountId, operation: Operation, options: SignOptions): Request {
-    requireKnownKeys(options, ["expiresAtMs", "requestId"], "option");
+    requireKnownKeys(options, ["expiresAtMs", "requestId", "reference"], "option");
     const { expiresAtMs, requestId = createRequestId(this.#idClock.getTimeMs(sender)) } = options;
-    return { sender, request_id: requestId, expires_at_ms: expiresAtMs, operation };
+    return { sender, request_id: requestId, expires_at_ms: expiresAtMs, reference: options.reference, operation };
   }
 
   /** It relies on the types that encoding has checked. */
@@ -325,6 +328,24 @@ export class Ledger {
   /** Null does not mean that the request will never be executed. */
   getRequest(sender: AccountId, requestId: RequestId): Promise<RequestRecord | null> {
     return this.#getOptional(["accounts", sender, "requests", requestId]);
+  }
+
+  /** Returns the request that has claimed a unique reference. `text` is its id, or what that was made from. */
+  async getReferenceClaim(sender: AccountId, text: string, options: { code?: number } = {}): Promise<RequestId | null> {
+    const { id, code } = createReference(text, options);
+    const claim = await this.#getOptional<{ request_id: RequestId }>(["accounts", sender, "references", id], { code });
+    return claim?.request_id ?? null;
+  }
+
+  /** Returns the request's indexed hops, oldest first. */
+  async listRequestEntries(sender: AccountId, requestId: RequestId): Promise<Entry[]> {
+    return (await this.#getJson<Page<Entry>>(buildPath(["accounts", sender, "requests", requestId, "entries"]))).items;
+  }
+
+  /** Yields the indexed hops of the sender's requests with that reference and any code, newest first. */
+  listReferenceEntries(sender: AccountId, text: string, options: PageOptions = {}): AsyncGenerator<Entry> {
+    const segments = ["accounts", sender, "references", createReference(text).id, "entries"];
+    return this.#listItems(segments, getPageSize(options, 100));
   }
 
   getTicket(holder: AccountId, { event, seat }: TicketId): Promise<Ticket | null> {

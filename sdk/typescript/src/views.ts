@@ -6,6 +6,7 @@ import type {
   Digest,
   EventId,
   PublicKey,
+  Reference,
   RequestId,
   SaleRules,
   SeatRange,
@@ -126,6 +127,7 @@ export interface Entry {
   account: AccountId;
   sender: AccountId;
   request_id: RequestId;
+  reference?: Reference;
   kind: string;
   status: Status;
   rejection: RejectCode | null;

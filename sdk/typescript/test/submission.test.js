@@ -135,7 +135,10 @@ test("unknown fields and options are named", async (context) => {
   const ticket = { event: { issuer: other, number: 1 }, seat: 1 };
   for (const [call, expected] of [
     [() => ledger.sign(signer, freeze, { expires_at_ms: 1 }), /unknown option expires_at_ms; .*expiresAtMs/],
-    [() => ledger.sign(signer, freeze, 1), /expected an object with the options expiresAtMs, requestId, got number/],
+    [
+      () => ledger.sign(signer, freeze, 1),
+      /expected an object with the options expiresAtMs, requestId, reference, got number/,
+    ],
     [() => ledger.sign(signer, { ...freeze, expires_at_ms: 1 }), /operation: unknown field expires_at_ms/],
     [() => ledger.sign(signer, { type: "open_account", account: other, key, recoveryKey: key }), /field recoveryKey/],
     [() => ledger.sign(signer, { type: "redeem_ticket", ticket: { ...ticket, row: 2 } }), /ticket: unknown field row/],

@@ -58,6 +58,7 @@ fn read_transfers(arguments: &Arguments) -> Result<(IndexSet<String>, Vec<Replay
         accounts: &columns[..2],
         amount: columns[2],
         format,
+        text: None,
         suggests_total: true,
         is_known_account: None,
     };

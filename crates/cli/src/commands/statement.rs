@@ -5,15 +5,16 @@ use std::io::{BufWriter, Write};
 use anyhow::{Context, Result, ensure};
 use chrono::{DateTime, NaiveDate};
 use mojave_indexer::{Cursor, EntryPage, IndexReader, IndexedEntry, TimeRange, list_entry_tickets};
-use mojave_types::{Answer, MAX_PAGE_SIZE, Query, Status, Step};
+use mojave_types::{Answer, MAX_PAGE_SIZE, Query, ReferenceId, RequestId, RequestKey, Status, Step};
 use serde_json::{Value, json};
 
 use super::index_wait::{wait_for_answer, wait_for_block};
 use super::indexer::DatabaseArgument;
-use crate::session::NetworkArguments;
+use crate::escaping::escape_cell;
+use crate::session::{NetworkArguments, parse_request_id};
 use crate::standard_output::ignore_closed_pipe;
 
-const HEADER: &str = "ledger_time_ms,sender,request_id,kind,status,rejection,balance_change,balance,gross,fee,royalty,tickets,counterparty,event,amount,price";
+const HEADER: &str = "ledger_time_ms,sender,request_id,kind,status,rejection,balance_change,balance,gross,fee,royalty,tickets,counterparty,event,amount,price,reference,reference_code,account";
 
 /// Print an account's entries from the index as CSV or JSON, newest first
 ///
@@ -34,6 +35,12 @@ pub struct Arguments {
     /// The latest ledger time
     #[arg(long, value_name = "TIME")]
     until_ms: Option<u64>,
+    /// Print every hop of this request of the account instead, oldest first
+    #[arg(long, value_name = "REQUEST_ID", value_parser = parse_request_id, conflicts_with_all = ["since", "until", "since_ms", "until_ms"])]
+    request: Option<RequestId>,
+    /// Print every hop of the account's requests with this reference instead
+    #[arg(long, value_name = "TEXT", value_parser = ReferenceId::from_text, conflicts_with_all = ["since", "until", "since_ms", "until_ms", "request"])]
+    reference: Option<ReferenceId>,
     #[command(flatten)]
     database: DatabaseArgument,
     #[command(flatten)]
@@ -85,14 +92,18 @@ fn build_row(indexed: &IndexedEntry) -> Value {
         "event": indexed.get_event().map(|event| format!("{}/{}", event.issuer, event.number)),
         "amount": indexed.get_requested_amount().map(|amount| amount.to_string()),
         "price": indexed.get_listed_price().map(|price| price.to_string()),
+        "reference": entry.reference.map(|reference| reference.id.to_text()),
+        "reference_code": entry.reference.map(|reference| reference.code), "account": entry.account,
     })
 }
 
-/// No field can have a comma or a quote.
 fn format_cell(value: &Value) -> String {
     match value {
         Value::Null => String::new(),
-        Value::String(text) => text.clone(),
+        Value::String(text) if text.contains([',', '"']) => {
+            format!("\"{}\"", escape_cell(text).replace('"', "\"\""))
+        }
+        Value::String(text) => escape_cell(text),
         Value::Array(values) => values.iter().map(format_cell).collect::<Vec<_>>().join(" "),
         value => value.to_string(),
     }
@@ -125,7 +136,7 @@ fn write_rows(
 }
 
 pub fn run(
-    Arguments { account, since, until, since_ms, until_ms, database, network }: Arguments,
+    Arguments { account, since, until, since_ms, until_ms, request, reference, database, network }: Arguments,
 ) -> Result<()> {
     let range = TimeRange { since_ms: since.or(since_ms), until_ms: until.or(until_ms) };
     ensure!(until.is_none() || since <= until, "--since is after --until");
@@ -138,8 +149,10 @@ pub fn run(
     ensure!(read.answer != Answer::Account(None), "account {account} does not exist");
     wait_for_block(&session.client, &index, read.shard, read.height)?;
     let read_page = |cursor| {
-        wait_for_answer(&session.client, || {
-            index.list_statement(account, range, cursor, MAX_PAGE_SIZE.into())
+        wait_for_answer(&session.client, || match (request, reference) {
+            (Some(id), _) => index.list_request_entries(RequestKey { account, id }),
+            (_, Some(id)) => index.list_reference_entries(account, id, cursor, MAX_PAGE_SIZE.into()),
+            _ => index.list_statement(account, range, cursor, MAX_PAGE_SIZE.into()),
         })
     };
     write_rows(session.options.prints_json(), read_page)
@@ -149,6 +162,12 @@ pub fn run(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn reference_stays_one_text_cell() {
+        let cells = ["=1+1", "a,\"b", "-25"].map(|text| format_cell(&json!(text)));
+        assert_eq!(cells, ["'=1+1", "\"a,\"\"b\"", "-25"]);
+    }
 
     #[test]
     fn date_or_time_with_an_offset_is_parsed() {

@@ -26,6 +26,7 @@ fn parse_payouts(input: &[u8]) -> Option<Vec<(String, Amount)>> {
         accounts: &["to"],
         amount: "amount",
         format: AmountFormat::exact(DECIMALS),
+        text: None,
         suggests_total: false,
         is_known_account: None,
     };

@@ -50,6 +50,8 @@ fn parse_encoding(name: &str) -> Result<&'static Encoding> {
 pub struct Columns<'a> {
     pub accounts: &'a [&'a str],
     pub amount: &'a str,
+    /// A column of free text, whose cells may be empty.
+    pub text: Option<&'a str>,
     pub format: AmountFormat,
     /// Whether a refusal shows the `--total` to pass. A copied total checks nothing, so a payout must not.
     pub suggests_total: bool,
@@ -70,6 +72,8 @@ pub struct Row<'a> {
     pub accounts: Vec<&'a str>,
     pub amount: Amount,
     pub has_currency: bool,
+    /// The trimmed cell of `Columns::text`, or nothing.
+    pub text: &'a str,
 }
 
 /// Counts the rows with a problem, and keeps the messages of the first `max_count`.
@@ -154,6 +158,11 @@ fn parse_rows<T>(
     let names = [columns.accounts, &[columns.amount]].concat();
     let text = decode_text(bytes, options.encoding.unwrap_or(UTF_8)).with_context(describe_file)?;
     let table = Table::parse(&text, &names).with_context(describe_file)?;
+    let text_index = columns
+        .text
+        .map(|name| table.header.find_only_column(name))
+        .transpose()
+        .with_context(describe_file)?;
     check_quotes(&table, columns, &table.header)
         .with_context(|| format!("{file_name}, line {}", table.header.line))?;
     // Spreadsheets use other delimiters where the comma is the decimal mark.
@@ -190,7 +199,8 @@ fn parse_rows<T>(
             ambiguities.add_row(record, format_args!("the amount is {text:?}, but {other:?} may be meant"));
         }
         sum += u128::from(amount);
-        convert_row(Row { line: record.line, accounts, amount, has_currency: !currency.is_empty() })
+        let text = text_index.map_or("", |index| record.get_cell(index));
+        convert_row(Row { line: record.line, accounts, amount, has_currency: !currency.is_empty(), text })
     };
     let (mut rows, mut errors) = (Vec::new(), ProblemList::new(file_name, MAX_LISTED_ERRORS));
     for title in table.titles.iter().filter(|title| resembles_row(&table, columns, title)) {

@@ -54,6 +54,18 @@ impl Record<'_> {
         self.cells.iter().map(convert_cell).collect()
     }
 
+    /// The record is the header.
+    pub fn find_only_column(&self, column: &str) -> Result<usize> {
+        match self.find_columns(column)[..] {
+            [index] => Ok(index),
+            [] => bail!(
+                "no header row has a column {column:?}; the closest row is {:?}",
+                Vec::from_iter(self.list_cells())
+            ),
+            _ => bail!("the header has several columns named {column:?}"),
+        }
+    }
+
     fn find_columns(&self, name: &str) -> Vec<usize> {
         let name = name.trim().to_lowercase();
         (0..self.count_cells()).filter(|index| self.get_cell(*index).to_lowercase() == name).collect()
@@ -167,15 +179,7 @@ impl<'a> Table<'a> {
         let mut read_record = || reader.read_record()?.cloned().context("it is empty");
         let titles = (0..header_index).map(|_| read_record()).collect::<Result<_>>()?;
         let header = read_record()?;
-        let find_column = |column: &&str| match header.find_columns(column)[..] {
-            [index] => Ok(index),
-            [] => bail!(
-                "no header row has a column {column:?}; the closest row is {:?}",
-                Vec::from_iter(header.list_cells())
-            ),
-            _ => bail!("the header has several columns named {column:?}"),
-        };
-        let indexes = columns.iter().map(find_column).collect::<Result<_>>()?;
+        let indexes = columns.iter().map(|column| header.find_only_column(column)).collect::<Result<_>>()?;
         Ok(Self { text, delimiter: delimiter.into(), titles, header, indexes })
     }
 

@@ -12,6 +12,7 @@ fn build_columns(decimals: u8) -> Columns<'static> {
         accounts: &["to"],
         amount: "amount",
         format,
+        text: None,
         suggests_total: false,
         is_known_account: Some(&|text| text.len() == 1),
     }

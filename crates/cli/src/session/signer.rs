@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow};
 use mojave_client::ClientError;
-use mojave_types::{Operation, Refusal, Request, RequestId, RequestKey, Status};
+use mojave_types::{Operation, Reference, ReferenceId, Refusal, Request, RequestId, RequestKey, Status};
 
 use super::connection::Session;
 use super::outcome::describe_entry;
@@ -22,6 +22,15 @@ pub struct SignerArguments {
     /// Reject the request if it has not executed by this time, in milliseconds since the Unix epoch
     #[arg(long, global = true, value_name = "TIME")]
     pub expires_at_ms: Option<u64>,
+    /// Your own name for the request, such as an order number or the id of a card charge
+    #[arg(long, global = true, value_name = "TEXT", value_parser = ReferenceId::from_text)]
+    pub reference: Option<ReferenceId>,
+    /// Your own category of the reference [default: 0]
+    #[arg(long, global = true, value_name = "NUMBER")]
+    pub reference_code: Option<u16>,
+    /// Reject the request if another of this account has ever succeeded with this unique reference and code
+    #[arg(long, global = true, requires = "reference")]
+    pub unique_reference: bool,
     /// Write the proof of the outcome, for `mojave verify`
     #[arg(long, global = true, value_name = "FILE")]
     pub proof: Option<PathBuf>,
@@ -43,6 +52,12 @@ pub fn explain_error(error: &ClientError) -> String {
 impl SignerArguments {
     /// Signs with the key `signer`, and prints the final outcome. It fails if that is a rejection.
     pub fn execute(&self, session: &Session, signer: &str, operation: Operation) -> Result<()> {
+        anyhow::ensure!(
+            self.reference.is_some() || self.reference_code.is_none(),
+            "--reference-code needs --reference"
+        );
+        let code = self.reference_code.unwrap_or(0);
+        let reference = self.reference.map(|id| Reference { id, code, is_unique: self.unique_reference });
         operation.check_form().map_err(anyhow::Error::msg)?;
         let (account, secret_key) = session.names.load_signer(signer)?;
         self.proof.as_deref().map(require_writable).transpose()?;
@@ -54,7 +69,7 @@ impl SignerArguments {
         let request = Request {
             key: RequestKey { account, id },
             expires_at_ms: self.expires_at_ms,
-            reference: None,
+            reference,
             operation,
         };
         // It is printed first, so that it survives an interruption.

@@ -13,6 +13,7 @@ use utoipa::{IntoParams, ToSchema};
 
 use super::books::{TimeRangeQuery, wait_for_watermark};
 use super::parameters::WaitQuery;
+use super::references::Reference;
 use super::requests::RequestState;
 use super::tickets::{TicketId, TicketPath};
 use crate::access::CallerId;
@@ -146,6 +147,9 @@ struct Entry {
     /// The account that sent the request.
     sender: AccountId,
     request_id: RequestId,
+    /// That of the request, on each of its hops.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reference: Option<Reference>,
     kind: EntryKind,
     #[serde(flatten)]
     state: RequestState,
@@ -184,6 +188,7 @@ fn convert_entry(indexed: IndexedEntry) -> Option<Entry> {
         account: AccountId(entry.account),
         sender: AccountId(entry.key.account),
         request_id: RequestId(entry.key.id),
+        reference: entry.reference.map(Reference::from),
         kind: EntryKind::from_step(&entry.step)?,
         state,
         counterparty: indexed.get_counterparty().map(AccountId),
@@ -237,7 +242,7 @@ pub struct EntryPageQuery {
 }
 
 impl EntryPageQuery {
-    fn into_parts(self) -> (Option<Cursor>, usize) {
+    pub fn into_parts(self) -> (Option<Cursor>, usize) {
         (self.cursor.map(|cursor| cursor.0), self.limit.0.into())
     }
 }

@@ -8,6 +8,7 @@ mod history;
 mod holdings;
 mod monitoring;
 mod parameters;
+mod references;
 mod requests;
 mod restores;
 mod sales;
@@ -49,6 +50,9 @@ pub fn build_router(services: Arc<Services>, monitor_routes: Router) -> Router {
         routes!(accounts::get_account),
         routes!(accounts::get_accounts),
         routes!(accounts::get_request),
+        routes!(references::list_request_entries),
+        routes!(references::list_reference_entries),
+        routes!(references::get_reference_claim),
         routes!(tickets::list_tickets),
         routes!(tickets::get_ticket),
         routes!(tickets::get_event),

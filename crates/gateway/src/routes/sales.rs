@@ -7,7 +7,7 @@ use utoipa::ToSchema;
 
 use super::tickets::{EventId, HolderPath, SeatPageQuery, TicketTerms, add_lookahead, truncate_page};
 use crate::access::CallerId;
-use crate::error::{ApiError, Code, ErrorResponses};
+use crate::error::ErrorResponses;
 use crate::extract::{Path, Query};
 use crate::services::{ApiResult, State};
 use crate::text::{AccountId, Decimal, OpaqueCursor, RequestId};
@@ -73,13 +73,7 @@ pub struct OrderLimits {
 #[utoipa::path(get, path = "/v1/events/{issuer}/{number}/order-limits", tag = "sales", params(EventId),
     responses((status = OK, description = "The limits", body = OrderLimits), ErrorResponses))]
 pub async fn get_order_limits(services: State, Path(id): Path<EventId>) -> ApiResult<OrderLimits> {
-    let genesis_version = services.client.network().genesis.protocol_version;
-    let version = services.monitor.get_topology().protocol_version.unwrap_or(genesis_version);
-    if version < types::ProtocolVersion::V5 {
-        let message =
-            format!("order limits need protocol 5, and this gateway has seen only {version} active");
-        return Err(ApiError::new(Code::Unavailable, message));
-    }
+    services.require_protocol(types::ProtocolVersion::V5, "order limits")?;
     let select = |answer| if let Answer::OrderLimits(limits) = answer { Some(limits) } else { None };
     let limits = services.read_row(types::Query::OrderLimits(id.into()), select).await?;
     let types::OrderLimits { orders_per_s, max_holds_per_account } =

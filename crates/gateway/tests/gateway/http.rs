@@ -233,6 +233,7 @@ fn every_integer_parameter_has_the_bounds_of_its_schema() {
         }
     }
     let expected = [
+        "code",
         "height",
         "limit",
         "max_age_ms",

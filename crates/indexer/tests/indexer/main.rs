@@ -11,5 +11,6 @@ mod forks;
 mod gaps;
 mod harness;
 mod holdings;
+mod lookups;
 mod migration;
 mod queries;

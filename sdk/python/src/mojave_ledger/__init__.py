@@ -41,6 +41,8 @@ from .operations import (
     PurchaseLeg,
     RecallTicket,
     RedeemTicket,
+    Reference,
+    ReferenceId,
     RefundPolicy,
     RefundTicket,
     ReleaseEscrow,
@@ -65,6 +67,7 @@ from .operations import (
     UnfreezeAccount,
     UpdateSeats,
 )
+from .references import create_reference
 from .signing import SecretKey, SignedRequest, Signer, create_account_id, create_request_id
 from .views import (
     Account,
@@ -147,6 +150,8 @@ __all__ = [
     "ReleaseSeats",
     "RepriceListing",
     "Request",
+    "Reference",
+    "ReferenceId",
     "RequestId",
     "RequestRecord",
     "Reserves",
@@ -182,5 +187,6 @@ __all__ = [
     "UpdateSeats",
     "WaitFor",
     "create_account_id",
+    "create_reference",
     "create_request_id",
 ]

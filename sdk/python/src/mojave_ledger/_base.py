@@ -6,7 +6,7 @@ from ._scan_tokens import sign_permit, sign_permit_async
 from ._validity import describe_malformed_operation, describe_unusable_id
 from .async_keys import AsyncSigner
 from .network import Network
-from .operations import AccountId, Operation, Request, RequestId, ScanPermit, TicketId
+from .operations import AccountId, Operation, Reference, Request, RequestId, ScanPermit, TicketId
 from .signing import SignedRequest, Signer, create_request_id
 
 
@@ -15,11 +15,16 @@ class BaseLedger:
     _id_clock: IdClock
 
     def _create_request(
-        self, sender: AccountId, operation: Operation, expires_at_ms: int | None, request_id: RequestId | None
+        self,
+        sender: AccountId,
+        operation: Operation,
+        expires_at_ms: int | None,
+        request_id: RequestId | None,
+        reference: Reference | None,
     ) -> Request:
         if request_id is None:
             request_id = create_request_id(self._id_clock.get_time_ms(sender))
-        return Request(sender, request_id, expires_at_ms, operation)
+        return Request(sender, request_id, expires_at_ms, operation, reference=reference)
 
     def _check_request(self, request: Request) -> None:
         """It relies on the types that encoding has checked."""
@@ -35,9 +40,10 @@ class BaseLedger:
         *,
         expires_at_ms: int | None = None,
         request_id: RequestId | None = None,
+        reference: Reference | None = None,
     ) -> SignedRequest:
         """Signs under a new id, unless one is given. It makes no network call. Invalid input raises `ValueError`."""
-        request = self._create_request(signer.account, operation, expires_at_ms, request_id)
+        request = self._create_request(signer.account, operation, expires_at_ms, request_id, reference)
         signed = SignedRequest.sign(self.network.id, signer.key, request)
         self._check_request(request)
         return signed
@@ -49,9 +55,10 @@ class BaseLedger:
         *,
         expires_at_ms: int | None = None,
         request_id: RequestId | None = None,
+        reference: Reference | None = None,
     ) -> SignedRequest:
         """As `sign`, for a key in a key management service. Invalid input never reaches the key."""
-        request = self._create_request(signer.account, operation, expires_at_ms, request_id)
+        request = self._create_request(signer.account, operation, expires_at_ms, request_id, reference)
         encode_value(request)
         self._check_request(request)
         return await SignedRequest.sign_async(self.network.id, signer, request)

@@ -25,6 +25,7 @@ from .availability import Availability, convert_availability
 from .errors import LedgerError, RejectedError, TicketRedeemedError
 from .network import Network, compute_network_id, split_proof
 from .operations import AccountId, Amount, Digest, EventId, OrderLimits, RequestId, ScanTicket, TicketId
+from .references import create_reference
 from .signing import SignedRequest, Signer
 from .views import (
     Account,
@@ -277,6 +278,26 @@ class AsyncLedger(BaseLedger):
     async def get_request(self, sender: AccountId, request_id: RequestId) -> RequestRecord | None:
         """None does not mean that the request will never be executed."""
         return await self._get_optional(RequestRecord, "accounts", sender, "requests", request_id)
+
+    async def get_reference_claim(self, sender: AccountId, text: str, *, code: int = 0) -> RequestId | None:
+        """Returns the request that has claimed a unique reference. `text` is its id, or what that was made from."""
+        path = _build_path("accounts", sender, "references", create_reference(text).id)
+        try:
+            return str((await self._get_json(path, {"code": code}))["request_id"])
+        except LedgerError as error:
+            if error.code == "not_found":
+                return None
+            raise
+
+    async def list_request_entries(self, sender: AccountId, request_id: RequestId) -> list[Entry]:
+        """Returns the request's indexed hops, oldest first."""
+        page = await self._get_json(_build_path("accounts", sender, "requests", request_id, "entries"))
+        return convert_json(list[Entry], page["items"])
+
+    def list_reference_entries(self, sender: AccountId, text: str, *, page_size: int = 100) -> Items[Entry]:
+        """Yields the indexed hops of the sender's requests with that reference and any code, newest first."""
+        reference_id = create_reference(text).id
+        return self._list_items(Entry, page_size, "accounts", sender, "references", reference_id, "entries")
 
     async def get_ticket(self, holder: AccountId, ticket: TicketId) -> Ticket | None:
         event = ticket.event

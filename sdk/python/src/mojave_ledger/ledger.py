@@ -97,6 +97,15 @@ class Ledger(BaseLedger):
     def get_request(self, sender: AccountId, request_id: RequestId) -> RequestRecord | None:
         return run_coroutine(self._client.get_request(sender, request_id))
 
+    def get_reference_claim(self, sender: AccountId, text: str, *, code: int = 0) -> RequestId | None:
+        return run_coroutine(self._client.get_reference_claim(sender, text, code=code))
+
+    def list_request_entries(self, sender: AccountId, request_id: RequestId) -> list[Entry]:
+        return run_coroutine(self._client.list_request_entries(sender, request_id))
+
+    def list_reference_entries(self, sender: AccountId, text: str, *, page_size: int = 100) -> Iterator[Entry]:
+        return BlockingItems(self._client.list_reference_entries(sender, text, page_size=page_size))
+
     def get_ticket(self, holder: AccountId, ticket: TicketId) -> Ticket | None:
         return run_coroutine(self._client.get_ticket(holder, ticket))
 

@@ -10,6 +10,7 @@ from .operations import (
     Digest,
     EventId,
     PublicKey,
+    Reference,
     RequestId,
     SaleRules,
     SeatRange,
@@ -184,6 +185,7 @@ class Entry:
     event: EventId | None = None
     amount: Amount | None = None
     leg_index: int | None = None
+    reference: Reference | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -44,11 +44,14 @@ pub struct Arguments {
     #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u8).range(..=18))]
     decimals: Option<u8>,
     /// Pay each row. It needs --batch
-    #[arg(long, conflicts_with_all = ["to", "amount", "id", "expires_at_ms", "proof"])]
+    #[arg(long, conflicts_with_all = ["to", "amount", "id", "expires_at_ms", "proof", "reference", "unique_reference"])]
     file: Option<PathBuf>,
     /// The file's columns for the recipient and the amount
     #[arg(long, value_name = "TO,AMOUNT", default_value = "to,amount", conflicts_with = "to")]
     columns: String,
+    /// The file's column with each payment's reference, such as an invoice number
+    #[arg(long, value_name = "NAME", conflicts_with = "to")]
+    reference_column: Option<String>,
     #[command(flatten)]
     file_options: FileOptions,
     /// Names the payout, such as salaries-2027-03. The ledger pays each row once under one name, from any machine and at any time
@@ -96,7 +99,16 @@ fn describe_missing_name(path: &Path, is_amendment: bool) -> String {
 fn run_file(arguments: &Arguments, path: &Path) -> Result<()> {
     let Arguments { from, columns, decimals, batch, amend, preview, journal_directory, network, .. } =
         arguments;
-    let rows = read_payouts(path, &arguments.file_options, columns, *decimals, &network.get_names())?;
+    let (column, code) = (arguments.reference_column.as_deref(), arguments.signer.reference_code);
+    ensure!(column.is_some() || code.is_none(), "--reference-code needs --reference-column");
+    let rows = read_payouts(
+        path,
+        &arguments.file_options,
+        columns,
+        *decimals,
+        (column, code.unwrap_or(0)),
+        &network.get_names(),
+    )?;
     let Some(name) = batch else {
         ensure!(*preview && !amend, describe_missing_name(path, *amend));
         return report::print_preview(&rows, &vec![RowAction::Pay; rows.len()], network);

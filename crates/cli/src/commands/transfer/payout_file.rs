@@ -5,7 +5,7 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_types::{AccountId, Amount};
+use mojave_types::{AccountId, Amount, Reference, ReferenceId};
 
 use crate::amount_text::AmountFormat;
 use crate::csv_input::{Columns, FileOptions, read_rows};
@@ -20,6 +20,19 @@ pub struct Payment {
 pub struct PayoutRow {
     pub line: u64,
     pub payment: Payment,
+    pub reference: Option<Reference>,
+}
+
+/// An empty `text` gives no reference.
+fn parse_reference(text: &str, code: u16) -> Result<Option<Reference>> {
+    let is_rounded = text.split_once("E+").is_some_and(|(mantissa, exponent)| {
+        mantissa.replace(',', ".").parse::<f64>().is_ok() && exponent.parse::<u8>().is_ok()
+    });
+    ensure!(
+        !is_rounded,
+        "the reference {text:?} is a rounded number; format its column as text, and export it again"
+    );
+    Ok(ReferenceId::from_text(text).ok().map(|id| Reference { id, code, is_unique: false }))
 }
 
 /// Checks the whole file before anything is paid.
@@ -28,6 +41,7 @@ pub fn read_payouts(
     options: &FileOptions,
     columns: &str,
     decimals: Option<u8>,
+    (reference_column, reference_code): (Option<&str>, u16),
     names: &Names,
 ) -> Result<Vec<PayoutRow>> {
     let columns: Vec<&str> = columns.split(',').collect();
@@ -39,6 +53,7 @@ pub fn read_payouts(
     let columns = Columns {
         accounts: &columns[..1],
         amount: columns[1],
+        text: reference_column,
         format,
         suggests_total: false,
         is_known_account: Some(is_account),
@@ -53,6 +68,10 @@ pub fn read_payouts(
             Some(account) => account,
             None => *named_accounts.entry(text.to_owned()).or_insert(names.resolve_account(text)?),
         };
-        Ok(PayoutRow { line: row.line, payment: Payment { to, amount: row.amount } })
+        Ok(PayoutRow {
+            line: row.line,
+            payment: Payment { to, amount: row.amount },
+            reference: parse_reference(row.text, reference_code)?,
+        })
     })
 }

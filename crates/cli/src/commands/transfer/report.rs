@@ -56,6 +56,8 @@ struct PreviewJson {
     line: u64,
     to: AccountId,
     amount: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    reference: Option<String>,
 }
 
 pub fn print_preview(rows: &[PayoutRow], actions: &[RowAction], options: &NetworkArguments) -> Result<()> {
@@ -74,13 +76,19 @@ pub fn print_preview(rows: &[PayoutRow], actions: &[RowAction], options: &Networ
         }
         write!(formatter, "{payment_count} payments, {total_amount} minor units in total")
     });
-    let json = rows.iter().zip(actions).map(|(PayoutRow { line, payment }, action)| {
+    let json = rows.iter().zip(actions).map(|(PayoutRow { line, payment, reference }, action)| {
         let action = match action {
             RowAction::Pay => "pay",
             RowAction::Skip | RowAction::Import => "skip",
             RowAction::Hold | RowAction::Report(_) => "unresolved",
         };
-        PreviewJson { action, line: *line, to: payment.to, amount: payment.amount.to_string() }
+        PreviewJson {
+            action,
+            line: *line,
+            to: payment.to,
+            amount: payment.amount.to_string(),
+            reference: reference.map(|reference| reference.id.to_text()),
+        }
     });
     options.print_stream(text, Sequence(json))
 }

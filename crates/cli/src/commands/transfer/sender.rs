@@ -126,7 +126,7 @@ impl Sender<'_> {
         for row_index in
             self.schedule.list_rows(RowAction::Skip).chain(self.schedule.list_rows(RowAction::Import))
         {
-            let PayoutRow { line, payment } = self.rows[row_index];
+            let PayoutRow { line, payment, .. } = self.rows[row_index];
             if missing_recipients.contains(&payment.to) {
                 summary.add_failure(line, "an earlier run sent it, but a restore has lost its recipient");
             } else {
@@ -191,7 +191,7 @@ impl Sender<'_> {
         let request = Request {
             key,
             expires_at_ms: None,
-            reference: None,
+            reference: self.rows[row_index].reference,
             operation: Operation::Payout { to, amount, slot },
         };
         self.client.submit(request.sign(self.client.network(), self.secret_key))

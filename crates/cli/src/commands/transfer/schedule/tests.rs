@@ -18,7 +18,7 @@ fn build_rows(amounts: &[u64]) -> Vec<PayoutRow> {
     amounts
         .iter()
         .zip(2..)
-        .map(|(amount, line)| PayoutRow { line, payment: build_payment(*amount) })
+        .map(|(amount, line)| PayoutRow { line, payment: build_payment(*amount), reference: None })
         .collect()
 }
 
