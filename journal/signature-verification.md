@@ -23,7 +23,7 @@ The library took 11.6 µs per signature there, and 170 µs for a batch of 7. It 
 | **One sum of multiples for Ed25519 and Ristretto, on the field code of batch signing** | Built |
 
 We prefer a library for cryptography. This code only decides whether a sum is the identity, handles no secret, and is tested against ed25519-zebra and
-curve25519-dalek on edge cases. Single signatures, signing by validators and every CPU without IFMA still use the libraries.
+curve25519-dalek on edge cases. Single signatures, signing by validators and every CPU without IFMA or AVX2 still use the libraries.
 
 ## Results
 
@@ -46,9 +46,23 @@ Verifying 7 coin shares fell from about 220 to 128 µs. In the profile, the shar
 - The compiler turned our shifts and additions for the factor 19 back into a 64-bit multiplication, which it emulated with five instructions. AVX-512DQ has one.
 - Four of an addition's products need no carries, because sums follow them.
 
+## Four lanes with AVX2
+
+Without IFMA, half of the library's time is the two square roots of a signature, which it takes one at a time. It cannot be given a decoded point, so the whole sum was written again, on
+ten limbs of 25.5 bits. It serves Ed25519 batches of 6 or more. The coin stays with the library, because its sums are too short to repay the slower doublings.
+
+The same example, on a busy Zen 5 machine, built without the library's IFMA backend. Each figure is the lowest of three medians.
+
+| Signatures | ed25519-zebra | Four lanes |
+|---|---|---|
+| 7 | 232 | 206 |
+| 28 | 821 | 547 |
+| 100 | 2,943 | 1,897 |
+| 1,024 | 25,086 | 19,208 |
+
 ## Left
 
 - Per 8 signatures, additions take 11 µs, square roots 6 and scalars 4. Two interleaved roots would save about 2.
 - Without IFMA a signature still costs 14 to 25 µs. Such a machine with 32 vCPUs ran the on-sale at a worst-window p99 of 5.2 s and 426 µs per request, and
-  one committee at about 100,000 transfers/s. Four AVX2 lanes would, by a count of multiplications, save only a quarter.
+  one committee at about 100,000 transfers/s. Four AVX2 lanes were estimated to save only a quarter, and later saved a third.
 - The 252 doublings of each sum use all lanes for one useful result. They are half of a batch of 7.

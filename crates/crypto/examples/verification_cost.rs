@@ -26,9 +26,12 @@ fn main() {
     let keys: Vec<_> = (0..1024).map(|_| SecretKey::from_seed(&rng.random())).collect();
     for size in [1, 2, 3, 7, 28, 100, 256, 1024] {
         print!("{size:4} signatures:");
-        for backend in
-            [VerificationBackend::Lanes, VerificationBackend::Commonware, VerificationBackend::Zebra]
-        {
+        for backend in [
+            VerificationBackend::Lanes,
+            VerificationBackend::Avx2,
+            VerificationBackend::Commonware,
+            VerificationBackend::Zebra,
+        ] {
             let mut batch = BatchVerifier::with_backend(backend);
             for key in &keys[..size] {
                 let digest = Digest(rng.random());

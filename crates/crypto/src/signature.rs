@@ -15,7 +15,7 @@ use rand::{CryptoRng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use std::borrow::Cow;
 
-use crate::lanes::{self, Group};
+use crate::lanes::{self, Group, Term};
 use crate::{Digest, Work};
 
 /// Below this many signatures, verifying one by one is faster than a library's batch, and than our own.
@@ -113,6 +113,8 @@ impl std::fmt::Debug for SecretKey {
 pub enum VerificationBackend {
     /// Our own batches with AVX-512 IFMA. Single signatures, and batches on other CPUs, go to commonware.
     Lanes,
+    /// Our own batches with AVX2. Small ones, and those on other CPUs, go to zebra.
+    Avx2,
     /// It has NEON code, but none for AVX2.
     Commonware,
     Zebra,
@@ -122,6 +124,8 @@ impl Default for VerificationBackend {
     fn default() -> Self {
         if lanes::is_supported() {
             Self::Lanes
+        } else if lanes::has_avx2() {
+            Self::Avx2
         } else if cfg!(target_arch = "x86_64") {
             Self::Zebra
         } else {
@@ -157,7 +161,9 @@ impl Claim<'_> {
                 let (key, signature) = self.decode_for_commonware();
                 key.verify(&self.domain.0, &self.digest.0, &signature)
             }
-            VerificationBackend::Zebra => self.build_zebra_item().verify_single().is_ok(),
+            VerificationBackend::Avx2 | VerificationBackend::Zebra => {
+                self.build_zebra_item().verify_single().is_ok()
+            }
         }
     }
 }
@@ -220,19 +226,29 @@ impl VerificationBackend {
             return claims.iter().all(|claim| claim.verify(self));
         }
         match self {
-            Self::Lanes => Self::verify_with_lanes(claims, rng)
-                .unwrap_or_else(|| Self::verify_with_commonware(claims, rng)),
-            Self::Commonware => Self::verify_with_commonware(claims, rng),
-            Self::Zebra => {
-                let mut verifier = ed25519_zebra::batch::Verifier::new();
-                claims.iter().for_each(|claim| verifier.queue(claim.build_zebra_item()));
-                verifier.verify(rng).is_ok()
+            Self::Lanes => {
+                Self::verify_with_lanes(claims, rng, |terms| lanes::check_sum(Group::Edwards, terms))
+                    .unwrap_or_else(|| Self::verify_with_commonware(claims, rng))
             }
+            Self::Avx2 => Self::verify_with_lanes(claims, rng, lanes::check_sum_with_avx2)
+                .unwrap_or_else(|| Self::verify_with_zebra(claims, rng)),
+            Self::Commonware => Self::verify_with_commonware(claims, rng),
+            Self::Zebra => Self::verify_with_zebra(claims, rng),
         }
     }
 
+    fn verify_with_zebra(claims: &[Claim<'_>], rng: &mut impl CryptoRng) -> bool {
+        let mut verifier = ed25519_zebra::batch::Verifier::new();
+        claims.iter().for_each(|claim| verifier.queue(claim.build_zebra_item()));
+        verifier.verify(rng).is_ok()
+    }
+
     /// Checks that the sum of `z * (R + h * A - s * B)` has small order, with a random `z` for each claim.
-    fn verify_with_lanes(claims: &[Claim<'_>], rng: &mut impl CryptoRng) -> Option<bool> {
+    fn verify_with_lanes(
+        claims: &[Claim<'_>],
+        rng: &mut impl CryptoRng,
+        check_sum: fn(&[Term]) -> Option<bool>,
+    ) -> Option<bool> {
         let inputs: Vec<_> = claims.iter().map(Claim::encode_challenge_input).collect();
         // The base point and the keys have long scalars, and the commitments after them short ones.
         let mut terms = vec![(Scalar::ZERO, ED25519_BASEPOINT_COMPRESSED.0); 1 + 2 * claims.len()];
@@ -246,7 +262,7 @@ impl VerificationBackend {
             terms[1 + index] = (weight * Scalar::from_bytes_mod_order_wide(&hash.0), claim.key.0);
             terms[1 + claims.len() + index] = (weight, halves[0]);
         }
-        lanes::check_sum(Group::Edwards, &terms)
+        check_sum(&terms)
     }
 
     fn verify_with_commonware(claims: &[Claim<'_>], rng: &mut impl CryptoRng) -> bool {

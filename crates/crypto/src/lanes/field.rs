@@ -6,7 +6,7 @@ pub const LANE_COUNT: usize = 8;
 /// One bit per lane.
 pub type LaneMask = u8;
 
-const SQUARE_ROOT_OF_MINUS_ONE: [i64; 5] =
+pub const SQUARE_ROOT_OF_MINUS_ONE: [i64; 5] =
     [0x61b274a0ea0b0, 0xd5a5fc8f189d, 0x7ef5e9cbd0c60, 0x78595a6804c9e, 0x2b8324804fc1d];
 const LIMB_BITS: u32 = 51;
 const LIMB_MASK: i64 = (1 << LIMB_BITS) - 1;

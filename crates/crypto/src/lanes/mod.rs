@@ -1,4 +1,5 @@
-//! Curve arithmetic on eight points at once, with AVX-512 IFMA. Each function returns `None` on a CPU without it.
+//! Curve arithmetic on eight points at once, with AVX-512 IFMA, or on four with AVX2. Each function returns `None` on a CPU
+//! without the feature that it needs.
 
 #![allow(
     unsafe_code,
@@ -6,6 +7,8 @@
 )]
 #![cfg_attr(not(target_arch = "x86_64"), allow(unused_variables))]
 
+#[cfg(target_arch = "x86_64")]
+mod avx2;
 #[cfg(target_arch = "x86_64")]
 mod base_table;
 #[cfg(target_arch = "x86_64")]
@@ -49,6 +52,22 @@ pub fn check_sum(group: Group, terms: &[Term]) -> Option<bool> {
     #[cfg(target_arch = "x86_64")]
     if is_supported() {
         return Some(unsafe { sum::check_sum(group, terms) });
+    }
+    None
+}
+
+pub fn has_avx2() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return is_x86_feature_detected!("avx2");
+    #[cfg(not(target_arch = "x86_64"))]
+    false
+}
+
+/// Like [`check_sum`] for [`Group::Edwards`].
+pub fn check_sum_with_avx2(terms: &[Term]) -> Option<bool> {
+    #[cfg(target_arch = "x86_64")]
+    if has_avx2() {
+        return Some(unsafe { avx2::check_sum(terms) });
     }
     None
 }

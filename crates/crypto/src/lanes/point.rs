@@ -5,8 +5,8 @@ use std::arch::x86_64::*;
 use super::field::{FieldLanes, LANE_COUNT, LaneMask};
 
 /// The curve constant -121665/121666, and its double.
-const D: [i64; 5] = [0x34dca135978a3, 0x1a8283b156ebd, 0x5e7a26001c029, 0x739c663a03cbb, 0x52036cee2b6ff];
-const TWICE_D: [i64; 5] =
+pub const D: [i64; 5] = [0x34dca135978a3, 0x1a8283b156ebd, 0x5e7a26001c029, 0x739c663a03cbb, 0x52036cee2b6ff];
+pub const TWICE_D: [i64; 5] =
     [0x69b9426b2f159, 0x35050762add7a, 0x3cf44c0038052, 0x6738cc7407977, 0x2406d9dc56dff];
 
 /// Extended coordinates.

@@ -10,6 +10,9 @@ use super::*;
 
 fn assert_sum(group: Group, terms: &[Term], expected: bool) {
     assert_eq!(check_sum(group, terms), is_supported().then_some(expected), "{terms:?}");
+    if let Group::Edwards = group {
+        assert_eq!(check_sum_with_avx2(terms), has_avx2().then_some(expected), "{terms:?}");
+    }
 }
 
 #[test]

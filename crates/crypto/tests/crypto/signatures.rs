@@ -35,6 +35,7 @@ fn create_valid_case(rng: &mut ChaCha8Rng) -> Case {
 fn count_valid_cases(cases: &[Case]) -> usize {
     let count = count_valid_cases_with(VerificationBackend::Commonware, cases);
     assert_eq!(count_valid_cases_with(VerificationBackend::Zebra, cases), count);
+    assert_eq!(count_valid_cases_with(VerificationBackend::Avx2, cases), count);
     assert_eq!(count_valid_cases_with(VerificationBackend::Lanes, cases), count);
     count
 }
