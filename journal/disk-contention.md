@@ -53,3 +53,5 @@ The cost is that a move's flush can queue behind a paused one. That was not meas
 
 - **A parallel scan.** The manifest takes 15 s of the move while the disk idles, and that time would allow a lower rate.
 - **Compressing the archive:** an estimated 3% of the on-sale's bytes, on the protocol thread.
+
+Later measurements [spread a flush over its whole interval](turn-pacing.md#flushes).

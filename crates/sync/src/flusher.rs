@@ -91,7 +91,8 @@ impl Flusher {
         if height <= self.submitted_height {
             return;
         }
-        self.start_delayed_flush(outbox);
+        // Their pauses must not make flushes fall behind.
+        self.expedite_flushes(outbox);
         self.submitted_height = height;
         self.pending_count += 1;
         let export_count = pinned_heights.iter().filter(|pinned_height| **pinned_height == height).count();

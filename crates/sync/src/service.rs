@@ -143,6 +143,11 @@ impl SyncService {
         self.outbox.schedule_poll(now);
     }
 
+    /// Makes the submitted flushes finish without delay or pause.
+    pub fn expedite_flushes(&mut self) {
+        self.flusher.expedite_flushes(&mut self.outbox);
+    }
+
     /// Must be called for each certified block, before its flush.
     pub fn observe_certified_block(&mut self, certificate: &Certificate, events: &[ShardEvent], now: Micros) {
         if find_certified_root(events).is_some() {

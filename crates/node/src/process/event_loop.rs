@@ -83,7 +83,7 @@ impl EventLoop {
     }
 
     pub fn run(
-        mut self,
+        &mut self,
         inputs: &Receiver<Input>,
         mut cleanup: CopyCleanup,
         mut turn_pacer: Option<TurnPacer>,

@@ -171,7 +171,7 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     let storage = Storage {
         condition,
         log: Box::new(disk.log),
-        store: disk.store,
+        store: disk.store.clone(),
         volumes: disk.volumes,
         archive: Box::new(disk.archive),
     };
@@ -217,12 +217,16 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
         Box::new(validator)
     };
     let disk_watch = DiskWatch::open(&options.data_directory)?;
-    let reason = EventLoop::new(protocol, endpoint, clock, jobs, monitor, disk_watch, start_gate).run(
+    let mut event_loop = EventLoop::new(protocol, endpoint, clock, jobs, monitor, disk_watch, start_gate);
+    let reason = event_loop.run(
         &input_receiver,
         CopyCleanup(disk.damaged_copies),
         paces_turns.then(TurnPacer::open),
         handover_watch,
     )?;
+    // The job threads finish a running flush.
+    disk.store.set_flush_urgency(true);
+    drop((disk.store, event_loop));
     tracing::info!("stopped");
     Ok(reason)
 }

@@ -14,7 +14,7 @@ const MIN_INTERVAL: Duration = Duration::from_millis(3);
 /// It bounds the added latency when other programs cause the waits.
 const MAX_INTERVAL: Duration = Duration::from_millis(24);
 /// The interval grows by this multiple of the mean wait for a CPU.
-const WAIT_FACTOR: u32 = 16;
+const WAIT_FACTOR: u32 = 32;
 const SAMPLE_INTERVAL: Micros = 250_000;
 /// Each sample moves the interval by this fraction of the way to its target.
 const SMOOTHING_DIVISOR: u32 = 8;

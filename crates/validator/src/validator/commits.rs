@@ -131,6 +131,9 @@ impl Validator {
             pipeline.speculation.resolve(None);
         }
         let is_stalled = self.certification_stall.is_stalled_at(pipeline.chain.get_height());
+        if pipeline.speculation.is_rolling_back() {
+            self.sync.expedite_flushes();
+        }
         if pipeline.start_rollback(&self.sync, is_stalled, &mut self.outbox, now) {
             let is_logged = consensus.rewind_position(pipeline.get_position());
             assert!(is_logged, "the log is retained from the newest snapshot on");

@@ -12,9 +12,11 @@ use crate::disk::error::UNPOISONED;
 const MIN_WAIT: Duration = Duration::from_micros(300);
 /// Ten validators that flush together then take a third of the time of a disk that they share.
 const DEFERRABLE_PAUSE_FACTOR: u32 = 30;
-/// A flush pauses for at most the time since the previous one divided by this, so it keeps up with any load.
-const INTERVAL_DIVISOR: u32 = 3;
-const MAX_DEFERRAL: Duration = Duration::from_secs(5);
+/// A flush pauses for at most the time since the previous one, and at most this long. The next flush ends its pauses.
+const MAX_DEFERRAL: Duration = Duration::from_secs(15);
+/// One pause takes at most this fraction of the remaining time. A saturated disk would otherwise use it up within a few pieces,
+/// and then get the rest of every validator's table at once.
+const PAUSE_DIVISOR: u32 = 10;
 /// A shard that flushes more often than this is too busy to compress.
 const MIN_COMPRESSING_INTERVAL: Duration = Duration::from_secs(8);
 
@@ -58,7 +60,7 @@ impl Pacing {
             WriteClass::Deferrable => Self {
                 urgency: Some(urgency.clone()),
                 pause_factor: DEFERRABLE_PAUSE_FACTOR,
-                remaining_pause: MAX_DEFERRAL.min(flush_interval / INTERVAL_DIVISOR),
+                remaining_pause: MAX_DEFERRAL.min(flush_interval),
                 is_compressed: flush_interval >= MIN_COMPRESSING_INTERVAL,
             },
         }
@@ -75,8 +77,8 @@ impl Pacing {
 
     fn take_pause(&mut self, wait: Duration) -> Duration {
         let factor = if wait < MIN_WAIT { 0 } else { self.pause_factor };
-        let pause = wait.saturating_mul(factor).min(self.remaining_pause);
-        self.remaining_pause -= pause;
+        let pause = wait.saturating_mul(factor).min(self.remaining_pause / PAUSE_DIVISOR);
+        self.remaining_pause = self.remaining_pause.saturating_sub(wait + pause);
         pause
     }
 }
@@ -86,11 +88,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn pauses_of_a_flush_follow_the_disk_and_end_at_a_third_of_its_interval() {
-        let mut pacing = Pacing::new(WriteClass::Deferrable, Duration::from_millis(900), &Arc::default());
-        let pauses =
-            [10, 1000, 8000, 8000, 8000].map(|wait_us| pacing.take_pause(Duration::from_micros(wait_us)));
-        assert_eq!(pauses.map(|pause| pause.as_millis()), [0, 30, 240, 30, 0]);
+    fn pauses_of_a_flush_follow_the_disk_and_last_through_its_interval() {
+        let mut pacing = Pacing::new(WriteClass::Deferrable, Duration::from_millis(1000), &Arc::default());
+        let mut take_pause = |wait_us| pacing.take_pause(Duration::from_micros(wait_us)).as_millis();
+        assert_eq!([10, 1000, 8000, 8000, 8000].map(&mut take_pause), [0, 30, 96, 86, 76]);
+        let later_pauses = [8000; 100].map(take_pause);
+        assert!(later_pauses[9] > 20 && later_pauses[99] == 0, "{later_pauses:?}");
+        assert!(later_pauses.iter().sum::<u128>() < 1000 - 288);
         assert!(!pacing.is_compressed);
     }
 
