@@ -9,6 +9,7 @@
 
 mod block_log;
 mod causality;
+mod draws;
 mod entries;
 mod facts;
 mod frames;

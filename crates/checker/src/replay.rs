@@ -53,6 +53,7 @@ pub fn replay_partition<'w>(
     let mut pending: BTreeSet<BucketId> =
         (context.ownership.list_switches().map(|switch| switch.route.bucket))
             .chain(context.system.list_cancellations().map(|(event, _)| event.issuer.bucket()))
+            .chain(context.system.draws.list_updates().map(|(_, draw)| draw.event.issuer.bucket()))
             .filter(|bucket| facts.get_partition(get_last_key(*bucket)) == partition)
             .collect();
     while let Some(id) = reader.peek_key().map(|key| split_bucket_key(key).0).or(pending.first().copied()) {
@@ -93,6 +94,18 @@ impl Replay<'_, '_> {
             }
         }
         self.apply_switches(Epoch::MAX);
+        for (position, draw) in self.context.system.draws.list_updates() {
+            let mut schedules = (1..).zip(self.bucket.list_draw_schedules(draw.event));
+            if draw.event.issuer.bucket() == self.id
+                && !schedules.any(|set| set == (draw.revision, &draw.schedule))
+            {
+                self.report(
+                    ViolationKind::ForgedReceipt,
+                    *position,
+                    format!("no request schedules {draw:?}"),
+                );
+            }
+        }
         for (event, position) in self.context.system.list_cancellations() {
             if event.issuer.bucket() == self.id && !self.bucket.is_cancellation_announced(event) {
                 self.report(ViolationKind::ForgedReceipt, position, format!("no request cancels {event:?}"));
@@ -109,6 +122,7 @@ impl Replay<'_, '_> {
             account_time_ms: self.get_account_time_ms(position.block),
             protocol: system.get_protocol(header.epoch),
             settings: system.get_settings(header.epoch),
+            find_draw: &|event| system.draws.find_draw(header.shard, event, position),
             is_cancellation_known: &|event| {
                 system.find_cancellation(header.shard, event).is_some_and(|first| first <= position)
             },
@@ -277,6 +291,11 @@ impl Replay<'_, '_> {
                 max_total: order.max_total,
                 names_held_seats: order.get_held_seats().is_some(),
             };
+            if let Err(code) = self.apply_hop(position, |bucket, conditions| {
+                orders.iter().try_for_each(|order| bucket.require_admission(entry.account, order, conditions))
+            }) {
+                return Effect::reject(code);
+            }
             let request = SlotRequest {
                 account: entry.account,
                 orders: orders.iter().map(describe_order).collect(),
@@ -365,6 +384,14 @@ impl Replay<'_, '_> {
     fn check_read(&mut self, block: BlockIndex, query: &Query, answer: &Answer) {
         self.apply_switches(self.context.logs.get_header(block).epoch);
         let candidates = match *query {
+            Query::Draw { event, account } => {
+                let (shard, position) =
+                    (self.context.logs.get_header(block).shard, Position { block, index: u32::MAX });
+                vec![
+                    self.bucket
+                        .describe_draw(self.context.system.draws.find_draw(shard, event, position), account),
+                ]
+            }
             Query::Record { key, .. } => {
                 let records = self.records.list_candidates(key, self.get_watermarks(block));
                 records

@@ -1,4 +1,4 @@
-//! Rebuilds from the shards' events what all of them replicate: each epoch's configuration and the cancelled events.
+//! Rebuilds from the shards' events what all of them replicate: each epoch's configuration, the cancelled events and the draws.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -7,6 +7,7 @@ use mojave_types::{
     SystemConfig,
 };
 
+use crate::draws::DrawLog;
 use crate::logs::{BlockIndex, Logs, Position};
 use crate::report::{Findings, ViolationKind};
 
@@ -17,8 +18,9 @@ pub struct SystemLog {
     governances: BTreeMap<Epoch, (Governance, Option<SignedProposal>)>,
     /// The first position at which each shard knows of each cancellation.
     cancellations: BTreeMap<(ShardId, EventId), Position>,
-    /// The events for which any shard has ever received an order rate.
+    /// The events for which any shard has ever received an order rate or a draw.
     pub limited_events: BTreeSet<EventId>,
+    pub draws: DrawLog,
 }
 
 impl SystemLog {
@@ -31,11 +33,12 @@ impl SystemLog {
             governances: [(Epoch(0), (Governance::for_genesis(&network.genesis), None))].into(),
             cancellations: BTreeMap::new(),
             limited_events: BTreeSet::new(),
+            draws: DrawLog::default(),
         };
         // The control shard's chain is the first.
         for pair in logs.chains.iter().flat_map(|chain| chain.windows(2)) {
             let parent_epoch = logs.get_header(pair[0]).epoch;
-            let result = system.add_block(logs, parent_epoch, pair[1]);
+            let result = system.add_block(network, logs, parent_epoch, pair[1]);
             if let Err(message) =
                 result.and_then(|()| system.add_proposal(network, logs, parent_epoch, pair[1]))
             {
@@ -58,11 +61,20 @@ impl SystemLog {
         Some(system)
     }
 
-    fn add_block(&mut self, logs: &Logs, parent_epoch: Epoch, block: BlockIndex) -> Result<(), String> {
+    fn add_block(
+        &mut self,
+        network: &Network,
+        logs: &Logs,
+        parent_epoch: Epoch,
+        block: BlockIndex,
+    ) -> Result<(), String> {
         let (header, mut configs) = (logs.get_header(block), Vec::new());
         for event in &logs.get_block(block).events {
             if let ShardEvent::SystemConfigChanged(config) = event {
                 configs.push(config);
+            } else if let ShardEvent::DrawReceived { draw, entry_index } = event {
+                self.draws.add_update((network, logs), Position { block, index: *entry_index }, draw)?;
+                self.limited_events.insert(draw.event);
             } else if let ShardEvent::OrderRateReceived { rate, .. } = event {
                 self.limited_events.insert(rate.event);
             } else if let ShardEvent::EventCancelled { event, entry_index } = *event

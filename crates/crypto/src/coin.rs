@@ -180,6 +180,20 @@ impl CoinVerifier {
         }
     }
 
+    /// Returns the element if `share` is that of `signer`. It needs no randomness, so execution can call it.
+    pub fn verify_share(&self, signer: usize, base: &CoinBase, share: &CoinShare) -> Option<ShareElement> {
+        let (key_encoding, key) = self.keys.get(signer)?;
+        let response = Scalar::from_canonical_bytes(share.response).into_option()?;
+        let (challenge, element) =
+            (compute_challenge(key_encoding, base, share), share.decompress_element()?);
+        let commitments = [
+            RistrettoPoint::vartime_double_scalar_mul_basepoint(&-challenge, &(*key)?, &response),
+            RistrettoPoint::vartime_multiscalar_mul([-challenge, response], [element.0, base.point]),
+        ];
+        (commitments.map(|point| point.compress().0) == [share.key_commitment, share.base_commitment])
+            .then_some(element)
+    }
+
     /// Checks one random linear combination of `A + c * P = z * G` and `B + c * S = z * H` over all claims.
     fn verify_batch(&self, claims: &[ShareClaim<'_>], rng: &mut impl CryptoRng) -> Option<Vec<ShareElement>> {
         let mut terms = Vec::with_capacity(4 * claims.len() + 2);

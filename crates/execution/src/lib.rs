@@ -11,6 +11,7 @@ mod cancellations;
 mod cart_timeouts;
 mod channels;
 mod demand_reports;
+mod draws;
 mod executor;
 mod expiry_ticks;
 pub mod genesis;
@@ -31,6 +32,7 @@ mod version_reports;
 
 pub use block::{BlockInput, EntryList, ExecutedBlock, Execution, ExecutionError, RefusedItem};
 pub use channels::{ChannelProgress, MAX_SEGMENTS_IN_FLIGHT, Message as ChannelMessage, parse_segment};
+pub use draws::ShareTask;
 pub use executor::{CommitteeRegistry, Executor};
 pub use mojave_state::{CacheConfig, StoreReads};
 pub use mojave_types::VerifiedItem;

@@ -95,6 +95,7 @@ impl PrefetchPlan {
                 | Item::Witness(_)
                 | Item::Tick
                 | Item::Demand(_)
+                | Item::DrawShare { .. }
                 | Item::SupportedVersion(_) => {}
             }
         }
@@ -120,6 +121,7 @@ impl PrefetchPlan {
                 | Item::Attestation(_)
                 | Item::Tick
                 | Item::Demand(_)
+                | Item::DrawShare { .. }
                 | Item::SupportedVersion(_) => continue,
             };
             state.list_record_reads(account.bucket(), key, &mut plan.record_keys);

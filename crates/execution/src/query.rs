@@ -101,6 +101,7 @@ fn count_other_rows(answer: &Answer) -> usize {
         | Answer::Sale(_)
         | Answer::ReferenceClaim(_)
         | Answer::OrderLimits(_)
+        | Answer::Draw { .. }
         | Answer::Buyer(_)
         | Answer::Reserves(_)
         | Answer::Header(_)
@@ -309,6 +310,11 @@ impl VersionHistory {
             Query::Sale(event) => Answer::Sale(read_sale(reader, event)),
             Query::ReferenceClaim { sender, id, code } => {
                 Answer::ReferenceClaim(mojave_ledger::read_reference_claim(reader, sender, id, code))
+            }
+            Query::Draw { event, account } => {
+                let opened_at_ms = mojave_ledger::load_opening_time_ms(reader, account);
+                let draw = state.rows.get_at(&mut state.journal, height, RowKey::for_draw(event));
+                Answer::Draw { draw, opened_at_ms }
             }
             Query::OrderLimits(event) => Answer::OrderLimits(read_order_limits(reader, event)),
             Query::Buyer { event, account } => {

@@ -50,7 +50,9 @@ pub fn check_backlog(
         None if matches!(operation, Operation::ReleaseEscrow { .. }) => {
             is_congested(channels, ownership, fee_account)
         }
-        None if matches!(operation, Operation::SetOrderLimits { .. }) => channels.is_any_congested(),
+        None if matches!(operation, Operation::SetOrderLimits { .. } | Operation::ScheduleDraw { .. }) => {
+            channels.is_any_congested()
+        }
         // A round trip without a counterparty visits every shard.
         None => protocol.has_global_cancellation && operation.is_round_trip() && channels.is_any_congested(),
     };

@@ -139,6 +139,7 @@ pub(crate) fn find_event(entry: &Entry) -> Option<EventId> {
             | UpdateSeats { event_number, .. }
             | SetRows { event_number, .. }
             | SetOrderLimits { event_number, .. }
+            | ScheduleDraw { event_number, .. }
             | ReleaseEscrow { event_number } => {
                 Some(EventId { issuer: entry.account, number: *event_number })
             }

@@ -99,7 +99,8 @@ fn find_new_state(entry: &Entry) -> Option<HoldingState> {
             | CaptureFunds { .. }
             | RecallTicket { .. }
             | ReleaseEscrow { .. }
-            | SetOrderLimits { .. } => None,
+            | SetOrderLimits { .. }
+            | ScheduleDraw { .. } => None,
         },
         Step::Receipt(body) => match body {
             Ticket { .. } => is_settled.then_some(State::Held),

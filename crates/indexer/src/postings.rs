@@ -138,7 +138,8 @@ pub fn list_entry_tickets(entry: &Entry) -> Vec<TicketId> {
                 | Operation::HoldFunds { .. }
                 | Operation::CaptureFunds { .. }
                 | Operation::ReleaseEscrow { .. }
-                | Operation::SetOrderLimits { .. },
+                | Operation::SetOrderLimits { .. }
+                | Operation::ScheduleDraw { .. },
             ..
         }
         | Step::Replay => Vec::new(),

@@ -7,6 +7,7 @@
 
 mod availability;
 mod carts;
+mod draws;
 mod events;
 mod managed_sale;
 mod operations;
@@ -32,6 +33,7 @@ mod tickets;
 
 pub use availability::read_availability;
 pub use carts::{is_cart_undecided, list_leg_receipts};
+pub use draws::{check_admission, load_opening_time_ms, load_scheduled_draw};
 pub use managed_sale::load_buyer;
 pub use operations::{RequestEffects, apply_request};
 pub use order_limits::{MIN_AUTOMATIC_ORDERS_PER_S, compute_order_rate, read_order_limits};

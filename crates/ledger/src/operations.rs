@@ -153,6 +153,13 @@ fn apply_operation<S: LedgerState>(
             ManagedSale::load_uncancelled(state, environment, get_own_event(event_number))?
                 .set_rules(state, rules)?;
         }
+        Operation::ScheduleDraw { event_number, schedule } => {
+            ManagedSale::load_uncancelled(state, environment, get_own_event(event_number))?.schedule_draw(
+                state,
+                environment,
+                schedule,
+            )?;
+        }
         Operation::SetOrderLimits { event_number, limits } => {
             ManagedSale::load_uncancelled(state, environment, get_own_event(event_number))?
                 .set_order_limits(state, limits)?;

@@ -18,6 +18,8 @@ const FREE_STATE_UNITS: u64 = 10_000;
 const SEATS_PER_UNIT: u64 = 64;
 /// Every shard stores a cancellation or an order rate.
 const BROADCAST_UNITS: u64 = 8;
+/// Every shard stores a draw with its proof, and the control shard verifies each share.
+const DRAW_UNITS: u64 = 256;
 /// Per day, besides one per `BALANCE_PER_RECEIVED_TICKET`.
 const FREE_RECEIVED_TICKETS: u64 = 1000;
 const BALANCE_PER_RECEIVED_TICKET: Amount = 10_000;
@@ -51,6 +53,7 @@ fn count_state_units(
         Operation::SetRows { row_lengths, .. } => row_lengths.len() as u64,
         Operation::AdmitAccounts { accounts, is_admitted: true, .. } => accounts.len() as u64,
         Operation::CancelEvent { .. } | Operation::SetOrderLimits { .. } => BROADCAST_UNITS,
+        Operation::ScheduleDraw { .. } => DRAW_UNITS,
         Operation::Payout { amount: 0, slot, .. } => {
             u64::from(!(environment.protocol.charges_payout_pages && is_page_stored(state, account, slot)))
         }

@@ -3,6 +3,7 @@
 use mojave_types::{Account, AccountId, EventId, Receipt, ReceiptBody, RejectCode, Status, TicketState};
 
 use crate::carts::apply_cart_receipt;
+use crate::draws::record_opening;
 use crate::managed_sale::{ManagedSale, list_numbers};
 use crate::orders::{Order, Sale, check_seller, fill_order};
 use crate::payouts::free_slot;
@@ -94,6 +95,7 @@ fn apply_body<S: LedgerState>(
         }
         ReceiptBody::Open { key, recovery_key } => {
             state.create_account(account, &Account::new(0, key, recovery_key));
+            record_opening(state, environment, account);
             ReceiptEffects::new(Status::Settled, 0)
         }
         ReceiptBody::Ticket { event, seat } => {

@@ -79,7 +79,8 @@ fn is_key_operation(operation: &Operation) -> bool {
         | Operation::CaptureFunds { .. }
         | Operation::RecallTicket { .. }
         | Operation::ReleaseEscrow { .. }
-        | Operation::SetOrderLimits { .. } => false,
+        | Operation::SetOrderLimits { .. }
+        | Operation::ScheduleDraw { .. } => false,
     }
 }
 

@@ -144,6 +144,10 @@ pub enum SaleKey {
     PendingCart(AccountId, RequestId),
     /// The offers for the event's escrow that are neither paid nor returned.
     PendingLegCount(EventId),
+    /// Its revision and its times.
+    DrawSchedule(EventId),
+    /// The account time at which the account was opened.
+    OpenedAt(AccountId),
 }
 
 impl SaleKey {
@@ -152,6 +156,7 @@ impl SaleKey {
         match self {
             Self::Reserves(account)
             | Self::DailyUsage(account)
+            | Self::OpenedAt(account)
             | Self::RecalledSeat(account, _)
             | Self::PendingCart(account, _)
             | Self::ReferenceClaim(account, ..)
@@ -163,6 +168,7 @@ impl SaleKey {
             | Self::MergeableBoundaries(event)
             | Self::OpenRecall(event, _)
             | Self::OrderLimits(event)
+            | Self::DrawSchedule(event)
             | Self::HoldCount(event, _)
             | Self::Buyer(event, _)
             | Self::SeatBlock(event, _)

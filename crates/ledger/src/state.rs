@@ -1,7 +1,7 @@
 //! What the rules read and write. All rows of an event are under its issuer's account.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_types::{Account, AccountId, EventId, PayoutBatch, PayoutBatchId, PayoutPage, TicketId};
+use mojave_types::{Account, AccountId, Draw, EventId, PayoutBatch, PayoutBatchId, PayoutPage, TicketId};
 
 use crate::rows::{CancellationQuota, EventRow, RangeProgress, SaleKey, SeatPage, TicketRow};
 use crate::step::Environment;
@@ -51,6 +51,8 @@ pub trait LedgerState: EventReader {
     /// Returns whether a `Cancellation` of `event` is known here. The caller of the rules must make it known
     /// everywhere before it applies that receipt.
     fn is_cancellation_known(&mut self, event: EventId) -> bool;
+    /// Returns what this shard has been told of the draw of `event`, wherever its issuer is.
+    fn load_draw(&mut self, event: EventId) -> Option<Draw>;
 
     /// An absent batch, page or count has its default value. Writing that value deletes a batch or a page.
     fn load_payout_batch(&mut self, payer: AccountId, id: PayoutBatchId) -> PayoutBatch;

@@ -45,6 +45,7 @@ fn find_step(message: ChannelMessage) -> Option<Counter> {
         | ChannelMessage::UpcomingSale(_)
         | ChannelMessage::Demand(_)
         | ChannelMessage::OrderRate(_)
+        | ChannelMessage::Draw(_)
         | ChannelMessage::SupportedVersions(_)
         | ChannelMessage::EventCancelled(_)
         | ChannelMessage::Outcome { .. }

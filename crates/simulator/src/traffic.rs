@@ -113,7 +113,8 @@ impl Traffic {
             | Operation::CaptureFunds { .. }
             | Operation::RecallTicket { .. }
             | Operation::ReleaseEscrow { .. }
-            | Operation::SetOrderLimits { .. } => {}
+            | Operation::SetOrderLimits { .. }
+            | Operation::ScheduleDraw { .. } => {}
         }
     }
 

@@ -35,6 +35,8 @@ const SYSTEM_STATE_TABLE: u8 = 0x14;
 const CANCELLED_EVENT_TABLE: u8 = 0x15;
 const PENDING_CANCELLATION_TABLE: u8 = 0x16;
 const SEALS_TABLE: u8 = 0x18;
+const DRAW_TABLE: u8 = 0x1a;
+const PENDING_DRAWS_TABLE: u8 = 0x1b;
 const ORDER_RATES_TABLE: u8 = 0x1c;
 const EXPIRY_TICKS_TABLE: u8 = 0x1e;
 const RESTORE_TABLE: u8 = 0x1f;
@@ -312,6 +314,18 @@ impl RowKey {
 
     pub fn for_cart_timeouts() -> Self {
         Self::for_order_rates().append(b"carts")
+    }
+
+    pub fn for_draw(event: EventId) -> Self {
+        Self::for_table(Partition::SHARD, DRAW_TABLE).append_event(event)
+    }
+
+    pub fn for_pending_draws() -> Self {
+        Self::for_table(Partition::SHARD, PENDING_DRAWS_TABLE)
+    }
+
+    pub fn for_draw_close(due_at_ms: u64, sequence: u64) -> Self {
+        Self::for_pending_draws().append(&due_at_ms.to_be_bytes()).append(&sequence.to_be_bytes())
     }
 
     pub fn for_cancelled_event(event: EventId) -> Self {

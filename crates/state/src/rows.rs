@@ -70,6 +70,14 @@ impl RowStore {
         journal.undo.current.rows.push(key, old_value);
     }
 
+    /// Like [`Self::write`], for a row outside all buckets that queries read at earlier heights.
+    pub fn write_shard_row(&mut self, journal: &mut Journal, key: RowKey, value: &impl BorshSerialize) {
+        let height = journal.get_open_height();
+        let value = journal.write_log.append_value(&key, value);
+        let old_value = self.cache.write(key, Some(Box::from(value)), height);
+        journal.undo.current.rows.push(key, old_value);
+    }
+
     /// Returns the newest value of `key` without caching it.
     pub fn get_uncached(&self, key: RowKey) -> Option<Vec<u8>> {
         match self.cache.find(&key) {

@@ -253,6 +253,8 @@ pub enum ShardEvent {
     ProposalApplied(Box<crate::SignedProposal>),
     /// The only event of the last block of a committee, which has no entries. These members sign the next block.
     CommitteeEnded(Vec<crate::Member>),
+    /// On every shard, in each block in which it learns more of a draw. It applies from entry `entry_index` on.
+    DrawReceived { draw: Box<crate::Draw>, entry_index: u32 },
 }
 
 /// Release 0.1.0 identified the chunk list of an exported bucket by it. Later releases attest to zeros.

@@ -103,6 +103,8 @@ pub enum RejectCode {
     ReferenceConflict,
     #[error("a seller or a payee of the cart has not answered in time; a new request may succeed")]
     LegTimedOut,
+    #[error("the event has a draw, and the account's admission time has not come")]
+    BeforeAdmission,
 }
 
 /// The state of a request after one hop.

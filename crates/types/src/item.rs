@@ -4,7 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::volume::RecordWitness;
 use crate::{
-    AccountId, Attestation, Bundle, DemandReport, ProtocolVersion, RequestKey, SignedPlan, SignedRequest,
+    AccountId, Attestation, Bundle, DemandReport, EventId, ProtocolVersion, RequestKey, ShareBytes,
+    SignedPlan, SignedRequest,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -33,6 +34,11 @@ pub enum Item {
     RecordedBundle(Box<Bundle>, std::sync::Arc<crate::CommitteeRecord>),
     /// Of another shard.
     Handover(Box<crate::OrderedHandover>),
+    /// The share of the author of the vertex in the seed of a closed draw.
+    DrawShare {
+        event: EventId,
+        share: ShareBytes,
+    },
 }
 
 impl Item {
@@ -53,9 +59,11 @@ impl Item {
     pub fn get_min_version(&self) -> ProtocolVersion {
         match self {
             Self::Witness(_) | Self::Attestation(Attestation::Sealed { .. }) => ProtocolVersion::V2,
-            Self::Demand(_) | Self::Proposal(_) | Self::RecordedBundle(..) | Self::Handover(_) => {
-                ProtocolVersion::V5
-            }
+            Self::Demand(_)
+            | Self::DrawShare { .. }
+            | Self::Proposal(_)
+            | Self::RecordedBundle(..)
+            | Self::Handover(_) => ProtocolVersion::V5,
             Self::Attestation(
                 Attestation::Checkpoint(_)
                 | Attestation::StagedWithRoot { .. }

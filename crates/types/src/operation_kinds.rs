@@ -55,9 +55,10 @@ impl Operation {
             | Self::CaptureFunds { .. }
             | Self::RecallTicket { .. }
             | Self::ReleaseEscrow { .. } => ProtocolVersion::V3,
-            Self::SetOrderLimits { .. } | Self::Cart { .. } | Self::ListTicketForBuyer { .. } => {
-                ProtocolVersion::V5
-            }
+            Self::SetOrderLimits { .. }
+            | Self::ScheduleDraw { .. }
+            | Self::Cart { .. }
+            | Self::ListTicketForBuyer { .. } => ProtocolVersion::V5,
             Self::OpenAccount { .. }
             | Self::Transfer { .. }
             | Self::IssueTickets { .. }
@@ -104,7 +105,8 @@ impl Operation {
             | Self::SetRows { .. }
             | Self::HoldFunds { .. }
             | Self::ReleaseEscrow { .. }
-            | Self::SetOrderLimits { .. } => None,
+            | Self::SetOrderLimits { .. }
+            | Self::ScheduleDraw { .. } => None,
         }
     }
 
@@ -139,7 +141,8 @@ impl Operation {
             | Self::ReleaseSeats { .. }
             | Self::HoldFunds { .. }
             | Self::ReleaseEscrow { .. }
-            | Self::SetOrderLimits { .. } => false,
+            | Self::SetOrderLimits { .. }
+            | Self::ScheduleDraw { .. } => false,
         }
     }
 
@@ -203,7 +206,8 @@ impl Operation {
             | Self::CaptureFunds { .. }
             | Self::RecallTicket { .. }
             | Self::ReleaseEscrow { .. }
-            | Self::SetOrderLimits { .. } => Ok(()),
+            | Self::SetOrderLimits { .. }
+            | Self::ScheduleDraw { .. } => Ok(()),
         }
     }
 }

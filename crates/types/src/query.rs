@@ -97,6 +97,11 @@ pub enum Query {
         id: crate::ReferenceId,
         code: u16,
     },
+    /// The draw of `event` as the shard of `account` enforces it. Send it only from protocol 5.
+    Draw {
+        event: EventId,
+        account: AccountId,
+    },
 }
 
 impl Query {
@@ -133,6 +138,7 @@ impl Query {
             | Self::Buyer { .. }
             | Self::SeatMap { .. }
             | Self::Reserves(_)
+            | Self::Draw { .. }
             | Self::SegmentValue { .. }
             | Self::NextEvent(_)
             | Self::Ownership
@@ -147,6 +153,7 @@ impl Query {
         match self {
             Self::Account(account)
             | Self::Reserves(account)
+            | Self::Draw { account, .. }
             | Self::Record { account, .. }
             | Self::ReferenceClaim { sender: account, .. }
             | Self::PayoutBatch { payer: account, .. }
@@ -316,6 +323,11 @@ pub enum Answer {
     },
     ReferenceClaim(Option<crate::RequestId>),
     Governance(Box<crate::GovernanceView>),
+    Draw {
+        draw: Option<Box<crate::Draw>>,
+        /// 0 for an account that does not exist, or is from genesis or from before protocol 5.
+        opened_at_ms: u64,
+    },
 }
 
 /// The progress of a shard's two channels with one peer.

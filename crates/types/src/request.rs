@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::reference::{read_reference_and_variant, write_reference};
 use crate::{
-    AccountId, Amount, CartLeg, EventId, Network, OrderLimits, PayoutSlot, ProtocolVersion, Reference,
-    RequestId, RequestKey, SaleRules, ScanToken, SeatSpan, TicketId, hash_value,
+    AccountId, Amount, CartLeg, DrawSchedule, EventId, Network, OrderLimits, PayoutSlot, ProtocolVersion,
+    Reference, RequestId, RequestKey, SaleRules, ScanToken, SeatSpan, TicketId, hash_value,
 };
 
 /// The most seats in one purchase.
@@ -198,6 +198,11 @@ pub enum Operation {
         ticket: TicketId,
         price: Amount,
         buyer: AccountId,
+    },
+    /// Orders the buyers of the sender's event by a draw, or changes the times of that draw.
+    ScheduleDraw {
+        event_number: u32,
+        schedule: DrawSchedule,
     },
 }
 

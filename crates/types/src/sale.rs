@@ -163,7 +163,7 @@ impl Operation {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum OrderClass {
     Ordinary,
-    /// Its event has a rate, which bounds what reaches the issuer. It most likely ends in one hop and uses no channel.
+    /// Its event's rate or draw bounds what reaches the issuer. It most likely ends in one hop and uses no channel.
     RateLimited,
     /// It confirms granted seats, and is refused for no load.
     Confirmation,

@@ -5,8 +5,9 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, RngExt};
 
 use crate::{
-    AccountId, Amount, Entry, EventId, Network, Operation, OrderLimits, ProtocolVersion, Query, ReceiptBody,
-    RefundPolicy, RequestKey, SaleRules, ScanPermit, SeatChoice, SeatSpan, Status, Step, TicketId,
+    AccountId, Amount, DrawSchedule, Entry, EventId, Network, Operation, OrderLimits, ProtocolVersion, Query,
+    ReceiptBody, RefundPolicy, RequestKey, SaleRules, ScanPermit, SeatChoice, SeatSpan, Status, Step,
+    TicketId,
 };
 
 /// What the caller's traffic has to act on.
@@ -50,12 +51,28 @@ impl SaleScene<'_> {
     /// A network that began under an older protocol never gets one, so that its traffic stays as it was released.
     fn draw_limits(&self, rng: &mut impl Rng) -> Option<Operation> {
         (self.network.genesis.protocol_version >= ProtocolVersion::V5 && rng.random_bool(0.2)).then(|| {
+            if rng.random_bool(0.4) {
+                return self.draw_schedule(rng);
+            }
             let limits = OrderLimits {
                 orders_per_s: rng.random_bool(0.6).then(|| rng.random_range(0..16)),
                 max_holds_per_account: rng.random_bool(0.4).then(|| rng.random_range(0..4)),
             };
             Operation::SetOrderLimits { event_number: self.event.number, limits }
         })
+    }
+
+    /// A close cannot be postponed, so only the constant one lets an event have many schedules.
+    fn draw_schedule(&self, rng: &mut impl Rng) -> Operation {
+        let starts_at_ms = self.now_ms + rng.random_range(0..300);
+        let closes_at_ms = if rng.random() {
+            self.network.genesis.created_at_ms
+        } else {
+            self.now_ms + rng.random_range(0..100)
+        };
+        let schedule =
+            DrawSchedule { closes_at_ms, starts_at_ms, ends_at_ms: starts_at_ms + rng.random_range(0..1500) };
+        Operation::ScheduleDraw { event_number: self.event.number, schedule }
     }
 
     fn draw_span(&self, rng: &mut impl Rng) -> SeatSpan {
@@ -104,6 +121,9 @@ impl SaleScene<'_> {
         match rng.random_range(0..4) {
             0 if account < self.holder.0 => Query::OrderLimits(event),
             0 => Query::Sale(event),
+            1 if account < self.holder.0 && self.network.genesis.protocol_version >= ProtocolVersion::V5 => {
+                Query::Draw { event, account }
+            }
             1 => Query::Buyer { event, account },
             2 => match rng.random_range(0..self.end_seat) {
                 seat if seat % 2 == 0 => Query::SeatMap { event, first_seat: seat / 4, limit: 100 },

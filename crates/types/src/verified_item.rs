@@ -51,6 +51,7 @@ pub fn accept_unsigned(item: Item) -> Option<VerifiedItem> {
         | Item::Attestation(_)
         | Item::Tick
         | Item::Demand(_)
+        | Item::DrawShare { .. }
         | Item::SupportedVersion(_)
         | Item::Witness(_) => Some(attach_digest(item)),
     }
@@ -141,6 +142,7 @@ impl<'a> ItemVerifier<'a> {
             | Item::Attestation(_)
             | Item::Tick
             | Item::Demand(_)
+            | Item::DrawShare { .. }
             | Item::SupportedVersion(_) => true,
             Item::Witness(witness) => witness.proof.is_single_page(),
         }

@@ -181,6 +181,8 @@ pub struct ProtocolConfig {
     pub has_checkpoints: bool,
     /// Whether events have order rates, and a granted hold sends a `SeatGrant` to the buyer.
     pub has_order_rates: bool,
+    /// Whether events can have draws, and the opening time of an account is stored.
+    pub has_draws: bool,
     /// Whether proposals change the role keys, the parameters, the addresses and the shards.
     pub has_proposals: bool,
 }
@@ -242,6 +244,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     has_checkpoints: false,
     has_proposals: false,
     has_order_rates: false,
+    has_draws: false,
 };
 
 const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
@@ -298,6 +301,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     has_checkpoints: false,
     has_proposals: false,
     has_order_rates: false,
+    has_draws: false,
 };
 
 const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
@@ -351,6 +355,7 @@ const PROTOCOL_5: ProtocolConfig = ProtocolConfig {
     serializes_recalls: true,
     has_checkpoints: true,
     has_order_rates: true,
+    has_draws: true,
     has_proposals: true,
     reports_demand: true,
     ..PROTOCOL_4

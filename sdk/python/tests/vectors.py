@@ -45,4 +45,5 @@ OPERATIONS = [
     mojave.SetOrderLimits(7, mojave.OrderLimits(orders_per_s=2000)),
     mojave.Cart([mojave.PurchaseLeg(OTHER, EVENT, mojave.NamedSeats([3, 17]), 9), mojave.PaymentLeg(OTHER, 2**53 + 1)]),
     mojave.ListTicketForBuyer(TICKET, 6000, OTHER),
+    mojave.ScheduleDraw(7, mojave.DrawSchedule(1000, 2000, 3000)),
 ]

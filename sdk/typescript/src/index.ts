@@ -4,6 +4,8 @@ export { type AsyncKey, type AsyncSigner, WebCryptoKey } from "./async-keys.js";
 export type { Availability, RangeAvailability, SeatCounts, SeatState } from "./availability.js";
 export { getSeatState, listSeatsInState } from "./availability.js";
 export { listCartTickets } from "./carts.js";
+export type { Admission, Draw, DrawSeed } from "./draws.js";
+export { computeAdmissionTimeMs, computeRank } from "./draws.js";
 export * from "./errors.js";
 export * from "./ledger.js";
 export { Network } from "./network.js";

@@ -4,6 +4,7 @@ import type { AsyncSigner } from "./async-keys.js";
 import { type Availability, type AvailabilityJson, convertAvailability, followAvailability } from "./availability.js";
 import { Batcher, MAX_BATCH_SIZE } from "./batcher.js";
 import { encodeValue, requireKnownKeys } from "./codec.js";
+import { type Admission, computeAdmissionTimeMs, computeRank, type Draw } from "./draws.js";
 import { type HeaderValues, parseEndpoint } from "./endpoint.js";
 import { LedgerError, RejectedError, TicketRedeemedError } from "./errors.js";
 import { IdClock } from "./id-clock.js";
@@ -362,6 +363,30 @@ export class Ledger {
 
   getOrderLimits(event: EventId): Promise<OrderLimits | null> {
     return this.#getOptional(["events", event.issuer, event.number, "order-limits"]);
+  }
+
+  #verifyDraw(draw: Draw, event: EventId): void {
+    if (draw.event.issuer !== event.issuer.toLowerCase() || draw.event.number !== event.number) {
+      throw new LedgerError("invalid_response", "the gateway returned the draw of another event");
+    }
+    this.network.verifyDraw(draw);
+  }
+
+  /** Returns the draw with a verified seed, or null if the event has no draw. */
+  async getDraw(event: EventId): Promise<Draw | null> {
+    const draw = await this.#getOptional<Draw>(["events", event.issuer, event.number, "draw"]);
+    if (draw) this.#verifyDraw(draw, event);
+    return draw;
+  }
+
+  /** Returns the rank and the time that follow from the verified seed, or null if the event has no draw. */
+  async getAdmission(event: EventId, account: AccountId): Promise<Admission | null> {
+    const reported = await this.#getOptional<Admission>(["events", event.issuer, event.number, "admissions", account]);
+    if (!reported) return null;
+    const { draw, opened_at_ms } = reported;
+    this.#verifyDraw(draw, event);
+    const admitted_at_ms = computeAdmissionTimeMs(draw, account, opened_at_ms);
+    return { draw, opened_at_ms, rank: computeRank(draw, account), admitted_at_ms };
   }
 
   getBuyer(event: EventId, account: AccountId): Promise<Buyer> {

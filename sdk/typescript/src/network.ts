@@ -3,6 +3,7 @@
 import { decodeValue, encodeValue, Reader, viewBytes } from "./codec.js";
 import { Committees, describeUnknownGeneration, getKeptHash } from "./committees.js";
 import { buildSignedMessage, hashChildren, hashTagged, verifySignature } from "./crypto.js";
+import { computeSeed, type Draw } from "./draws.js";
 import { LedgerError } from "./errors.js";
 import type { AccountId, Digest } from "./operations.js";
 import { readTextFile } from "./platform.js";
@@ -11,6 +12,7 @@ import type { Outcome } from "./views.js";
 import * as wire from "./wire.js";
 
 const CERTIFICATE_CACHE_SIZE = 1024;
+const SEED_CACHE_SIZE = 1024;
 const MAX_MERKLE_DEPTH = 32;
 
 export function computeNetworkId(genesis: Uint8Array): Digest {
@@ -70,6 +72,8 @@ export class Network {
   #committees: Committees;
   /** By certificate, oldest first. */
   readonly #certifiedHeaders = new Map<string, wire.BlockHeader>();
+  /** Each is the JSON of an event and its seed. */
+  readonly #verifiedSeeds = new Set<string>();
 
   /** `restoredHeights` has, for each restore of the network, the last block that it has kept of each shard. */
   constructor(genesis: Uint8Array, restoredHeights: bigint[][] = []) {
@@ -120,6 +124,18 @@ export class Network {
       throw new LedgerError("invalid_response", "the response to /v1/network has malformed restores");
     }
     return network;
+  }
+
+  /** Verifies offline that the seed, if there is one, is the coin of the event. Throws the code `invalid_proof`. */
+  verifyDraw({ event, seed }: Draw): void {
+    const cacheKey = JSON.stringify([event, seed]);
+    if (seed === null || this.#verifiedSeeds.has(cacheKey)) return;
+    const keys = this.#genesis.committees[0]?.validators.map((validator) => validator.coin_key) ?? [];
+    if (checkProof(() => computeSeed(this.id, event, keys, seed.shares)) !== seed.value) {
+      throw new LedgerError("invalid_proof", "the seed is not the one that its shares give");
+    }
+    if (this.#verifiedSeeds.size >= SEED_CACHE_SIZE) this.#verifiedSeeds.clear();
+    this.#verifiedSeeds.add(cacheKey);
   }
 
   /** Only the signatures are cached, because a restore may become known later. */

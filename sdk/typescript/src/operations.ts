@@ -145,6 +145,16 @@ export type CartLeg =
   | { type: "purchase"; seller: AccountId; event: EventId; seats: SeatChoice; max_total: Amount }
   | { type: "payment"; to: AccountId; amount: Amount };
 
+/** The ledger times of a draw, in ascending order. */
+export interface DrawSchedule {
+  /** The seed is drawn at this time. An account that is opened later comes last. */
+  closes_at_ms: number;
+  /** The admission time of the lowest rank. */
+  starts_at_ms: number;
+  /** From this time on, every account is admitted. */
+  ends_at_ms: number;
+}
+
 export type Operation =
   /** Only the registrar may send it. */
   | { type: "open_account"; account: AccountId; key: PublicKey; recovery_key?: PublicKey | null }
@@ -194,7 +204,9 @@ export type Operation =
   /** Purchases and payments that all take effect, or none does. */
   | { type: "cart"; legs: Array<CartLeg> }
   /** Lists a held or listed ticket that only `buyer` can purchase. */
-  | { type: "list_ticket_for_buyer"; ticket: TicketId; price: Amount; buyer: AccountId };
+  | { type: "list_ticket_for_buyer"; ticket: TicketId; price: Amount; buyer: AccountId }
+  /** Orders the buyers of the sender's event by a draw, or changes the times of that draw. */
+  | { type: "schedule_draw"; event_number: number; schedule: DrawSchedule };
 
 /** The body of a request. */
 export interface Request {

@@ -103,6 +103,12 @@ export const cartLeg: codec.Codec<operations.CartLeg> = codec.defineUnion({
   payment: { to: accountId, amount: amount },
 });
 
+export const drawSchedule: codec.Codec<operations.DrawSchedule> = codec.defineStruct({
+  closes_at_ms: codec.milliseconds,
+  starts_at_ms: codec.milliseconds,
+  ends_at_ms: codec.milliseconds,
+});
+
 export const operation: codec.Codec<operations.Operation> = codec.defineUnion({
   open_account: { account: accountId, key: publicKey, recovery_key: codec.defineOption(publicKey) },
   transfer: { to: accountId, amount: amount },
@@ -133,6 +139,7 @@ export const operation: codec.Codec<operations.Operation> = codec.defineUnion({
   set_order_limits: { event_number: codec.u32, limits: orderLimits },
   cart: { legs: codec.defineList(cartLeg) },
   list_ticket_for_buyer: { ticket: ticketId, price: amount, buyer: accountId },
+  schedule_draw: { event_number: codec.u32, schedule: drawSchedule },
 });
 
 export const request: codec.Codec<operations.Request> = codec.defineStruct({
@@ -315,6 +322,7 @@ export const rejectCode = codec.defineEnum([
   "duplicate_reference",
   "reference_conflict",
   "leg_timed_out",
+  "before_admission",
 ]);
 export type RejectCode = codec.Decoded<typeof rejectCode>;
 

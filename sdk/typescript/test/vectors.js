@@ -78,4 +78,5 @@ export const operations = [
     ],
   },
   { type: "list_ticket_for_buyer", ticket, price: 6000n, buyer: other },
+  { type: "schedule_draw", event_number: 7, schedule: { closes_at_ms: 1000, starts_at_ms: 2000, ends_at_ms: 3000 } },
 ];

@@ -3,6 +3,7 @@
 //! Sums wrap instead of overflowing, because a faulty log may create any amount of money.
 
 mod carts;
+mod draws;
 mod events;
 mod funds;
 mod genesis;
@@ -21,8 +22,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use hashbrown::HashMap;
 use mojave_crypto::PublicKey;
 use mojave_types::{
-    Account, AccountId, Amount, BucketId, EventId, FundsHold, HeldSeat, ProtocolConfig, ReceiptBody,
-    RejectCode, Status, Ticket, TicketId, Value,
+    Account, AccountId, Amount, BucketId, Draw, DrawSchedule, EventId, FundsHold, HeldSeat, ProtocolConfig,
+    ReceiptBody, RejectCode, Status, Ticket, TicketId, Value,
 };
 
 use events::EventState;
@@ -68,6 +69,8 @@ pub struct Conditions<'a> {
     pub settings: &'a mojave_types::Settings,
     /// Returns whether the shard has learned of the cancellation of an event.
     pub is_cancellation_known: &'a dyn Fn(EventId) -> bool,
+    /// Returns what the shard has learned of the draw of an event.
+    pub find_draw: &'a dyn Fn(EventId) -> Option<&'a Draw>,
 }
 
 impl Conditions<'_> {
@@ -108,6 +111,9 @@ pub struct Bucket<'a> {
     carts: carts::Carts,
     /// Per holder and listed ticket, the only account that may buy it.
     reserved_buyers: BTreeMap<(AccountId, TicketId), AccountId>,
+    draw_schedules: BTreeMap<EventId, Vec<DrawSchedule>>,
+    /// Those of the accounts that were opened under a protocol with draws.
+    opening_times_ms: HashMap<AccountId, u64>,
     payouts: Payouts,
     pub claims: references::Claims,
     total: Value,
@@ -130,6 +136,8 @@ impl<'a> Bucket<'a> {
             grants: BTreeMap::new(),
             carts: BTreeMap::new(),
             reserved_buyers: BTreeMap::new(),
+            draw_schedules: BTreeMap::new(),
+            opening_times_ms: HashMap::new(),
             payouts: Payouts::default(),
             claims: references::Claims::default(),
             total: genesis.compute_bucket_total(id),

@@ -37,7 +37,8 @@ fn is_key_operation(operation: &Operation) -> bool {
         | Operation::CaptureFunds { .. }
         | Operation::RecallTicket { .. }
         | Operation::ReleaseEscrow { .. }
-        | Operation::SetOrderLimits { .. } => false,
+        | Operation::SetOrderLimits { .. }
+        | Operation::ScheduleDraw { .. } => false,
     }
 }
 
@@ -90,7 +91,8 @@ impl Bucket<'_> {
             | Operation::CaptureFunds { .. }
             | Operation::RecallTicket { .. }
             | Operation::ReleaseEscrow { .. }
-            | Operation::SetOrderLimits { .. } => true,
+            | Operation::SetOrderLimits { .. }
+            | Operation::ScheduleDraw { .. } => true,
         })
     }
 
@@ -225,6 +227,9 @@ impl Bucket<'_> {
             }
             Operation::SetSaleRules { event_number, rules } => {
                 self.set_sale_rules(get_own_event(event_number), rules, conditions).map(|()| Effect::settle())
+            }
+            Operation::ScheduleDraw { event_number, schedule } => {
+                self.schedule_draw(get_own_event(event_number), schedule, conditions)
             }
             Operation::SetOrderLimits { event_number, limits } => {
                 self.set_order_limits(get_own_event(event_number), limits, conditions)

@@ -16,7 +16,7 @@ fn get_page_size(limit: u16) -> usize {
     limit.min(MAX_PAGE_SIZE).into()
 }
 
-/// Returns `None` for records and for queries that need no bucket.
+/// Returns `None` for records, draws and queries that need no bucket.
 pub fn answer_query(bucket: &mut Bucket, query: &Query, account_time_ms: u64) -> Option<Answer> {
     Some(match *query {
         Query::Account(id) => Answer::Account(bucket.load_account(id)),
@@ -74,6 +74,7 @@ pub fn answer_query(bucket: &mut Bucket, query: &Query, account_time_ms: u64) ->
         }
         Query::Reserves(account) => Answer::Reserves(bucket.describe_reserves(account, account_time_ms)),
         Query::Record { .. }
+        | Query::Draw { .. }
         | Query::Header
         | Query::Ownership
         | Query::Control

@@ -17,6 +17,7 @@ fn count_units(operation: &Operation) -> u64 {
         Operation::SetRows { row_lengths, .. } => row_lengths.len(),
         Operation::AdmitAccounts { accounts, is_admitted, .. } => accounts.len() * usize::from(*is_admitted),
         Operation::CancelEvent { .. } | Operation::SetOrderLimits { .. } => 8,
+        Operation::ScheduleDraw { .. } => 256,
         Operation::Payout { amount, .. } => usize::from(*amount == 0),
         Operation::RotateKey { .. }
         | Operation::FreezeAccount

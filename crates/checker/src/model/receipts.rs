@@ -44,6 +44,9 @@ impl Bucket<'_> {
             ReceiptBody::Open { .. } if exists => Effect::reject(RejectCode::AccountExists),
             ReceiptBody::Open { key, recovery_key } => {
                 self.create_account(account, key, recovery_key, 0);
+                if conditions.protocol.has_draws {
+                    self.opening_times_ms.insert(account, conditions.account_time_ms);
+                }
                 Effect::settle()
             }
             ReceiptBody::Credit { amount } | ReceiptBody::Order { payment: amount, .. } if !exists => {

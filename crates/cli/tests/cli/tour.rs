@@ -72,6 +72,25 @@ fn check_sale(shell: &Shell, later_ms: u128) {
         "ticket hold promoter/1 --from alice --seats 7 --max-total 100",
         "max_holds_per_account",
     );
+
+    shell.expect_error("ticket show-draw promoter/1", "has no draw");
+    let closes_at_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis() as u64;
+    let (starts_at_ms, ends_at_ms) = (closes_at_ms + 86_400_000, closes_at_ms + 90_000_000);
+    let schedule = format!("schedule-draw --closes-at-ms {closes_at_ms} --starts-at-ms");
+    run_as_promoter(&format!("{schedule} {starts_at_ms} --ends-at-ms {ends_at_ms}"));
+    let show_admission = "ticket show-draw promoter/1 --account alice";
+    wait_until("alice's shard has the seed", || {
+        let output = crate::support::create_command(shell.0, &split_words(show_admission)).output().unwrap();
+        String::from_utf8_lossy(&output.stdout).contains("verified from")
+    });
+    let admission = shell.run(show_admission);
+    assert!((starts_at_ms..ends_at_ms).contains(&admission["admitted_at_ms"].as_u64().unwrap()));
+    shell.expect_error("ticket buy promoter/1 --from alice --max-total 100", "admission time");
+    run_as_promoter(&format!("{schedule} {closes_at_ms} --ends-at-ms {closes_at_ms}"));
+    wait_until("alice's shard has the second schedule", || {
+        shell.run(show_admission)["admitted_at_ms"] == closes_at_ms
+    });
+    assert_eq!(shell.run(show_admission)["rank"], admission["rank"]);
 }
 
 fn check_gate(shell: &Shell) {

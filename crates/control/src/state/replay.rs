@@ -29,6 +29,7 @@ impl ControlState {
             | ShardEvent::CheckpointCertified(_)
             | ShardEvent::BucketStaged { .. }
             | ShardEvent::OrderRateReceived { .. }
+            | ShardEvent::DrawReceived { .. }
             | ShardEvent::TimerLeadChanged { .. }
             | ShardEvent::ProposalApplied(_)
             | ShardEvent::CommitteeEnded(_)

@@ -5,7 +5,7 @@ use mojave_control::{LoadReport, UpcomingSale};
 use mojave_state::{BucketSummary, SealBounds};
 use mojave_types::volume::SealedRange;
 use mojave_types::{
-    AccountId, BucketId, BucketMove, DemandReport, Epoch, EventId, ManifestId, MoveId, OrderRate,
+    AccountId, BucketId, BucketMove, DemandReport, Draw, Epoch, EventId, ManifestId, MoveId, OrderRate,
     ProtocolVersion, Receipt, ReceiptBody, Record, RequestKey, SystemConfig, ValidatorSet, Value, decode,
     encode_into,
 };
@@ -144,6 +144,8 @@ pub enum Message {
     OrderRate(OrderRate),
     /// Replaces `Epoch` for the epoch of a proposal, which has no moves.
     ProposalEpoch(Box<mojave_types::SignedProposal>),
+    /// To every other shard: from the issuer's with each schedule, and from the control shard with the seed.
+    Draw(Box<Draw>),
 }
 
 impl Message {

@@ -47,6 +47,7 @@ impl Executor {
         self.destination
             .restart_staging(&mut self.state, self.timer.get_time_ms(self.block.header.ledger_time_ms));
         self.checkpoints.forget_staged_roots();
+        self.pending_draws.forget_shares();
         self.force_snapshot()
     }
 

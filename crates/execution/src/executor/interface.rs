@@ -77,7 +77,12 @@ impl Executor {
             self.snapshots.get_deadline_ms(),
             self.cart_timeouts.get_next_deadline_ms(),
         ];
-        deadlines.into_iter().flatten().min().map(|time_ms| self.timer.convert_to_ledger_time_ms(time_ms))
+        let deadline_ms = deadlines
+            .into_iter()
+            .flatten()
+            .min()
+            .map(|time_ms| self.timer.convert_to_ledger_time_ms(time_ms));
+        deadline_ms.into_iter().chain(self.pending_draws.get_deadline_ms()).min()
     }
 
     /// Returns the ledger time from which reads need another block in order to see that a hold has ended.

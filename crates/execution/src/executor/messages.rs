@@ -141,6 +141,7 @@ impl Executor {
                 store_cancellation(state, &mut self.block, event);
                 self.channels.send_message(state, sender, Message::CancellationConfirmed);
             }
+            Message::Draw(draw) => self.create_hop_executor().apply_draw(*draw),
             Message::OrderRate(rate) => self.create_hop_executor().apply_order_rate(rate),
             Message::CancellationConfirmed => {
                 if let Some(receipt) = self.cancellations.count_confirmation(state, sender) {

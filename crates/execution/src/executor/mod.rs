@@ -2,6 +2,7 @@
 
 mod checkpoints;
 mod committees;
+mod draws;
 mod generation;
 mod interface;
 mod messages;
@@ -21,7 +22,8 @@ use mojave_state::{BucketTable, CacheConfig, PREFETCH_BATCH_SIZE, Seals, State, 
 use mojave_types::storage::SharedReader;
 use mojave_types::{
     AccountId, Attestation, CONTROL_SHARD, Certificate, Item, MoveId, Network, Ownership, ProtocolConfig,
-    ProtocolVersion, Refusal, RequestKey, ShardId, SignedRequest, SystemConfig, ValidatorIndex, VerifiedItem,
+    ProtocolVersion, Refusal, RequestKey, SeedShare, ShardId, SignedRequest, SystemConfig, ValidatorIndex,
+    VerifiedItem,
 };
 
 use self::checkpoints::Checkpoints;
@@ -33,6 +35,7 @@ use crate::cancellations::CancellationQueue;
 use crate::cart_timeouts::CartTimeouts;
 use crate::channels::{Channels, Message};
 use crate::demand_reports::DemandReports;
+use crate::draws::PendingDraws;
 use crate::expiry_ticks::ExpiryTicks;
 use crate::hops::{HopExecutor, OrderRates, RecordKeeper, ShardLedger};
 use crate::load::LoadMeter;
@@ -81,6 +84,7 @@ pub struct Executor {
     version_reports: VersionReports,
     cancellations: CancellationQueue,
     order_rates: OrderRates,
+    pending_draws: PendingDraws,
     cart_timeouts: CartTimeouts,
     timer: ShardTimer,
     /// Of the certificates of other shards that were ahead of this one, that with the highest ledger time. It proves the
@@ -134,6 +138,7 @@ impl Executor {
             version_reports: system.version_reports,
             cancellations: system.cancellations,
             order_rates: load_optional_row(&*store, RowKey::for_order_rates()),
+            pending_draws: load_optional_row(&*store, RowKey::for_pending_draws()),
             cart_timeouts: load_optional_row(&*store, RowKey::for_cart_timeouts()),
             proven_records: BTreeSet::new(),
             state: State::open(store, config, BucketTable::new(buckets), seals, header.height),
@@ -204,6 +209,7 @@ impl Executor {
             self.start_generation();
         }
         self.advance_order_rates();
+        self.pending_draws.close_due_draws(&mut self.state, self.block.header.ledger_time_ms);
         if !self.restored_receipts.is_empty() {
             self.deliver_restored_receipts();
         }
@@ -295,6 +301,7 @@ impl Executor {
             load: &mut self.load,
             cancellations: &mut self.cancellations,
             order_rates: &mut self.order_rates,
+            pending_draws: &mut self.pending_draws,
             cart_timeouts: &mut self.cart_timeouts,
         }
     }
@@ -335,6 +342,9 @@ impl Executor {
                 }
             }
             Item::Proposal(signed) => self.execute_proposal(signed)?,
+            &Item::DrawShare { event, share } => {
+                self.execute_draw_share(event, SeedShare { index: author, share })
+            }
             Item::Tick => {}
             Item::Demand(report) => self.demand_reports.apply_report(author, report, self.get_timer_ms()),
             Item::SupportedVersion(version) => self.version_reports.apply_report(author, *version),

@@ -33,7 +33,7 @@ impl Executor {
                 == Some(true)
         {
             OrderClass::Confirmation
-        } else if self.is_limited_locally(&order) {
+        } else if self.is_limited_locally(signed.request.key.account, &order) {
             OrderClass::RateLimited
         } else {
             OrderClass::Ordinary
@@ -56,7 +56,7 @@ impl Executor {
         } else if legs
             .iter()
             .filter_map(CartLeg::get_primary_order)
-            .any(|order| self.is_limited_locally(&order))
+            .any(|order| self.is_limited_locally(buyer, &order))
         {
             OrderClass::RateLimited
         } else {
@@ -64,8 +64,18 @@ impl Executor {
         }
     }
 
-    fn is_limited_locally(&self, order: &PrimaryOrder<'_>) -> bool {
+    fn is_limited_locally(&mut self, buyer: AccountId, order: &PrimaryOrder<'_>) -> bool {
         self.order_rates.has_rate(order.event) && self.has_short_backlog(order.event.issuer)
+            || self.is_before_admission(buyer, order)
+    }
+
+    fn is_before_admission(&mut self, account: AccountId, order: &PrimaryOrder<'_>) -> bool {
+        let check_order = |executor: &mut Self| {
+            let HopExecutor { ledger, environment, .. } = &mut executor.create_hop_executor();
+            mojave_ledger::check_admission(ledger, environment, account, order).is_err()
+        };
+        self.state.buckets.is_active(account.bucket())
+            && self.try_read(&mut StoreReads::default(), check_order) == Some(true)
     }
 
     /// A rate above what the issuer's shard executes protects nothing, so flow control must apply again.

@@ -4,7 +4,7 @@ use mojave_ledger::{AddressedReceipt, EventReader, SaleKey, SeatGrants, Sender};
 use mojave_state::AccountSlot;
 use mojave_types::{
     AccountId, CART_TIMEOUT_MS, CartLeg, CartReceipt, PrimaryOrder, Receipt, ReceiptBody, Refusal,
-    SignedRequest, sum_max_totals,
+    RejectCode, SignedRequest, sum_max_totals,
 };
 
 use super::HopExecutor;
@@ -43,12 +43,17 @@ impl HopExecutor<'_> {
         if orders.is_empty() && legs.iter().all(|leg| leg.get_primary_order().is_some()) {
             return Ok(OrderVerdict::Confirmation);
         }
+        let check_order =
+            |order| mojave_ledger::check_admission(&mut self.ledger, &self.environment, buyer, order);
+        if let Err(code) = orders.iter().try_for_each(check_order) {
+            return Ok(OrderVerdict::Rejected(code));
+        }
         for (index, order) in orders.iter().enumerate() {
             let slot_count = orders[..=index].iter().filter(|other| other.event == order.event).count();
             if !self.order_rates.has_slots(buyer, order, slot_count as u64) {
                 return match order.get_held_seats() {
                     Some(_) => Err(UNMATCHED_CONFIRMATION),
-                    None => Ok(OrderVerdict::Oversubscribed),
+                    None => Ok(OrderVerdict::Rejected(RejectCode::Oversubscribed)),
                 };
             }
         }

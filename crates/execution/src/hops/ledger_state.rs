@@ -9,13 +9,13 @@ use mojave_state::keys::RowKey;
 use mojave_state::{AccountSlot, State};
 use mojave_types::storage::Partition;
 use mojave_types::{
-    Account, AccountId, BucketId, EventId, Height, Ownership, Parameters, PayoutBatch, PayoutBatchId,
+    Account, AccountId, BucketId, Draw, EventId, Height, Ownership, Parameters, PayoutBatch, PayoutBatchId,
     PayoutPage, TicketId, Value,
 };
 
 use crate::block_builder::BlockBuilder;
 use crate::channels::Channels;
-use crate::{cancellations, routing};
+use crate::{cancellations, draws, routing};
 
 /// Returns the highest ledger time that any owner of `bucket` has had.
 pub fn get_account_time_ms(
@@ -231,6 +231,10 @@ impl LedgerState for ShardLedger<'_> {
 
     fn write_payout_page_count(&mut self, payer: AccountId, page_count: u32) {
         self.write_row(payer, |partition| RowKey::for_payout_page_count(partition, payer), Some(&page_count));
+    }
+
+    fn load_draw(&mut self, event: EventId) -> Option<Draw> {
+        draws::load_draw(self.state, event)
     }
 
     fn is_cancellation_known(&mut self, event: EventId) -> bool {

@@ -1,6 +1,7 @@
 //! Executes requests and receipts: each hop applies a rule of the ledger, writes its entry and routes its receipts.
 
 mod carts;
+mod draws;
 mod ledger_state;
 mod order_rates;
 mod orders;
@@ -12,8 +13,8 @@ use mojave_ledger::{AddressedReceipt, Environment, ReceiptEffects, RequestEffect
 use mojave_state::{AccountSlot, BucketStatus, State};
 use mojave_types::{
     AccountId, Amount, BucketId, CONTROL_SHARD, CartReceipt, Entry, EventId, MoveId, Operation, RECEIPT_COST,
-    REQUEST_COST, Receipt, ReceiptBody, Record, Refusal, RejectCode, Request, RequestKey, SeatRange,
-    SignedRequest, Status, Step,
+    REQUEST_COST, Receipt, ReceiptBody, Record, Refusal, Request, RequestKey, SeatRange, SignedRequest,
+    Status, Step,
 };
 
 pub use self::ledger_state::{RowReader, ShardLedger, get_account_time_ms};
@@ -24,6 +25,7 @@ pub use self::records::{RecordKeeper, RecordRole};
 use crate::cancellations::{CancellationQueue, store_cancellation};
 use crate::cart_timeouts::CartTimeouts;
 use crate::channels::Message;
+use crate::draws::PendingDraws;
 use crate::load::LoadMeter;
 use crate::moves::{MigrationDestination, ParkedMessage};
 use crate::routing::{check_backlog, check_route};
@@ -37,6 +39,7 @@ pub struct HopExecutor<'a> {
     pub load: &'a mut LoadMeter,
     pub cancellations: &'a mut CancellationQueue,
     pub order_rates: &'a mut OrderRates,
+    pub pending_draws: &'a mut PendingDraws,
     pub cart_timeouts: &'a mut CartTimeouts,
 }
 
@@ -66,7 +69,8 @@ impl HopExecutor<'_> {
                 self.environment.settings.fee_account,
                 request,
             )?;
-        } else if verdict == OrderVerdict::Oversubscribed && self.ledger.channels.has_congested_deltas(bucket)
+        } else if matches!(verdict, OrderVerdict::Rejected(_))
+            && self.ledger.channels.has_congested_deltas(bucket)
         {
             // Its record would join that backlog.
             return Err(mojave_types::OverloadCause::ChannelBacklog.into());
@@ -80,12 +84,9 @@ impl HopExecutor<'_> {
         } else if verdict == OrderVerdict::LegSlots {
             self.take_leg_slots(account, request.operation.get_legs());
         }
-        let RequestEffects { status, balance_change, receipt } = if verdict == OrderVerdict::Oversubscribed {
-            RequestEffects {
-                status: Status::Rejected(RejectCode::Oversubscribed),
-                balance_change: 0,
-                receipt: None,
-            }
+        let RequestEffects { status, balance_change, receipt } = if let OrderVerdict::Rejected(code) = verdict
+        {
+            RequestEffects { status: Status::Rejected(code), balance_change: 0, receipt: None }
         } else {
             mojave_ledger::apply_request(&mut self.ledger, &self.environment, signed, &sender)
         };
@@ -115,6 +116,10 @@ impl HopExecutor<'_> {
                 EventId { issuer: account, number: event_number },
                 limits.orders_per_s.is_some(),
             );
+        }
+        if let (&Operation::ScheduleDraw { event_number, .. }, Status::Settled) = (&request.operation, status)
+        {
+            self.announce_draw(EventId { issuer: account, number: event_number });
         }
         self.records.start_request(status);
         let compact_request = self.environment.protocol.omits_implied_digests.then_some(request);

@@ -4,8 +4,8 @@ use mojave_ledger::{EventReader, read_order_limits};
 use mojave_ledger::{MIN_AUTOMATIC_ORDERS_PER_S, SaleKey, SeatGrants, Sender, compute_order_rate};
 use mojave_state::AccountSlot;
 use mojave_types::{
-    EventId, Operation, OrderRate, OverloadCause, Receipt, ReceiptBody, Refusal, SeatChoice, ShardEvent,
-    SignedRequest,
+    EventId, Operation, OrderRate, OverloadCause, Receipt, ReceiptBody, Refusal, RejectCode, SeatChoice,
+    ShardEvent, SignedRequest,
 };
 
 use super::HopExecutor;
@@ -20,7 +20,7 @@ const MAX_ANNOUNCEMENTS_PER_WINDOW: usize = 16;
 pub(super) const UNMATCHED_CONFIRMATION: Refusal =
     Refusal::Overloaded { cause: OverloadCause::ChannelBacklog, retry_after_ms: 100 };
 
-/// What the order rates decide about a request.
+/// What the draws and the order rates decide about a request.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum OrderVerdict {
     Unlimited,
@@ -29,7 +29,7 @@ pub(super) enum OrderVerdict {
     Slot(EventId),
     /// Each order in the cart that matches no grant has a slot.
     LegSlots,
-    Oversubscribed,
+    Rejected(RejectCode),
 }
 
 impl HopExecutor<'_> {
@@ -54,16 +54,19 @@ impl HopExecutor<'_> {
                 return Ok(OrderVerdict::Confirmation);
             }
         }
-        if !self.order_rates.has_rate(order.event)
+        let admission = mojave_ledger::check_admission(&mut self.ledger, &self.environment, account, &order);
+        if admission.is_ok() && !self.order_rates.has_rate(order.event)
             || !sender.can_pay(&mut self.ledger, &self.environment, signed, order.max_total)
         {
             Ok(OrderVerdict::Unlimited)
+        } else if let Err(code) = admission {
+            Ok(OrderVerdict::Rejected(code))
         } else if self.order_rates.has_slots(account, &order, 1) {
             Ok(OrderVerdict::Slot(order.event))
         } else if names_held_seats {
             Err(UNMATCHED_CONFIRMATION)
         } else {
-            Ok(OrderVerdict::Oversubscribed)
+            Ok(OrderVerdict::Rejected(RejectCode::Oversubscribed))
         }
     }
 

@@ -190,6 +190,7 @@ impl Replay {
             | ShardEvent::CheckpointCertified(_)
             | ShardEvent::BucketStaged { .. }
             | ShardEvent::OrderRateReceived { .. }
+            | ShardEvent::DrawReceived { .. }
             | ShardEvent::TimerLeadChanged { .. }
             | ShardEvent::ProposalApplied(_)
             | ShardEvent::CommitteeEnded(_)

@@ -56,6 +56,7 @@ enum EntryKind {
     RecallTicket,
     ReleaseEscrow,
     SetOrderLimits,
+    ScheduleDraw,
     Cart,
     ListTicketForBuyer,
     Open,
@@ -101,7 +102,7 @@ impl EntryKind {
                 OpenAccount Transfer IssueTickets ListTicket CancelListing Purchase TransferTicket RedeemTicket
                 CancelEvent RefundTicket RotateKey FreezeAccount UnfreezeAccount Payout ScanTicket RepriceListing
                 SetSaleRules AdmitAccounts UpdateSeats SetRows HoldSeats ReleaseSeats HoldFunds CaptureFunds
-                RecallTicket Cart ListTicketForBuyer ReleaseEscrow SetOrderLimits)),
+                RecallTicket Cart ListTicketForBuyer ReleaseEscrow SetOrderLimits ScheduleDraw)),
             Step::Receipt(ReceiptBody::Cart(receipt)) => Some(match receipt {
                 CartReceipt::Leg { .. } => Self::Leg,
                 CartReceipt::LegOffer { .. } => Self::LegOffer,

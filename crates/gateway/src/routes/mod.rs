@@ -4,6 +4,7 @@ mod accounts;
 mod availability;
 pub(crate) mod balance_sheet;
 mod books;
+mod draws;
 mod history;
 mod holdings;
 mod monitoring;
@@ -59,6 +60,8 @@ pub fn build_router(services: Arc<Services>, monitor_routes: Router) -> Router {
         routes!(tickets::list_unsold_seats),
         routes!(sales::get_sale),
         routes!(sales::get_order_limits),
+        routes!(draws::get_draw),
+        routes!(draws::get_admission),
         routes!(sales::get_buyer),
         routes!(sales::list_seats),
         routes!(sales::get_reserves),

@@ -129,6 +129,10 @@ fn list_requests() -> Vec<Request> {
             ],
         },
         Operation::ListTicketForBuyer { ticket: TICKET, price: 6000, buyer: OTHER },
+        Operation::ScheduleDraw {
+            event_number: 7,
+            schedule: mojave_types::DrawSchedule { closes_at_ms: 1000, starts_at_ms: 2000, ends_at_ms: 3000 },
+        },
     ];
     let build_request = |(operation, index): (Operation, u128)| Request {
         key: RequestKey { account: SENDER, id: RequestId::new(1_800_000_000_000, index) },
@@ -325,6 +329,44 @@ fn describe_restored_network(network: &Network, kept: &OutcomeProof) -> Json {
     })
 }
 
+/// Returns a genesis with coin keys, a draw with its seed, and the admissions of some accounts.
+fn describe_draw() -> Json {
+    use mojave_types::{Draw, DrawSchedule, DrawSeed, SeedShare, create_draw_base};
+    use rand::SeedableRng;
+
+    let mut genesis = mojave_types::testing::build_genesis(1, 7);
+    let secrets = mojave_crypto::coin::deal(7, 5, &mut rand_chacha::ChaCha20Rng::seed_from_u64(1));
+    for (validator, secret) in genesis.committees[0].validators.iter_mut().zip(&secrets) {
+        validator.coin_key = secret.public_key();
+    }
+    let network = Network::new(genesis).unwrap();
+    let describe_event = |number| {
+        let event = EventId { number, ..EVENT };
+        let base = create_draw_base(&network, event);
+        let shares = [0_u8, 2, 3, 5, 6].map(|index| (index, secrets[usize::from(index)].create_share(&base)));
+        let elements = shares.map(|(index, (_, element))| (usize::from(index), element));
+        let seed = DrawSeed {
+            value: network.genesis.committees[0].create_coin_verifier().combine_shares(&base, &elements),
+            closing_height: Height(9),
+            shares: shares
+                .map(|(index, (share, _))| SeedShare { index: ValidatorIndex(index), share: share.into() })
+                .into(),
+        };
+        assert!(seed.verify(&network, event));
+        let rank = seed.compute_rank(SENDER);
+        let schedule = DrawSchedule {
+            closes_at_ms: 1_800_000_000_000,
+            starts_at_ms: 1_800_000_060_000,
+            ends_at_ms: 1_880_000_000_000,
+        };
+        let draw = Draw { event, revision: 1, schedule, seed: Some(seed) };
+        let opened_at_ms = schedule.closes_at_ms + u64::from(number % 2);
+        let admitted_at_ms = draw.compute_admission_time_ms(SENDER, opened_at_ms);
+        json!({"draw": draw, "opened_at_ms": opened_at_ms, "rank": rank, "admitted_at_ms": admitted_at_ms})
+    };
+    json!({"genesis": encode_hex(&network.genesis), "admissions": Vec::from_iter((0..4).map(describe_event))})
+}
+
 fn build_vectors() -> Json {
     let (network, key, requests) = (build_network(), derive_key("sender"), list_requests());
     let entries = list_entries(&requests);
@@ -360,6 +402,7 @@ fn build_vectors() -> Json {
     json!({
         "genesis_json": serde_json::to_string(&network.genesis).unwrap(),
         "genesis": encode_hex(&network.genesis),
+        "draws": describe_draw(),
         "network_id": network.id,
         "seed": const_hex::encode(key.to_seed()),
         "public_key": key.public_key(),

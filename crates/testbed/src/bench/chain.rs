@@ -147,6 +147,7 @@ impl Chain {
             | ShardEvent::CheckpointCertified(_)
             | ShardEvent::BucketStaged { .. }
             | ShardEvent::OrderRateReceived { .. }
+            | ShardEvent::DrawReceived { .. }
             | ShardEvent::TimerLeadChanged { .. }
             | ShardEvent::ProposalApplied(_)
             | ShardEvent::CommitteeEnded(_)

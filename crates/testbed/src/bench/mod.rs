@@ -4,6 +4,7 @@ mod archived_blocks;
 mod chain;
 mod client_flood;
 mod cluster;
+mod draws;
 mod faults;
 mod final_state;
 mod follower;

@@ -17,7 +17,7 @@ use super::recording::Recording;
 use super::remote_drain::wait_until_quiet;
 use super::run_options::RunOptions;
 use super::supervisor::{LiveSecond, Supervisor};
-use super::{faults, final_state, sale_rules, seats, to_micros};
+use super::{draws, faults, final_state, sale_rules, seats, to_micros};
 use crate::LocalNetwork;
 use crate::load::{Load, LoadResult, TrafficModel};
 
@@ -44,7 +44,9 @@ pub fn record_run(
     let part_index = run.load.part_index;
     if part_index >= run.observer_count {
         let started_at = start_load(run, &mut load, clock)?;
+        let draws = draws::start_draws(run, &model, clock, started_at);
         wait_until(run, &mut load, |load| load.poll_finished())?;
+        draws::finish_draws(draws)?;
         return Ok(Recording::new(started_at, load.take_result(), Chain::new(network.shard_count())));
     }
     // A local network has an archive, from which the check reads the blocks.
@@ -58,6 +60,7 @@ pub fn record_run(
         history.drain_to(&mut File::create(directory.join("0-rules.history"))?)?;
     }
     let started_at = start_load(run, &mut load, clock)?;
+    let draws = draws::start_draws(run, &model, clock, started_at);
     // The figures of a run whose end could not be observed still help to find the cause.
     let record_final_state = |follower: &mut Follower, load: &LoadResult| {
         let final_state =
@@ -71,6 +74,7 @@ pub fn record_run(
     if part_index > 0 {
         let ends_at = started_at + to_micros(workload.get_duration_s());
         wait_until(run, &mut load, |load| Ok(load.poll_finished()? && clock.now() >= ends_at))?;
+        draws::finish_draws(draws)?;
         wait_until_quiet(&client, &mut follower, *console)?;
         let load = load.take_result();
         let error = record_final_state(&mut follower, &load)?;
@@ -80,6 +84,7 @@ pub fn record_run(
     let operator = Operator::new(client.clone(), run.operator_key.clone());
     let mut supervisor = Supervisor::new(run, local, &model, follower, operator, clock, started_at)?;
     supervisor.run_load(&mut load, on_second)?;
+    draws::finish_draws(draws)?;
     match run.observer_count {
         1 => supervisor.drain()?,
         _ => {

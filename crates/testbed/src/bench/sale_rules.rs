@@ -4,7 +4,7 @@ use anyhow::{Context, Result, ensure};
 use mojave_checker::History;
 use mojave_client::Client;
 use mojave_network::Clock;
-use mojave_types::{Micros, Operation, SaleRules, Status};
+use mojave_types::{AccountId, EventId, Micros, Operation, SaleRules, Status};
 
 use crate::load::TrafficModel;
 
@@ -17,28 +17,42 @@ pub fn set_sale_rules(
     clock: Clock,
     clock_error: Micros,
 ) -> Result<History> {
-    let (workload, population, mut history) = (&model.workload, &model.population, History::default());
+    let (workload, population) = (&model.workload, &model.population);
     let mut sales = Vec::new();
     for (index, promoter) in workload.promoters.iter().enumerate() {
         let (hold_ms, max_tickets_per_account) = (promoter.hold_ms, promoter.max_tickets_per_account);
         let rules = SaleRules { hold_ms, max_tickets_per_account, ..SaleRules::default() };
         let events =
             workload.get_account_range(index).filter_map(|index| population.get_promoter_event(index));
-        sales.extend(events.filter(|_| rules != SaleRules::default()).map(|(event, _)| (event, rules)));
+        let build_operation = |(event, _): (EventId, _)| {
+            (event.issuer, Operation::SetSaleRules { event_number: event.number, rules })
+        };
+        sales.extend(events.filter(|_| rules != SaleRules::default()).map(build_operation));
     }
-    for group in sales.chunks(MAX_REQUESTS_IN_FLIGHT) {
+    settle_issuer_operations(client, model, &sales, clock, clock_error)
+        .context("cannot set hold_ms and max_tickets_per_account, which need protocol 3")
+}
+
+/// Sends each operation from its issuer, and returns the history as [`set_sale_rules`] does.
+pub fn settle_issuer_operations(
+    client: &Client,
+    model: &TrafficModel,
+    operations: &[(AccountId, Operation)],
+    clock: Clock,
+    clock_error: Micros,
+) -> Result<History> {
+    let mut history = History::default();
+    for group in operations.chunks(MAX_REQUESTS_IN_FLIGHT) {
         let mut calls = Vec::new();
-        for &(event, rules) in group {
-            let operation = Operation::SetSaleRules { event_number: event.number, rules };
-            let request = client.sign(event.issuer, &population.derive_secret_key(event.issuer), operation);
+        for (issuer, operation) in group {
+            let request =
+                client.sign(*issuer, &model.population.derive_secret_key(*issuer), operation.clone());
             let tag = history.record_request(clock.now().saturating_sub(clock_error), &request);
             calls.push((tag, client.submit(request)));
         }
         for (tag, call) in calls {
-            let outcome = call
-                .wait()
-                .context("cannot set hold_ms and max_tickets_per_account, which need protocol 3")?;
-            ensure!(outcome.status() == Status::Settled, "the sale rules are {:?}", outcome.status());
+            let outcome = call.wait()?;
+            ensure!(outcome.status() == Status::Settled, "the request is {:?}", outcome.status());
             history.record_outcome(
                 clock.now(),
                 tag,

@@ -1,6 +1,7 @@
 //! The open-loop load generator: several threads, each with a client and connections of its own.
 
 mod availability_readers;
+mod draw_queues;
 mod gateway;
 mod generator;
 mod output;
@@ -21,6 +22,7 @@ use mojave_network::Clock;
 use mojave_types::{Micros, Network};
 
 use self::availability_readers::AvailabilityReaders;
+pub use self::draw_queues::DrawQueue;
 use self::gateway::GatewayClient;
 pub use self::gateway::GatewayEndpoints;
 use self::generator::Generator;

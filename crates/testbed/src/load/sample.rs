@@ -115,6 +115,9 @@ pub struct LoadCounters {
     pub substitutions: u64,
     /// All that bots sent. They are in no other count.
     pub bot_requests: u64,
+    /// The distinct accounts that sent a purchase to a promoter or a hold, counted per generator process.
+    pub ordering_fans: u64,
+    pub ordering_bots: u64,
     /// Requests of bots, duplicates and invalid ones that were dropped for lack of a connection to a gateway.
     pub dropped_untracked: u64,
     /// All that were scheduled. They are in no other count but the next three.
@@ -159,6 +162,8 @@ impl LoadResult {
         total.confirmed_checkouts += part.confirmed_checkouts;
         total.substitutions += part.substitutions;
         total.bot_requests += part.bot_requests;
+        total.ordering_fans += part.ordering_fans;
+        total.ordering_bots += part.ordering_bots;
         total.dropped_untracked += part.dropped_untracked;
         total.availability_reads += part.availability_reads;
         total.late_availability_reads += part.late_availability_reads;

@@ -2,6 +2,10 @@
 
 mod carts;
 mod checkouts;
+mod draws;
+
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
 
 use mojave_types::{
     AccountId, Amount, BUCKET_COUNT, BucketId, DERIVED_TICKET_TERMS, EventId, Operation, Population,
@@ -10,6 +14,8 @@ use mojave_types::{
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
+use self::draws::WalletSet;
+use super::draw_queues::DrawQueue;
 use super::sampling::{Arrival, Permutation, RankSampler, draw_weighted};
 use crate::workload::{Phase, Promoter, Workload};
 
@@ -67,6 +73,9 @@ pub enum Action {
 pub struct TrafficModel {
     pub workload: Workload,
     pub population: Population,
+    /// Each is set once its draw has a seed.
+    pub draw_queues: BTreeMap<EventId, OnceLock<DrawQueue>>,
+    ordering_wallets: WalletSet,
     wallet_ranks: RankSampler,
     wallet_permutation: Permutation,
     /// Indexed by promoter.
@@ -90,8 +99,14 @@ impl TrafficModel {
             };
             promoters.iter().map(describe).collect()
         };
+        let population = workload.build_population();
         Self {
-            population: workload.build_population(),
+            draw_queues: workload
+                .list_draws(&population)
+                .map(|(event, ..)| (event, OnceLock::new()))
+                .collect(),
+            ordering_wallets: WalletSet::new(population.wallet_count as usize),
+            population,
             wallet_ranks: RankSampler::new(wallets.wallets, wallets.zipf_exponent),
             wallet_permutation: Permutation::new(wallets.wallets, &mut rng),
             ticket_permutations: promoters
@@ -136,7 +151,7 @@ impl TrafficModel {
         let mut loads = vec![0; BUCKET_COUNT];
         for _ in 0..LOAD_SAMPLE_COUNT {
             let mut count_account = |account: AccountId| loads[account.bucket().index()] += 1;
-            match traffic.draw_action(arrival) {
+            match traffic.draw_unqueued_action(arrival) {
                 Action::Write { write: Write { sender, operation, .. }, .. } => {
                     count_account(self.get_account(sender));
                     let later_legs = operation.get_legs().iter().skip(1).map(|leg| leg.get_account());
@@ -163,6 +178,9 @@ pub struct Traffic<'a> {
     listed: Vec<Holding>,
     /// Transfers drawn in place of an operation that had no ticket.
     pub substitution_count: u64,
+    /// The accounts whose first primary order came from this thread.
+    pub ordering_fan_count: u64,
+    pub ordering_bot_count: u64,
 }
 
 fn take_random(holdings: &mut Vec<Holding>, rng: &mut SmallRng) -> Option<Holding> {
@@ -172,7 +190,15 @@ fn take_random(holdings: &mut Vec<Holding>, rng: &mut SmallRng) -> Option<Holdin
 impl<'a> Traffic<'a> {
     pub fn new(model: &'a TrafficModel, seed: u64) -> Self {
         let held = vec![Vec::new(); model.workload.promoters.len()];
-        Self { model, rng: SmallRng::seed_from_u64(seed), held, listed: Vec::new(), substitution_count: 0 }
+        Self {
+            model,
+            rng: SmallRng::seed_from_u64(seed),
+            held,
+            listed: Vec::new(),
+            substitution_count: 0,
+            ordering_fan_count: 0,
+            ordering_bot_count: 0,
+        }
     }
 
     pub fn apply_effect(&mut self, effect: TicketEffect) {
@@ -192,6 +218,15 @@ impl<'a> Traffic<'a> {
     }
 
     pub fn draw_action(&mut self, arrival: Arrival) -> Action {
+        match self.draw_unqueued_action(arrival) {
+            Action::Write { write, is_background } => {
+                Action::Write { write: self.assign_buyer(write, arrival), is_background }
+            }
+            read @ Action::Read(_) => read,
+        }
+    }
+
+    fn draw_unqueued_action(&mut self, arrival: Arrival) -> Action {
         let mut point: f64 = self.rng.random();
         let promoter_index = self.model.list_shares(arrival).position(|share| {
             point -= share;
@@ -294,7 +329,7 @@ impl<'a> Traffic<'a> {
         let (workload, promoter_index) = (&self.model.workload, self.draw_selling_promoter(arrival));
         let sender = Actor::Bot(self.rng.random_range(0..workload.phases[arrival.phase_index].bot_accounts));
         let operation = self.draw_primary_purchase(arrival.phase_index, promoter_index).operation;
-        Write { sender, operation, effect: TicketEffect::None }
+        self.assign_buyer(Write { sender, operation, effect: TicketEffect::None }, arrival)
     }
 
     fn draw_purchase(&mut self, holding: Holding, seller: Actor, max_total: Amount) -> Write {

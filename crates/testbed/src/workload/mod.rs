@@ -72,6 +72,8 @@ pub struct Promoter {
     pub extra_state_bytes: u64,
     pub hold_ms: Option<u32>,
     pub max_tickets_per_account: Option<u32>,
+    pub draw_at_s: Option<f64>,
+    pub admission_duration_s: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]

@@ -41,6 +41,22 @@ impl Workload {
         }
     }
 
+    /// Iterates over the events with a draw, each with `draw_at_s` and `admission_duration_s`.
+    pub fn list_draws(
+        &self,
+        population: &Population,
+    ) -> impl Iterator<Item = (mojave_types::EventId, f64, f64)> {
+        self.promoters.iter().enumerate().flat_map(move |(index, promoter)| {
+            self.get_account_range(index).filter_map(|index| {
+                Some((
+                    population.get_promoter_event(index)?.0,
+                    promoter.draw_at_s?,
+                    promoter.admission_duration_s?,
+                ))
+            })
+        })
+    }
+
     /// Returns the indexes in `Population::promoter_accounts` of the accounts of promoter `promoter_index`.
     pub fn get_account_range(&self, promoter_index: usize) -> Range<usize> {
         let start: usize = self.promoters[..promoter_index].iter().map(|other| other.accounts as usize).sum();

@@ -9,6 +9,7 @@ use super::{Fault, Phase, ShardSelector, ValidatorSelector, Workload};
 const MAX_TIME_S: f64 = 86_400.0;
 const MAX_RATE: f64 = 1e8;
 const MAX_ZIPF_EXPONENT: f64 = 100.0;
+const MAX_ADMISSION_DURATION_S: f64 = 86_400.0;
 const MAX_DELAY_MS: f64 = 60_000.0;
 const MAX_GATEWAY_COUNT: usize = 64;
 const MAX_PROMOTER_ACCOUNTS: u64 = 1_000_000;
@@ -88,6 +89,20 @@ impl Workload {
             ensure!(self.find_promoter(name) == Some(index), "the promoter name {name:?} is repeated");
             ensure!(promoter.accounts > 0, "promoters[{index}].accounts must be at least 1, got 0");
             ensure!(promoter.hold_ms != Some(0), "promoters[{index}].hold_ms must be at least 1, got 0");
+            ensure!(
+                promoter.draw_at_s.is_some() == promoter.admission_duration_s.is_some(),
+                "promoters[{index}] needs both draw_at_s and admission_duration_s, or neither"
+            );
+            require_range(
+                &format!("promoters[{index}].draw_at_s"),
+                promoter.draw_at_s.unwrap_or(0.0),
+                self.get_duration_s(),
+            )?;
+            require_range(
+                &format!("promoters[{index}].admission_duration_s"),
+                promoter.admission_duration_s.unwrap_or(0.0),
+                MAX_ADMISSION_DURATION_S,
+            )?;
             promoter_account_count += u64::from(promoter.accounts);
             extra_wallet_count += u128::from(promoter.extra_state_bytes.div_ceil(WALLET_ROW_BYTES));
         }

@@ -3,6 +3,7 @@
 mod admission;
 mod backlog;
 mod count_table;
+mod draw_shares;
 mod lane;
 mod protocol_queue;
 mod slot;
@@ -12,11 +13,13 @@ mod windows;
 use std::sync::Arc;
 
 use mojave_consensus::Consensus;
+use mojave_crypto::coin::CoinSecret;
 use mojave_execution::Executor;
-use mojave_types::{Height, Micros, ProtocolVersion};
+use mojave_types::{Height, Item, Micros, ProtocolVersion};
 use rand_chacha::ChaCha20Rng;
 
 use self::admission::Admission;
+use self::draw_shares::DrawShares;
 use self::protocol_queue::ProtocolQueue;
 pub(crate) use self::slot::{Counterparty, Priority, Slot};
 use crate::commit_time::CommitTime;
@@ -32,6 +35,7 @@ pub(crate) struct Mempool {
     pub admission: Admission,
     pub protocol_queue: ProtocolQueue,
     pub demand: DemandMeter,
+    draw_shares: DrawShares,
     /// The executed height, and when it was reached.
     height: (Height, Micros),
     /// How long after that the shard's own work needs another block. Ledger time may be ahead of every clock, so this
@@ -55,6 +59,7 @@ impl Mempool {
             config,
             unreported_version: None,
             protocol_queue: ProtocolQueue::default(),
+            draw_shares: DrawShares::default(),
             height: (Height::MAX, 0),
             tick_delay_ms: None,
             hold_end: None,
@@ -66,6 +71,7 @@ impl Mempool {
     pub fn follow_execution(&mut self, executor: &Executor, now: Micros) {
         self.admission.throttle.follow_execution(executor, now);
         self.admission.windows.follow_execution(executor, now);
+        self.draw_shares.set_tasks(executor.list_share_tasks(self.config.id.index));
         let reported = executor.get_reported_version(self.config.id.index);
         self.unreported_version =
             Some(self.config.tuning.supported_protocol).filter(|version| *version != reported);
@@ -100,7 +106,7 @@ impl Mempool {
     pub fn push_due_tick(&mut self, consensus: &Consensus, commit_time: CommitTime, now: Micros) {
         if self.get_tick_time(consensus, now).is_some_and(|tick_at| tick_at <= now) {
             match self.unreported_version {
-                Some(version) => self.protocol_queue.push_version_report(version),
+                Some(version) => self.protocol_queue.push_unique(Item::SupportedVersion(version)),
                 None => self.protocol_queue.push_tick(),
             }
             // If this clock is ahead of the others, this tick does not end the hold, and nor would another at once.
@@ -111,6 +117,27 @@ impl Mempool {
             }
             self.next_tick_at = now.saturating_add(commit_time.get_backup_delay().max(1));
         }
+    }
+
+    /// Queues the shares of the draws that have closed up to `certified_height`. Only a validator that is ready calls it.
+    pub fn push_due_shares(
+        &mut self,
+        coin_secret: &CoinSecret,
+        certified_height: Height,
+        commit_time: CommitTime,
+        outbox: &mut Outbox,
+        now: Micros,
+    ) {
+        let retry_at = now.saturating_add(commit_time.get_backup_delay().max(1));
+        for share in self.draw_shares.take_due_shares(
+            (&self.config.network, coin_secret),
+            certified_height,
+            retry_at,
+            now,
+        ) {
+            self.protocol_queue.push_unique(share);
+        }
+        outbox.schedule_poll(self.draw_shares.get_retry_time(certified_height));
     }
 
     pub fn poll(&mut self, is_ready: bool, consensus: &Consensus, outbox: &mut Outbox, now: Micros) {

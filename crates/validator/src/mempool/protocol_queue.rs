@@ -4,8 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use mojave_crypto::PublicKey;
 use mojave_types::{
-    AccountId, Attestation, ClientId, FairQueue, Item, ProtocolVersion, RequestKey, VerifiedItem,
-    accept_unsigned,
+    AccountId, Attestation, ClientId, FairQueue, Item, RequestKey, VerifiedItem, accept_unsigned,
 };
 
 const MAX_QUEUED_PLANS_PER_KEY: usize = 8;
@@ -50,10 +49,10 @@ impl ProtocolQueue {
         self.items.push_back(create_unsigned(Item::Attestation(attestation)));
     }
 
-    pub fn push_version_report(&mut self, version: ProtocolVersion) {
-        let report = Item::SupportedVersion(version);
-        if !self.items.iter().any(|queued| *queued.item() == report) {
-            self.items.push_back(create_unsigned(report));
+    /// Queues an item without a signature, unless an equal one is queued.
+    pub fn push_unique(&mut self, item: Item) {
+        if !self.items.iter().any(|queued| *queued.item() == item) {
+            self.items.push_back(create_unsigned(item));
         }
     }
 

@@ -65,6 +65,14 @@ impl Validator {
             now,
         );
         if self.readiness.is_ready {
+            let coin_secret = self.get_coin_secret().clone();
+            self.mempool.push_due_shares(
+                &coin_secret,
+                self.pipeline.chain.get_height(),
+                self.commit_time,
+                &mut self.outbox,
+                now,
+            );
             self.relay.poll(self.pipeline.executor(), &mut self.outbox, now);
         }
         let has_resumed_clients = self.poll_volumes(now);

@@ -6,6 +6,7 @@ from .async_keys import AsyncSigner
 from .async_ledger import AsyncLedger
 from .availability import Availability, RangeAvailability, SeatCounts, SeatState
 from .carts import list_cart_tickets
+from .draws import Admission, Draw, DrawSeed, SeedShare
 from .errors import LedgerError, RejectedError, TicketRedeemedError, UnresolvedError
 from .ledger import Ledger
 from .network import Network
@@ -21,6 +22,7 @@ from .operations import (
     Cart,
     CartLeg,
     Digest,
+    DrawSchedule,
     EventId,
     FreezeAccount,
     HeldSeats,
@@ -55,6 +57,7 @@ from .operations import (
     ScanPermit,
     ScanTicket,
     ScanToken,
+    ScheduleDraw,
     SeatRange,
     SeatSpan,
     SetOrderLimits,
@@ -114,6 +117,11 @@ __all__ = [
     "ChangePage",
     "Digest",
     "Entry",
+    "Admission",
+    "Draw",
+    "DrawSeed",
+    "SeedShare",
+    "DrawSchedule",
     "Event",
     "EventId",
     "FreezeAccount",
@@ -169,6 +177,7 @@ __all__ = [
     "SeatState",
     "SeatStatus",
     "SecretKey",
+    "ScheduleDraw",
     "SetOrderLimits",
     "SetRows",
     "SetSaleRules",

@@ -9,57 +9,57 @@ import hashlib
 from nacl.bindings import crypto_sign_open
 from nacl.exceptions import BadSignatureError
 
-_PRIME = 2**255 - 19
-_GROUP_ORDER = 2**252 + 27742317777372353535851937790883648493
-_CURVE_D = -121665 * pow(121666, -1, _PRIME) % _PRIME
+PRIME = 2**255 - 19
+GROUP_ORDER = 2**252 + 27742317777372353535851937790883648493
+CURVE_D = -121665 * pow(121666, -1, PRIME) % PRIME
 _BASE_POINT_ENCODING = b"\x58" + b"\x66" * 31
 
 # Projective coordinates (X, Y, Z).
-_Point = tuple[int, int, int]
+Point = tuple[int, int, int]
 
 
-def _decode_point(encoding: bytes) -> _Point | None:
+def _decode_point(encoding: bytes) -> Point | None:
     """Accepts non-canonical encodings, as ZIP-215 requires."""
     sign, y = divmod(int.from_bytes(encoding, "little"), 2**255)
-    x_squared = (y * y - 1) * pow(_CURVE_D * y * y + 1, -1, _PRIME) % _PRIME
-    x = pow(x_squared, (_PRIME + 3) // 8, _PRIME)
-    if x * x % _PRIME != x_squared:
-        x = x * pow(2, (_PRIME - 1) // 4, _PRIME) % _PRIME
-    if x * x % _PRIME != x_squared:
+    x_squared = (y * y - 1) * pow(CURVE_D * y * y + 1, -1, PRIME) % PRIME
+    x = pow(x_squared, (PRIME + 3) // 8, PRIME)
+    if x * x % PRIME != x_squared:
+        x = x * pow(2, (PRIME - 1) // 4, PRIME) % PRIME
+    if x * x % PRIME != x_squared:
         return None
     return (x if x % 2 == sign else -x, y, 1)
 
 
-def _add_points(left: _Point, right: _Point) -> _Point:
+def add_points(left: Point, right: Point) -> Point:
     (x1, y1, z1), (x2, y2, z2) = left, right
-    z, x_product, y_product = z1 * z2 % _PRIME, x1 * x2 % _PRIME, y1 * y2 % _PRIME
-    curve_term = _CURVE_D * x_product * y_product
-    x_denominator, y_denominator = (z * z + curve_term) % _PRIME, (z * z - curve_term) % _PRIME
+    z, x_product, y_product = z1 * z2 % PRIME, x1 * x2 % PRIME, y1 * y2 % PRIME
+    curve_term = CURVE_D * x_product * y_product
+    x_denominator, y_denominator = (z * z + curve_term) % PRIME, (z * z - curve_term) % PRIME
     return (
-        z * (x1 * y2 + y1 * x2) * y_denominator % _PRIME,
-        z * (y_product + x_product) * x_denominator % _PRIME,
-        x_denominator * y_denominator % _PRIME,
+        z * (x1 * y2 + y1 * x2) * y_denominator % PRIME,
+        z * (y_product + x_product) * x_denominator % PRIME,
+        x_denominator * y_denominator % PRIME,
     )
 
 
-def _multiply_point(scalar: int, point: _Point) -> _Point:
+def multiply_point(scalar: int, point: Point) -> Point:
     product = (0, 1, 1)
     for bit in f"{scalar:b}":
-        product = _add_points(product, product)
+        product = add_points(product, product)
         if bit == "1":
-            product = _add_points(product, point)
+            product = add_points(product, point)
     return product
 
 
 def _verify_cofactored(public_key: bytes, message: bytes, signature: bytes) -> bool:
     base, key, commitment = map(_decode_point, (_BASE_POINT_ENCODING, public_key, signature[:32]))
     response = int.from_bytes(signature[32:], "little")
-    if base is None or key is None or commitment is None or response >= _GROUP_ORDER:
+    if base is None or key is None or commitment is None or response >= GROUP_ORDER:
         return False
     challenge = int.from_bytes(hashlib.sha512(signature[:32] + public_key + message).digest(), "little")
-    expected = _add_points(commitment, _multiply_point(challenge % _GROUP_ORDER, key))
-    difference = _add_points(expected, _multiply_point(_GROUP_ORDER - response, base))
-    x, y, z = _multiply_point(8, difference)
+    expected = add_points(commitment, multiply_point(challenge % GROUP_ORDER, key))
+    difference = add_points(expected, multiply_point(GROUP_ORDER - response, base))
+    x, y, z = multiply_point(8, difference)
     return x == 0 and y == z
 
 

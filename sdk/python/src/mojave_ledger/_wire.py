@@ -223,6 +223,7 @@ RejectCode = Literal[
     "duplicate_reference",
     "reference_conflict",
     "leg_timed_out",
+    "before_admission",
 ]
 """Why a request was finally rejected. Every rejection is recorded and moves no value."""
 

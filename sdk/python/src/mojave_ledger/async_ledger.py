@@ -22,6 +22,7 @@ from ._submission import Submission, SubmitResult, WaitFor, require_wait_for
 from ._transport import Transport
 from .async_keys import AsyncSigner
 from .availability import Availability, convert_availability
+from .draws import Admission, Draw
 from .errors import LedgerError, RejectedError, TicketRedeemedError
 from .network import Network, compute_network_id, split_proof
 from .operations import AccountId, Amount, Digest, EventId, OrderLimits, RequestId, ScanTicket, TicketId
@@ -311,6 +312,29 @@ class AsyncLedger(BaseLedger):
 
     async def get_order_limits(self, event: EventId) -> OrderLimits | None:
         return await self._get_optional(OrderLimits, "events", event.issuer, event.number, "order-limits")
+
+    async def _verify_draw(self, draw: Draw, event: EventId) -> None:
+        if (draw.event.issuer, draw.event.number) != (event.issuer.lower(), event.number):
+            raise LedgerError("invalid_response", f"the gateway returned the draw of {draw.event} for {event}")
+        # The first verification of a seed would block the event loop for about 100 ms.
+        await asyncio.to_thread(self.network.verify_draw, draw)
+
+    async def get_draw(self, event: EventId) -> Draw | None:
+        """Returns the draw with a verified seed, or None if the event has no draw."""
+        if draw := await self._get_optional(Draw, "events", event.issuer, event.number, "draw"):
+            await self._verify_draw(draw, event)
+        return draw
+
+    async def get_admission(self, event: EventId, account: AccountId) -> Admission | None:
+        """Returns the rank and the time that follow from the verified seed, or None if the event has no draw."""
+        reported = await self._get_optional(Admission, "events", event.issuer, event.number, "admissions", account)
+        if reported is None:
+            return None
+        draw, opened_at_ms = reported.draw, reported.opened_at_ms
+        await self._verify_draw(draw, event)
+        return Admission(
+            draw, opened_at_ms, draw.compute_rank(account), draw.compute_admission_time_ms(account, opened_at_ms)
+        )
 
     async def get_buyer(self, event: EventId, account: AccountId) -> Buyer:
         return await self._get_view(Buyer, "events", event.issuer, event.number, "buyers", account)

@@ -12,6 +12,7 @@ from ._retry import compute_call_timeout_s
 from ._submission import Submission, SubmitResult, WaitFor
 from .async_ledger import AsyncLedger
 from .availability import Availability
+from .draws import Admission, Draw
 from .errors import LedgerError
 from .network import Network
 from .operations import AccountId, Amount, Digest, EventId, OrderLimits, RequestId, TicketId
@@ -117,6 +118,12 @@ class Ledger(BaseLedger):
 
     def get_order_limits(self, event: EventId) -> OrderLimits | None:
         return run_coroutine(self._client.get_order_limits(event))
+
+    def get_draw(self, event: EventId) -> Draw | None:
+        return run_coroutine(self._client.get_draw(event))
+
+    def get_admission(self, event: EventId, account: AccountId) -> Admission | None:
+        return run_coroutine(self._client.get_admission(event, account))
 
     def get_buyer(self, event: EventId, account: AccountId) -> Buyer:
         return run_coroutine(self._client.get_buyer(event, account))

@@ -15,6 +15,7 @@ from ._codec import Reader, convert_json, decode_value, encode_value, read_value
 from ._committees import Committees, describe_unknown_generation, get_kept_hash
 from ._ed25519 import verify_signature
 from ._restores import Cut, Restores, get_generation, parse_cuts
+from .draws import Draw, compute_seed
 from .errors import LedgerError
 from .operations import Digest
 from .signing import build_signed_message
@@ -152,6 +153,17 @@ class Network:
         """Returns the ledger time that `certificate` proves. Raises the code `invalid_proof`."""
         try:
             return self._get_certified_header(certificate).ledger_time_ms
+        except ValueError as error:
+            raise LedgerError("invalid_proof", str(error)) from None
+
+    def verify_draw(self, draw: Draw) -> None:
+        """Verifies offline that the seed, if any, is the coin of the event. Raises the code `invalid_proof`."""
+        if draw.seed is None:
+            return
+        keys = tuple(validator.coin_key for validator in self._genesis.committees[0].validators)
+        try:
+            if compute_seed(self.id, draw.event, keys, tuple(draw.seed.shares)) != draw.seed.value:
+                raise ValueError("the seed is not the one that its shares give")
         except ValueError as error:
             raise LedgerError("invalid_proof", str(error)) from None
 

@@ -213,6 +213,17 @@ CartLeg = (
 
 
 @dataclass(frozen=True, slots=True)
+class DrawSchedule:
+    """The ledger times of a draw, in ascending order."""
+    closes_at_ms: U64
+    """The seed is drawn at this time. An account that is opened later comes last."""
+    starts_at_ms: U64
+    """The admission time of the lowest rank."""
+    ends_at_ms: U64
+    """From this time on, every account is admitted."""
+
+
+@dataclass(frozen=True, slots=True)
 class OpenAccount:
     """Only the registrar may send it."""
     account: AccountId
@@ -413,6 +424,13 @@ class ListTicketForBuyer:
     buyer: AccountId
 
 
+@dataclass(frozen=True, slots=True)
+class ScheduleDraw:
+    """Orders the buyers of the sender's event by a draw, or changes the times of that draw."""
+    event_number: U32
+    schedule: DrawSchedule
+
+
 Operation = (
     OpenAccount
     | Transfer
@@ -443,6 +461,7 @@ Operation = (
     | SetOrderLimits
     | Cart
     | ListTicketForBuyer
+    | ScheduleDraw
 )
 
 

@@ -1,6 +1,7 @@
 //! `mojave ticket`.
 
 mod availability;
+mod draw;
 mod final_prices;
 mod gate;
 mod ledger_holdings;
@@ -37,6 +38,8 @@ enum Command {
     SetRules(Signed<sale::RulesArguments>),
     /// Replace an event's order rate and its limit on holds; without --orders-per-s the rate is automatic
     SetLimits(Signed<sale::LimitsArguments>),
+    /// Admit an event's buyers in a random order, or change the times of that draw
+    ScheduleDraw(Signed<draw::ScheduleArguments>),
     /// Admit accounts to an event's presale
     Admit(Signed<sale::AdmitArguments>),
     /// Divide seats into rows, for --adjacent
@@ -81,6 +84,8 @@ enum Command {
     ShowSale { event: String },
     /// Show the order rate and the limit on holds that an event's issuer has set
     ShowLimits { event: String },
+    /// Show an event's draw, verify its seed, and compute an account's admission time
+    ShowDraw(draw::ShowArguments),
     /// Count an event's available, held, sold and withdrawn seats by range
     ShowAvailability { event: String },
 }
@@ -285,6 +290,7 @@ pub fn run(Arguments { command, network }: Arguments) -> Result<()> {
             Ok(Operation::RefundTicket { ticket: names.resolve_ticket(&fields.ticket)? })
         }),
         Command::SetRules(signed) => signed.execute(network, sale::build_rules),
+        Command::ScheduleDraw(signed) => signed.execute(network, draw::build_schedule),
         Command::SetLimits(signed) => signed.execute(network, sale::build_limits),
         Command::Admit(signed) => signed.execute(network, sale::build_admission),
         Command::SetRows(signed) => signed.execute(network, sale::build_rows),
@@ -311,6 +317,7 @@ pub fn run(Arguments { command, network }: Arguments) -> Result<()> {
         Command::Scan(signed) => gate::scan_ticket(&network.connect()?, signed),
         Command::ShowSale { event } => show::show_sale(&network.connect()?, &event),
         Command::ShowAvailability { event } => availability::show_availability(&network.connect()?, &event),
+        Command::ShowDraw(arguments) => draw::show_draw(&network.connect()?, arguments),
         Command::ShowLimits { event } => show::show_limits(&network.connect()?, &event),
         Command::Show { account } => show::show_tickets(&network.connect()?, &account),
         Command::ShowEvent { event } => show::show_event(&network.connect()?, &event),

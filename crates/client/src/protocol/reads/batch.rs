@@ -151,6 +151,7 @@ impl Batch {
             (Query::PayoutBatch { .. }, _) => matches!(answer, Answer::PayoutBatch { .. }),
             (Query::Sale(_), _) => matches!(answer, Answer::Sale(_)),
             (Query::ReferenceClaim { .. }, _) => matches!(answer, Answer::ReferenceClaim(_)),
+            (Query::Draw { .. }, _) => matches!(answer, Answer::Draw { .. }),
             (Query::OrderLimits(_), _) => matches!(answer, Answer::OrderLimits(_)),
             (Query::Buyer { .. }, _) => matches!(answer, Answer::Buyer(_)),
             (Query::SeatMap { .. }, _) => matches!(answer, Answer::SeatMap(_)),

@@ -67,7 +67,19 @@ impl Report {
         writeln!(
             out,
             "seats       {fans} sold to fans, {bots} sold to bots, {held} held, {available} available"
-        )
+        )?;
+        let (fan_count, bot_count) =
+            (self.requests.counters.ordering_fans, self.requests.counters.ordering_bots);
+        if bot_count > 0 {
+            let compute_percent = |bots: u64, fans: u64| 100.0 * bots as f64 / (bots + fans).max(1) as f64;
+            let (seats, accounts) =
+                (compute_percent(sold_to_bots, sold_to_fans), compute_percent(bot_count, fan_count));
+            writeln!(
+                out,
+                "            bots have {seats:.1}% of the sold seats and {accounts:.1}% of the accounts that ordered"
+            )?;
+        }
+        Ok(())
     }
 
     fn write_latencies(&self, out: &mut Formatter<'_>) -> fmt::Result {

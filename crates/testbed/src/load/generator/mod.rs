@@ -182,6 +182,8 @@ impl<'a> Generator<'a> {
         let clients = [Some(self.driver.core.get_counters()), gateway.map(|gateway| gateway.counters)];
         let mut result = self.result;
         result.counters.substitutions = self.traffic.substitution_count;
+        result.counters.ordering_fans = self.traffic.ordering_fan_count;
+        result.counters.ordering_bots = self.traffic.ordering_bot_count;
         result.counters.dropped_untracked = gateway.map_or(0, |gateway| gateway.dropped_count);
         for client in clients.into_iter().flatten().filter(|_| callers == CallerKind::Fans) {
             result.counters.client_resends += client.resends;

@@ -212,7 +212,8 @@ impl Generator<'_> {
             | Operation::CaptureFunds { .. }
             | Operation::RecallTicket { .. }
             | Operation::ReleaseEscrow { .. }
-            | Operation::SetOrderLimits { .. } => RequestKind::TicketOperation,
+            | Operation::SetOrderLimits { .. }
+            | Operation::ScheduleDraw { .. } => RequestKind::TicketOperation,
         };
         let tag = self.output.history.record_request(self.get_call_start(), &request);
         let duplicate = (self.deferred_duplicate_count > 0).then(|| request.clone());
