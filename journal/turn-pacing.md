@@ -23,7 +23,42 @@ Both builds then ran at the same time on 4 shards of 10 at 15,000 requests/s, on
 
 The bulk thread hashes checkpoints. Only f+1 validators need to, and the others started 2 to 4 s later. On a busy machine a scan takes longer than that.
 
-## Changes
+They now wait 1 s per 10 MB of state, up to 20 s. The archiver's share is the [inputs](restore-by-execution.md) that it now stores. The protocol thread, which has flow control and demand reports, showed no change.
 
-- The other validators wait 1 s per 10 MB of state, up to 20 s.
-- On a host with more validators than CPUs, the shortest interval between turns follows the protocol thread's mean wait for a CPU, instead of being 3 ms.
+## Options for fewer rounds
+
+The peak mix at 60,000 requests/s for 50 s, on 16 shards of 10 with 2 withholding, 30 million wallets and hashed promoter accounts. The machine was an otherwise idle one of the kind above.
+One run each, in one session; every check passed with nothing unresolved. "Wait" is the protocol thread's mean wait for a CPU per wake-up.
+
+| Option | CPU per request, µs | Rounds/s | Wait, µs | p50 / p99, ms | p99 of the best window, ms |
+|---|---|---|---|---|---|
+| Turns at least 3 ms apart, as before | 377 | 6.2 | 1,208 | 834 / 3,131 | 1,084 |
+| Rounds at least 100 ms apart | 367 | 7.1 | 1,066 | 669 / 1,520 | 977 |
+| Turns at least 12 ms apart | 334 | 7.1 | 1,001 | 688 / 1,948 | 758 |
+| 3 ms plus 16 times the wait, up to 24 ms | 334 | 6.6 | 853 | 746 / 2,525 | 791 |
+| 3 ms plus 48 times the wait, up to 24 ms | 341 | 8.8 | 607 | 488 / 1,738 | 746 |
+
+**The turn interval follows the wait**, with a factor of 32, on a host with more validators than CPUs. It needs no setting, costs a host with spare CPUs nothing, and the consensus timers see it as network delay, to which they adapt already.
+A host with a CPU per validator is not paced, since its rounds take a few percent of that CPU.
+
+- **We expected fewer rounds, and got more.** Saturation had already slowed them to 6 per second, against 16 on a free machine. The gain is in the turns: the protocol thread had 0.45 to 0.49 context switches per request instead of 0.77.
+- So a longer minimum round, our first plan, gained only 3%.
+- At that rate of rounds, most of the CPU time is paid per request. Half of the 391 µs is out of reach of any change to rounds.
+
+## Flushes
+
+In every run above, the windows with a flush had 59 to 95% of I/O pressure, and most had a p99 above 1.2 s. The others had under 10%. The disk [sustains about 400 MB/s](disk-contention.md), and the load writes 410.
+
+A flush paused for 30 times each piece's write, and for 5 s in all. On a saturated disk that lasted for about three pieces of nine, so all 160 validators wrote the rest together.
+A pause now takes at most a tenth of what remains of the flush interval. The next flush, a rollback and a stop end the pauses.
+
+## Not built
+
+| Option | Estimated gain | Why not |
+|---|---|---|
+| Only f+1 validators write a block's entries, and the others its certificate | 0.9 kB and 12 µs | The log can recompute a block only until the next checkpoint, but a block stays until its second read-back an hour later. Keepers would have to know which peers have `--archive-certificates-only`, which was [a bug](certificates-only-keepers.md). An operator who accepts fewer copies gets the same gain with that option. |
+| Blocks wait in memory for their confirmation | 0.7 kB | A killed survivor [loses their certificates](restarted-survivor-loses-blocks.md), and the SDKs verify no proof from a block that a restore keeps without one. |
+| LZ4 for batches in the log | 0.3 kB | It needs a new disk version, which ends downgrades, and 5 µs on the protocol thread. |
+| Records only in checkpoints | Under 0.3 kB | A checkpoint comes about every minute and has all unsealed records, so most would be written anyway. |
+| Checkpoints a quarter as often | 12 µs | The logs would be four times as long, and would allocate files instead of recycling them. |
+| Point additions in place, with IFMA | | Built. The microbenchmark showed nothing beyond its noise. |
