@@ -45,16 +45,15 @@ impl<'a> SealedLookup<'a> {
         self.find_sealed(bucket, key)?.find_missing_range(self.state)
     }
 
+    /// Returns the id time from which no item needs a witness.
+    pub fn get_frozen_before_ms(&self) -> u64 {
+        self.state.seals.get_frozen_before_ms()
+    }
+
     /// Returns the fetched witness that must precede `item` in its batch, if there is one.
     #[inline]
     pub fn find_witness(&self, item: &Item) -> Option<&'a RecordWitness> {
-        let (key, account) = if let Item::Request(signed) = item {
-            (signed.request.key, signed.request.key.account)
-        } else if let Item::Prove { key, account } = item {
-            (*key, *account)
-        } else {
-            return None;
-        };
+        let (key, account) = item.find_record_subject()?;
         let may_be_frozen = self.state.seals.may_be_frozen(key.id.timestamp_ms());
         may_be_frozen.then(|| self.state.witnesses.find_fetched(account.bucket(), key))?
     }

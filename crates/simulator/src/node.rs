@@ -232,12 +232,13 @@ impl Node {
         if !thread.run_job(&mut self.usage, agenda.now) {
             return false;
         }
-        if let Some(slowdown) = self.cpu_slowdown.filter(|_| queue == JobQueue::Compute) {
+        let is_computation = matches!(queue, JobQueue::Compute | JobQueue::Execution);
+        if let Some(slowdown) = self.cpu_slowdown.filter(|_| is_computation) {
             let duration = slowdown * (thread.busy_until - agenda.now);
             process.busy_until = process.busy_until.max(agenda.now) + duration;
         }
         self.wake(agenda);
-        if queue != JobQueue::Compute {
+        if !is_computation {
             if self.crash_after_job_count.take_if(|count| *count == 0).is_some() {
                 return true;
             }
@@ -277,8 +278,11 @@ impl Node {
         for effect in effects.extract_if(.., |effect| matches!(effect, Effect::Run { .. })) {
             if let Effect::Run { queue, job } = effect {
                 process.job_threads.entry(queue).or_default().submit_job(job);
+                // Execution reads no disk as a rule. Scenarios that offload every commit delay it like other jobs.
+                let is_prompt =
+                    queue == JobQueue::Execution && self.config.tuning.min_offloaded_commit_bytes > 0;
                 agenda.schedule_after(
-                    Self::draw_disk_delay(&mut self.rng),
+                    if is_prompt { 0 } else { Self::draw_disk_delay(&mut self.rng) },
                     Event::RunJob { node, incarnation, queue },
                 );
             }

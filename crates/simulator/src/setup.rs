@@ -138,6 +138,7 @@ impl Scenario {
         }
         if self.has_small_limits {
             tuning.min_offloaded_item_count = 2;
+            tuning.min_offloaded_commit_bytes = if self.seed.is_multiple_of(2) { 0 } else { 512 };
             (tuning.sync.chunk_bytes, tuning.sync.max_buffered_bytes) = (600, 16 * 600);
             let cache = &mut tuning.cache;
             (cache.account_bytes, cache.record_bytes, cache.row_bytes) = (0, 0, 0);

@@ -42,6 +42,18 @@ pub enum Item {
 }
 
 impl Item {
+    /// Returns the key of the record that a request or a proof reads, and the account in whose bucket that is.
+    #[inline]
+    pub fn find_record_subject(&self) -> Option<(RequestKey, AccountId)> {
+        if let Self::Request(signed) = self {
+            Some((signed.request.key, signed.request.key.account))
+        } else if let Self::Prove { key, account } = self {
+            Some((*key, *account))
+        } else {
+            None
+        }
+    }
+
     /// Returns the item that orders `bundle`, with the record of the committee that must have signed it.
     pub fn for_bundle(bundle: Box<Bundle>, network: &crate::Network) -> Self {
         match bundle.certificate.find_term(network).ok().and_then(crate::Term::get_handover_record) {

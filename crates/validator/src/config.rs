@@ -60,6 +60,8 @@ pub struct Tuning {
     pub min_committee_window_size: usize,
     /// Work on at least this many items runs on a job thread. Less work costs less than waking that thread.
     pub min_offloaded_item_count: usize,
+    /// A commit whose batches have at least this size is executed by a job, so that rounds continue meanwhile.
+    pub min_offloaded_commit_bytes: usize,
     /// How long certified blocks are kept for indexers.
     pub archive_retention_ms: u64,
     /// With object storage, how long a block stays after it was first read back from there. At 0, it is not read
@@ -85,6 +87,7 @@ impl Default for Tuning {
             max_pipeline_delay: 10_000,
             min_committee_window_size: 2048,
             min_offloaded_item_count: 192,
+            min_offloaded_commit_bytes: 128 << 10,
             archive_retention_ms: 24 * 3_600_000,
             deletion_delay_ms: 3_600_000,
             archives_entries: true,

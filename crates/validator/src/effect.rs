@@ -17,6 +17,8 @@ use crate::submission::CheckedSubmissions;
 pub enum JobQueue {
     /// Signature verification, decoding and prefetching. They may run concurrently.
     Compute,
+    /// Large commits, one at a time.
+    Execution,
     Flush,
     Bulk,
     /// Jobs that may wait long for object storage, and reads of the disk for peers and clients. They run concurrently.
@@ -58,6 +60,8 @@ pub enum Effect {
 pub struct Completion(pub(crate) JobResult);
 
 pub(crate) enum JobResult {
+    /// The commit job with this number has ended.
+    Executed(u64),
     /// With the number of the job.
     Submissions(u64, CheckedSubmissions),
     Batch {

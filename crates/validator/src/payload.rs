@@ -4,11 +4,11 @@ use std::collections::{BTreeSet, VecDeque};
 
 use mojave_consensus::{Batch, MAX_BATCH_BYTES, PayloadSource};
 use mojave_crypto::Digest;
-use mojave_execution::Executor;
 use mojave_types::{BucketId, Item, Micros, RequestKey, VerifiedItem, accept_unsigned, encode_into};
 
 use crate::mempool::Mempool;
 use crate::outbox::Outbox;
+use crate::pipeline::SharedExecutor;
 use crate::prepared_batch::{MAX_ITEMS_PER_BATCH, MIN_ITEM_WEIGHT, compute_batch_weight};
 use crate::relay::Relay;
 use crate::submission::Origin;
@@ -52,8 +52,8 @@ impl BatchBuilder {
     }
 
     /// Appends `item`, after the witness of its record if that is sealed.
-    fn push(&mut self, item: VerifiedItem, executor: &Executor) {
-        if let Some(witness) = executor.borrow_sealed().find_witness(item.item())
+    fn push(&mut self, item: VerifiedItem, executor: &SharedExecutor) {
+        if let Some(witness) = executor.find_witness(item.item())
             && self.witnessed.insert((witness.bucket, witness.key))
         {
             self.push(
@@ -67,7 +67,7 @@ impl BatchBuilder {
     }
 
     /// Moves items from the front of `queue` while they fit.
-    fn fill_from(&mut self, queue: &mut VecDeque<VerifiedItem>, executor: &Executor) {
+    fn fill_from(&mut self, queue: &mut VecDeque<VerifiedItem>, executor: &SharedExecutor) {
         while self.has_item_capacity()
             && let Some(item) = queue.pop_front()
         {
@@ -93,7 +93,7 @@ pub(crate) struct Payload<'a> {
     pub mempool: &'a mut Mempool,
     pub relay: &'a mut Relay,
     pub verification: &'a mut Verification,
-    pub executor: &'a Executor,
+    pub executor: &'a SharedExecutor,
     pub outbox: &'a mut Outbox,
     /// False under back-pressure: the vertex then carries protocol items only.
     pub allows_requests: bool,
@@ -158,11 +158,11 @@ impl PayloadSource for Payload<'_> {
 
     fn take_batches(&mut self, max_count: usize, max_weight: usize) -> Vec<Batch> {
         // Proofs take at most half of the budget, so that watches cannot displace payments.
-        let (sealed, mut proof_weight) = (self.executor.borrow_sealed(), 0);
+        let (executor, mut proof_weight) = (self.executor, 0);
         let admit_proof = |proof: &Item| {
             let has_capacity = proof_weight < max_weight / 2;
             let witness_bytes =
-                sealed.find_witness(proof).and_then(|witness| borsh::object_length(witness).ok());
+                executor.find_witness(proof).and_then(|witness| borsh::object_length(witness).ok());
             proof_weight += MIN_ITEM_WEIGHT + witness_bytes.unwrap_or(0);
             has_capacity
         };
@@ -194,7 +194,7 @@ impl PayloadSource for Payload<'_> {
 
 #[cfg(test)]
 mod tests {
-    use mojave_execution::{CacheConfig, genesis};
+    use mojave_execution::{CacheConfig, Executor, genesis};
     use mojave_storage::memory::MemoryDisk;
     use mojave_types::{Attestation, MoveId, ShardId, decode};
 
@@ -209,7 +209,12 @@ mod tests {
             mempool: &mut Mempool::new(config.clone(), create_rng()),
             relay: &mut Relay::new(config.clone(), create_rng()),
             verification: &mut Verification::new(config.clone(), create_rng()),
-            executor: &Executor::open(config.network.clone(), ShardId(0), store, CacheConfig::default()),
+            executor: &SharedExecutor::new(Executor::open(
+                config.network.clone(),
+                ShardId(0),
+                store,
+                CacheConfig::default(),
+            )),
             outbox: &mut Outbox::new(&config),
             allows_requests: true,
             now: START,

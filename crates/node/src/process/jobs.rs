@@ -13,8 +13,12 @@ use mojave_validator::{Completion, JobQueue};
 use super::input::{Input, InputSender};
 
 /// Each queue, with the name and the number of its threads.
-const THREADS: [(JobQueue, &str, usize); 3] =
-    [(JobQueue::Compute, "compute", 4), (JobQueue::Flush, "flush", 1), (JobQueue::Bulk, "bulk", 1)];
+const THREADS: [(JobQueue, &str, usize); 4] = [
+    (JobQueue::Compute, "compute", 4),
+    (JobQueue::Execution, "execution", 1),
+    (JobQueue::Flush, "flush", 1),
+    (JobQueue::Bulk, "bulk", 1),
+];
 
 /// No request waits for a flush or a copy, so they get a quarter of the protocol thread's share of a busy CPU.
 const BACKGROUND_NICE_INCREMENT: i32 = 6;
@@ -60,7 +64,7 @@ impl JobThreads {
                 (inputs.clone(), jobs.is_stopping.clone(), tracing::Span::current());
             let run_jobs = move || {
                 let _span = span.entered();
-                if queue != JobQueue::Compute {
+                if !matches!(queue, JobQueue::Compute | JobQueue::Execution) {
                     lower_priority();
                 }
                 for job in receiver.iter().take_while(|_| !is_stopping.load(Ordering::Relaxed)) {

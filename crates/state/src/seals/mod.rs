@@ -108,6 +108,11 @@ impl Seals {
         time_ms < self.max_frozen_before_ms
     }
 
+    /// Returns the lowest id time for which [`Self::may_be_frozen`] is false.
+    pub fn get_frozen_before_ms(&self) -> u64 {
+        self.max_frozen_before_ms
+    }
+
     pub fn get_bounds(&self, partition: Partition) -> SealBounds {
         self.bounds.get(&partition).copied().unwrap_or_default()
     }

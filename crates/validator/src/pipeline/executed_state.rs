@@ -5,9 +5,9 @@ use std::sync::Arc;
 use mojave_consensus::Commit;
 use mojave_execution::{Executor, PrefetchPlan, Prefetched};
 use mojave_sync::{StateStore, SyncService};
-use mojave_types::{Item, MoveTask, VerifiedItems};
+use mojave_types::{Item, MoveTask, ValidatorIndex, VerifiedItems};
 
-use super::{PendingBlock, PendingSnapshot};
+use super::{PendingBlock, PendingSnapshot, SharedExecutor};
 use crate::config::Config;
 use crate::effect::{JobQueue, JobResult};
 use crate::execution::execute_commit;
@@ -26,18 +26,53 @@ enum RecordJob {
 pub(crate) struct ExecutedState {
     config: Arc<Config>,
     store: Arc<dyn StateStore>,
-    pub executor: Executor,
+    pub executor: SharedExecutor,
     /// How often `executor` was reopened.
     generation: u64,
     job_count: usize,
     record_job: RecordJob,
 }
 
-fn open_executor(config: &Config, store: &Arc<dyn StateStore>) -> Executor {
+fn open_executor(config: &Config, store: &Arc<dyn StateStore>) -> SharedExecutor {
     let mut executor =
         Executor::open(config.network.clone(), config.id.shard, store.clone(), config.tuning.cache.clone());
     executor.set_supported_version(config.tuning.supported_protocol);
-    executor
+    SharedExecutor::new(executor)
+}
+
+/// Executes `commit`, whose valid items are `batches`. It returns no block if the executor stops with an error.
+fn build_blocks(
+    executor: &mut Executor,
+    own_index: ValidatorIndex,
+    commit: &Commit,
+    batches: &[VerifiedItems],
+) -> Vec<PendingBlock> {
+    let execution = execute_commit(executor, commit, batches);
+    let mut snapshot = execution.snapshot.map(|changes| {
+        let tasks = executor.list_move_tasks(own_index);
+        let pinned_heights = tasks.into_iter().filter_map(|task| match task {
+            MoveTask::Export { height, .. } => Some(height),
+            MoveTask::Stage { .. } => None,
+        });
+        PendingSnapshot {
+            changes,
+            position: commit.position.clone(),
+            replay_from: commit.replay_from,
+            pinned_heights: pinned_heights.collect(),
+        }
+    });
+    let blocks = execution.blocks.into_iter().map(|block| {
+        let snapshot = snapshot.take_if(|snapshot| snapshot.changes.height == block.header.height);
+        PendingBlock {
+            block,
+            snapshot,
+            durable_after: commit.durable_after,
+            tentative_signature: None,
+            tentative_prepare_signature: None,
+            is_pushed: false,
+        }
+    });
+    blocks.collect()
 }
 
 impl ExecutedState {
@@ -77,34 +112,25 @@ impl ExecutedState {
         self.record_job == RecordJob::NotStarted
     }
 
-    /// Executes `commit`, whose valid items are `batches`. It returns no block if the executor stops with an error.
     pub fn execute_commit(&mut self, commit: &Commit, batches: &[VerifiedItems]) -> Vec<PendingBlock> {
-        let execution = execute_commit(&mut self.executor, commit, batches);
-        let mut snapshot = execution.snapshot.map(|changes| {
-            let tasks = self.executor.list_move_tasks(self.config.id.index);
-            let pinned_heights = tasks.into_iter().filter_map(|task| match task {
-                MoveTask::Export { height, .. } => Some(height),
-                MoveTask::Stage { .. } => None,
-            });
-            PendingSnapshot {
-                changes,
-                position: commit.position.clone(),
-                replay_from: commit.replay_from,
-                pinned_heights: pinned_heights.collect(),
-            }
+        build_blocks(&mut self.executor, self.config.id.index, commit, batches)
+    }
+
+    /// Like [`Self::execute_commit`], in the job with `number`. `SharedExecutor::finish_loan` returns the blocks.
+    pub fn start_commit_job(
+        &mut self,
+        number: u64,
+        commit: Commit,
+        batches: Vec<VerifiedItems>,
+        outbox: &mut Outbox,
+    ) {
+        let own_index = self.config.id.index;
+        let job =
+            self.executor.start_loan(move |executor| build_blocks(executor, own_index, &commit, &batches));
+        outbox.run(JobQueue::Execution, move || {
+            job();
+            JobResult::Executed(number)
         });
-        let blocks = execution.blocks.into_iter().map(|block| {
-            let snapshot = snapshot.take_if(|snapshot| snapshot.changes.height == block.header.height);
-            PendingBlock {
-                block,
-                snapshot,
-                durable_after: commit.durable_after,
-                tentative_signature: None,
-                tentative_prepare_signature: None,
-                is_pushed: false,
-            }
-        });
-        blocks.collect()
     }
 
     /// Loads the accounts of a large batch ahead of its commit.

@@ -4,9 +4,11 @@ mod block_signatures;
 mod certificate_prefetcher;
 mod certificate_server;
 mod certification;
+mod commit_run;
 mod executed_state;
 mod prepare_phase;
 mod rollback_backoff;
+mod shared_executor;
 mod speculation;
 #[cfg(test)]
 mod tests;
@@ -19,24 +21,22 @@ use mojave_execution::{ExecutedBlock, Executor};
 use mojave_sync::{FlushRequest, StateStore, SyncService};
 use mojave_types::planted_bugs::{PlantedBug, is_selected};
 use mojave_types::storage::{BlockArchive, LogPosition};
-use mojave_types::{Height, Micros, VerifiedItems};
+use mojave_types::{Height, Micros};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use self::certification::Certification;
 pub(crate) use self::certification::{PendingBlock, PendingSnapshot};
+use self::commit_run::{CommitRun, Offloading};
 use self::executed_state::ExecutedState;
-use self::speculation::{Speculation, Stage, Tentative};
+pub(crate) use self::shared_executor::SharedExecutor;
+use self::speculation::{Speculation, Stage};
 use crate::chain::Chain;
 use crate::commit_index::CommitIndex;
 use crate::config::Config;
 use crate::outbox::Outbox;
 use crate::verification::Verification;
 
-/// One turn starts no further commit after this many items, so that a validator that catches up keeps voting.
-const MAX_ITEMS_PER_TURN: usize = 4096;
-/// The fixed work per batch equals that of this many items.
-const BATCH_OVERHEAD_ITEMS: usize = 32;
 const MAX_SMALL_BLOCK_ENTRIES: usize = 1024;
 /// Execution pauses while this many snapshots wait for the disk, since each holds its rows in memory.
 const MAX_PENDING_FLUSHES: usize = 3;
@@ -55,6 +55,12 @@ pub(crate) struct Pipeline {
     pub term_start: Option<Height>,
     /// The next commit to execute, while it waits for verification or for the next turn.
     commit: Option<Commit>,
+    offloading: Offloading,
+    /// The commit that a job executes. Its number is `job_count`.
+    running: Option<CommitRun>,
+    job_count: u64,
+    /// Whether a job has executed the newest commit.
+    was_offloaded: bool,
     /// When to try executing `commit` again, even without an event.
     execute_at: Option<Micros>,
     /// While all stages wait for a proposal or vote to leave: the end of that wait.
@@ -86,6 +92,10 @@ impl Pipeline {
             waiting_flushes: VecDeque::new(),
             term_start: None,
             commit: None,
+            offloading: Offloading::Forbidden,
+            running: None,
+            job_count: 0,
+            was_offloaded: false,
             execute_at: None,
             postponed_until: None,
             turn_item_count: 0,
@@ -122,6 +132,9 @@ impl Pipeline {
 
     /// Returns whether the next commit of consensus follows the decided state.
     pub fn is_in_term(&self) -> bool {
+        if self.running.is_some() {
+            return true;
+        }
         let record = self.executor().get_committees().find_record(self.config.id.shard);
         let is_undecided = self.speculation.find_decided_height().is_some()
             || is_selected(PlantedBug::CommitsAfterHandover) && self.executor().has_ended_term();
@@ -141,7 +154,11 @@ impl Pipeline {
 
     /// Returns the height of the last block that is executed and decided.
     pub fn get_decided_height(&self) -> Height {
-        self.speculation.find_decided_height().unwrap_or_else(|| self.executor().get_height())
+        let previous_height = self.running.as_ref().map(|run| run.previous_header.height);
+        self.speculation
+            .find_decided_height()
+            .or(previous_height)
+            .unwrap_or_else(|| self.executor().get_height())
     }
 
     /// Returns the consensus position from which the next commit must continue.
@@ -162,7 +179,8 @@ impl Pipeline {
     pub fn postpone(&mut self, pending_commit_count: usize, outbox: &Outbox, now: Micros) -> bool {
         let backlog = pending_commit_count + usize::from(self.has_commit());
         let until = self.postponed_until.unwrap_or(now.saturating_add(self.config.tuning.max_pipeline_delay));
-        self.postponed_until = (outbox.has_held() && backlog <= 1 && now < until).then_some(until);
+        self.postponed_until =
+            (outbox.has_held() && !self.was_offloaded && backlog <= 1 && now < until).then_some(until);
         self.postponed_until.is_some()
     }
 
@@ -212,7 +230,8 @@ impl Pipeline {
     /// With `is_stalled`, it executes as far as it could if the pending blocks were certified but not flushed. A crash may have
     /// lost those certificates, and a restore needs every block that this validator has signed before it.
     pub fn can_execute(&self, sync: &SyncService, is_stalled: bool) -> bool {
-        (self.executor().get_error().is_none() || self.speculation.get_tentative().is_some())
+        self.running.is_none()
+            && (self.executor().get_error().is_none() || self.speculation.get_tentative().is_some())
             && !matches!(self.speculation.stage, Stage::Refuted(_))
             && !self.executor().is_before_restore()
             && self.is_in_term()
@@ -240,103 +259,6 @@ impl Pipeline {
 
     pub fn push_commit(&mut self, commit: Commit) {
         assert!(self.commit.replace(commit).is_none(), "the previous commit is not executed");
-    }
-
-    /// Executes `commit` and returns its valid items and its blocks, or returns `None` if it must wait longer.
-    fn run_commit(
-        &mut self,
-        commit: &Commit,
-        is_decided: bool,
-        outbox: &mut Outbox,
-        now: Micros,
-    ) -> Option<(Vec<VerifiedItems>, Vec<PendingBlock>)> {
-        if self.turn_item_count >= MAX_ITEMS_PER_TURN {
-            self.execute_at = Some(now);
-            return None;
-        }
-        let protocol = self.executor().get_protocol();
-        self.verification.decided_height = is_decided.then(|| self.executor().get_height());
-        let batches = self.verification.get_valid_items(&commit.batches, protocol, outbox, now);
-        let batches = batches.map_err(|retry_at| self.execute_at = retry_at).ok()?;
-        self.state.poll_records(&batches, outbox).then_some(())?;
-        self.turn_item_count += batches.iter().map(|items| items.len() + BATCH_OVERHEAD_ITEMS).sum::<usize>();
-        let blocks = self.state.execute_commit(commit, &batches);
-        self.last_entry_count = blocks.iter().map(|pending| pending.block.entries.len()).sum();
-        Some((batches, blocks))
-    }
-
-    /// Executes the undecided `commit`, unless it must wait longer, and returns its valid items.
-    pub fn execute_tentative_commit(
-        &mut self,
-        commit: Commit,
-        is_signable: bool,
-        outbox: &mut Outbox,
-        now: Micros,
-    ) -> Option<&[VerifiedItems]> {
-        let executor = self.executor();
-        executor.get_protocol().has_tentative_blocks.then_some(())?;
-        let (previous_header, previous_position) =
-            (executor.get_header().clone(), executor.get_position().map(<[u8]>::to_vec));
-        let (items, blocks) = self.run_commit(&commit, false, outbox, now)?;
-        // f+1 correct members must have decided the last block of a committee, since its consensus ends there.
-        let is_signable = is_signable && !self.executor().has_ended_term();
-        self.speculation.start(Tentative {
-            commit,
-            items,
-            blocks,
-            previous_header,
-            previous_position,
-            is_signable,
-        });
-        Some(&self.speculation.get_tentative()?.items)
-    }
-
-    /// Executes the waiting commit and returns its valid items, or returns `None` if it must wait longer.
-    /// With `is_replaying`, the archive may already have the certificates of its blocks.
-    pub fn execute_commit(
-        &mut self,
-        is_replaying: bool,
-        outbox: &mut Outbox,
-        now: Micros,
-    ) -> Option<Vec<VerifiedItems>> {
-        let commit = self.commit.take()?;
-        let tentative_start =
-            self.speculation.get_tentative().map(|tentative| tentative.previous_header.height);
-        let start_height = tentative_start.unwrap_or(self.executor().get_height());
-        let result = match self.speculation.resolve(Some(&commit)) {
-            Some(tentative) => Some((tentative.items, tentative.blocks)),
-            None if matches!(self.speculation.stage, Stage::Refuted(_)) => None,
-            None => self.run_commit(&commit, true, outbox, now),
-        };
-        let Some((batches, blocks)) = result else {
-            self.commit = Some(commit);
-            return None;
-        };
-        self.verification.release_batches(&commit.batches, now);
-        self.verification.record_commit(
-            (start_height, self.executor().get_height()),
-            &commit.batches,
-            &batches,
-        );
-        if matches!(self.speculation.stage, Stage::Replaying(_)) {
-            self.speculation.observe_replay(self.state.executor.get_header(), outbox);
-            return Some(batches);
-        }
-        self.speculation.backoff.record_commit();
-        if let Some(first) = blocks.first().filter(|_| self.executor().get_protocol().has_checkpoints) {
-            self.commit_index.insert_commit(first.block.header.height - 1, &commit, &self.state.executor);
-        }
-        for mut pending in blocks {
-            pending.durable_after = commit.durable_after;
-            pending.snapshot.iter_mut().for_each(|snapshot| snapshot.replay_from = commit.replay_from);
-            let height = pending.block.header.height;
-            self.executed_entry_count += pending.block.entries.len() as u64;
-            self.certification.push_block(pending, now);
-            if is_replaying && let Some(certificate) = self.chain.read_certificate(height) {
-                self.certification.apply_certificate(certificate, outbox, now);
-            }
-        }
-        Some(batches)
     }
 
     /// Reopens a refuted executor if the store holds the newest snapshot of its decided blocks. Returns whether it did;

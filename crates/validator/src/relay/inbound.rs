@@ -6,6 +6,7 @@
 //! A second proposal of a segment waits for a time and also for a number of own vertices. When full links make rounds
 //! slow, timeouts alone would fill each vertex with copies, and keep the links full. See `journal/congestion.md`.
 
+use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
@@ -313,7 +314,7 @@ impl InboundRelay {
 
     /// Returns the due bundles that are valid and that add something. Each sender's oldest comes first, so that
     /// none can displace another's.
-    pub fn take_due_bundles(&mut self, executor: &Executor, now: Micros) -> Vec<VerifiedItem> {
+    pub fn take_due_bundles(&mut self, executor: &impl Borrow<Executor>, now: Micros) -> Vec<VerifiedItem> {
         self.vertex_count += 1;
         let mut size_bytes = self.verified_bytes;
         let mut items = Vec::from(self.take_verified_bundles());
@@ -332,7 +333,7 @@ impl InboundRelay {
             if due.is_empty() {
                 break;
             }
-            let (mut senders, mut bundles) = (Vec::new(), Vec::new());
+            let (executor, mut senders, mut bundles) = (executor.borrow(), Vec::new(), Vec::new());
             for (sender, HeldBundle { mut bundle, purpose, .. }) in due {
                 self.trim_bundle(&mut bundle, purpose, executor, now);
                 let pieces = match purpose {
@@ -368,9 +369,9 @@ impl InboundRelay {
             false => MAX_PROPOSED_BYTES.min(2 * self.repair_limit_bytes),
         };
         for (sender, bundle) in remainders {
-            if self.is_acceptable(sender, &bundle, executor, now) {
+            if self.is_acceptable(sender, &bundle, executor.borrow(), now) {
                 let size_bytes = borsh::object_length(&bundle).unwrap_or(0);
-                self.hold_bundle(sender, (bundle, size_bytes), BundlePurpose::Repair, executor, now);
+                self.hold_bundle(sender, (bundle, size_bytes), BundlePurpose::Repair, executor.borrow(), now);
             }
         }
         items

@@ -9,6 +9,7 @@ mod routes;
 #[cfg(test)]
 mod tests;
 
+use std::borrow::Borrow;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
@@ -191,8 +192,8 @@ impl Relay {
         self.inbound.has_due_bundle(now)
     }
 
-    /// Returns the bundles for this validator's next vertex.
-    pub fn take_due_bundles(&mut self, executor: &Executor, now: Micros) -> Vec<VerifiedItem> {
+    /// Returns the bundles for this validator's next vertex. It uses `executor` only if a held one is due.
+    pub fn take_due_bundles(&mut self, executor: &impl Borrow<Executor>, now: Micros) -> Vec<VerifiedItem> {
         self.inbound.take_due_bundles(executor, now)
     }
 

@@ -141,7 +141,7 @@ impl Validator {
     }
 
     /// Brings consensus, the relay, the mempool and the bulk work in line with the executed state.
-    fn follow_execution(&mut self, now: Micros) {
+    pub(super) fn follow_execution(&mut self, now: Micros) {
         if self.pipeline.speculation.find_decided_height().is_some() {
             return;
         }

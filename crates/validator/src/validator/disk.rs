@@ -10,7 +10,7 @@ use crate::disk_space::{DiskPressure, DiskSpace};
 impl Validator {
     /// A shell calls it several times per second under load, and otherwise before each poll.
     pub fn set_disk_space(&mut self, space: DiskSpace) {
-        let state_bytes = self.pipeline.executor().estimate_state_bytes();
+        let state_bytes = self.pipeline.state.executor.estimate_state_bytes();
         self.disk.update(space, state_bytes);
         self.sync
             .set_disk_budget(space.compute_download_budget(state_bytes, self.sync.estimate_incoming_bytes()));

@@ -3,6 +3,7 @@
 mod commits;
 mod disk;
 mod input_requests;
+mod offloaded_commits;
 mod reads;
 mod snapshot_requests;
 mod terms;
@@ -25,6 +26,7 @@ use mojave_volume::VolumeService;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
+use self::offloaded_commits::{DeferredInput, DeferredInputs, is_urgent_message, is_urgent_result};
 use self::terms::Terms;
 pub use self::terms::choose_term;
 use self::uncertified_blocks::CertificationStall;
@@ -68,6 +70,7 @@ pub struct Validator {
     input_server: input_requests::InputServer,
 
     peer_queue: PeerQueue,
+    deferred: DeferredInputs,
     /// The configuration after the last decided block, and its epoch.
     system_config: (Epoch, SystemConfig),
     readiness: Readiness,
@@ -113,6 +116,7 @@ impl Validator {
             gap_search: GapSearch::new(&config),
             input_server: Default::default(),
             peer_queue: PeerQueue::new(),
+            deferred: DeferredInputs::default(),
             system_config: (
                 pipeline.executor().get_header().epoch,
                 pipeline.executor().get_system_config().clone(),
@@ -164,6 +168,9 @@ impl Validator {
 
     /// Handles a message from the validator `from`, which the transport has authenticated.
     pub fn handle_peer_message(&mut self, from: ValidatorId, message: PeerMessage, now: Micros) {
+        if self.pipeline.find_running_job().is_some() && !is_urgent_message(&message) {
+            return self.defer_input(DeferredInput::Peer(from, Box::new(message)), now);
+        }
         let class = PeerClass::for_message(from, &message);
         if from != self.config.id
             && self.disk.accepts_message(&message)
@@ -245,6 +252,9 @@ impl Validator {
     }
 
     pub fn handle_client_message(&mut self, client: ClientId, message: ClientMessage, now: Micros) {
+        if self.pipeline.find_running_job().is_some() {
+            return self.defer_input(DeferredInput::Client(client, message), now);
+        }
         match &message {
             ClientMessage::Submit(signed) => {
                 self.consensus.observe_id_time(signed.request.key.id.timestamp_ms(), now)
@@ -315,6 +325,9 @@ impl Validator {
     }
 
     pub fn handle_client_closed(&mut self, client: ClientId) {
+        if self.pipeline.find_running_job().is_some() {
+            return self.defer_input(DeferredInput::ClientClosed(client), self.last_polled_at);
+        }
         self.clients.remove_client(client);
         self.sealed.remove_client(client);
         self.terms.gossip.remove_client(client);
@@ -322,7 +335,15 @@ impl Validator {
     }
 
     pub fn handle_completion(&mut self, completion: Completion, now: Micros) {
+        if self.pipeline.find_running_job().is_some() && !is_urgent_result(&completion.0) {
+            return self.defer_input(DeferredInput::Completion(Box::new(completion)), now);
+        }
         match completion.0 {
+            JobResult::Executed(number) => {
+                if self.pipeline.find_running_job() == Some(number) {
+                    self.finish_offloaded_commit(now)
+                }
+            }
             JobResult::Submissions(number, checked) => {
                 self.mempool.admission.handle_job_result(number, checked, &mut self.outbox, now)
             }

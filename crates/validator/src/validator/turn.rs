@@ -18,6 +18,9 @@ use crate::pipeline::Pipeline;
 impl Validator {
     pub fn poll(&mut self, now: Micros) {
         self.last_polled_at = now;
+        if self.pipeline.find_running_job().is_some() {
+            return self.poll_without_executor(now);
+        }
         if self.outbox.release_durable(&mut *self.log) {
             // Effects leave only after the turn, so any further work in this one would lengthen the round.
             self.sign_blocks();
@@ -94,10 +97,14 @@ impl Validator {
             || has_resumed_clients
             || can_resume
             || was_execution_paused && has_certified;
+        self.offload_large_commit(now);
     }
 
     /// Returns when to poll again if no event arrives. `None` means that the validator is idle.
     pub fn next_deadline(&self) -> Option<Micros> {
+        if self.pipeline.find_running_job().is_some() {
+            return self.find_deadline_without_executor();
+        }
         let now = self.last_polled_at;
         [
             self.has_more_work.then_some(now),
@@ -190,7 +197,7 @@ impl Validator {
         }
     }
 
-    fn poll_consensus(&mut self, now: Micros) {
+    pub(super) fn poll_consensus(&mut self, now: Micros) {
         if self.readiness.is_ready && self.pipeline.is_in_term() {
             self.mempool.push_due_tick(&self.consensus, self.commit_time, now);
         }
