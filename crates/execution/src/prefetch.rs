@@ -62,7 +62,7 @@ impl PrefetchPlan {
         items: impl Iterator<Item = &'a Item>,
     ) -> Self {
         let mut plan = Self::new(state);
-        if state.accounts.has_all_accounts(&state.buckets) {
+        if state.accounts.has_all_accounts(&state.buckets) || !state.accounts.has_room() {
             return plan;
         }
         let mut add_account = |id: AccountId| {
@@ -132,6 +132,25 @@ impl PrefetchPlan {
     /// Returns how many reads of records execution would make without this plan.
     pub fn count_record_reads(&self) -> usize {
         self.record_keys.len()
+    }
+
+    pub fn count_account_reads(&self) -> usize {
+        self.accounts.len()
+    }
+
+    /// Divides the accounts among at most `max_count` plans, which may run concurrently.
+    pub fn split_accounts(mut self, max_count: usize) -> Vec<Self> {
+        self.accounts.sort_unstable();
+        self.accounts.dedup();
+        let create_plan = |accounts: &[(Partition, AccountId)]| Self {
+            store: self.store.clone(),
+            accounts: accounts.to_vec(),
+            record_keys: Vec::new(),
+            copies: Vec::new(),
+            range: None,
+            ..self
+        };
+        self.accounts.chunks(self.accounts.len().div_ceil(max_count).max(1)).map(create_plan).collect()
     }
 
     pub fn is_empty(&self) -> bool {

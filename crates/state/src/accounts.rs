@@ -109,6 +109,11 @@ impl AccountStore {
         flags.fold(true, |has_all, (is_active, is_complete)| has_all & (!is_active | is_complete))
     }
 
+    /// Returns whether [`Self::insert_stored`] would cache a row.
+    pub fn has_room(&self) -> bool {
+        self.cache.has_room()
+    }
+
     /// Returns whether `load_account` would read the store.
     #[inline]
     pub fn needs_read(&self, buckets: &BucketTable, bucket: BucketId, id: AccountId) -> bool {

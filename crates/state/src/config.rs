@@ -9,6 +9,8 @@ pub const PREFETCH_BATCH_SIZE: usize = 64;
 pub struct CacheConfig {
     /// `Executor::open` fills up to three quarters of this with whole buckets.
     pub account_bytes: usize,
+    /// How many threads read those buckets. With 1, it starts none.
+    pub preload_thread_count: usize,
     pub record_bytes: usize,
     /// A flushed record leaves memory once its id is this much older than ledger time.
     pub record_age_ms: u64,
@@ -24,6 +26,7 @@ impl Default for CacheConfig {
     fn default() -> Self {
         Self {
             account_bytes: 256 << 20,
+            preload_thread_count: 1,
             record_bytes: 192 << 20,
             record_age_ms: 30_000,
             row_bytes: 64 << 20,

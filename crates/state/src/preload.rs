@@ -62,6 +62,26 @@ fn read_accounts(store: &dyn StateReader, partition: Partition) -> Option<RowLis
     Some(accounts)
 }
 
+/// Runs `reads` on `thread_count` threads, and passes each result to `insert` on this one, in any order.
+pub(crate) fn run_reads<T: Send>(
+    reads: &[impl Fn() -> T + Sync],
+    thread_count: usize,
+    insert: impl FnMut(T),
+) {
+    if thread_count <= 1 {
+        return reads.iter().map(|read| read()).for_each(insert);
+    }
+    std::thread::scope(|scope| {
+        let (sender, results) = std::sync::mpsc::sync_channel(thread_count);
+        for first_index in 0..thread_count {
+            let (sender, mut reads) = (sender.clone(), reads.iter().skip(first_index).step_by(thread_count));
+            scope.spawn(move || reads.try_for_each(|read| sender.send(read())));
+        }
+        drop(sender);
+        results.into_iter().for_each(insert);
+    });
+}
+
 impl BucketRows {
     /// Reads `partition`, with the records from `records_from_ms` on. It blocks.
     pub fn read(

@@ -13,7 +13,7 @@ use crate::config::CacheConfig;
 use crate::deferred_reads::{GatedStore, StoreReads};
 use crate::journal::Journal;
 use crate::keys::{ACCOUNT_TABLE, RECORD_TABLE, RowKey};
-use crate::preload::{BucketRows, MAX_PRELOADED_ROWS};
+use crate::preload::{BucketRows, MAX_PRELOADED_ROWS, run_reads};
 use crate::records::RecordStore;
 use crate::rows::RowStore;
 use crate::seals::Seals;
@@ -70,21 +70,25 @@ impl State {
 
     /// Loads the active buckets as far as the budgets allow, but no records, whose number would slow a restart.
     fn preload_buckets(&mut self) {
+        let (mut reads, mut planned_count) = (Vec::new(), 0);
         for bucket in self.buckets.list_active().collect::<Vec<_>>() {
             let (partition, summary) = (self.buckets[bucket].partition, self.buckets[bucket].summary);
             let account_count = summary.account_count as usize;
             if account_count == 0 {
                 // Only records of hops on unknown accounts can be here.
                 self.accounts.insert_bucket(bucket, &[]);
-            } else if self.accounts.can_preload(0) {
-                let needs_accounts =
-                    account_count <= MAX_PRELOADED_ROWS && self.accounts.can_preload(account_count);
-                self.insert_bucket_rows(
-                    bucket,
-                    BucketRows::read(&*self.store, partition, summary.record_end_ms, needs_accounts),
-                );
+            } else if self.accounts.can_preload(planned_count) {
+                let needs_accounts = account_count <= MAX_PRELOADED_ROWS
+                    && self.accounts.can_preload(planned_count + account_count);
+                planned_count += if needs_accounts { account_count } else { 0 };
+                let store = self.store.clone();
+                reads.push(move || {
+                    (bucket, BucketRows::read(&*store, partition, summary.record_end_ms, needs_accounts))
+                });
             }
         }
+        let thread_count = self.config.preload_thread_count;
+        run_reads(&reads, thread_count, |(bucket, rows)| self.insert_bucket_rows(bucket, rows));
     }
 
     /// Caches the rows that are not cached yet. No row may have become evictable since the read began, so that

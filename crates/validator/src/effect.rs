@@ -72,6 +72,8 @@ pub(crate) enum JobResult {
     /// `generation` counts the executors that this process has opened.
     Prefetch {
         generation: u64,
+        /// Whether the next commit waits for it.
+        is_awaited: bool,
         rows: Prefetched,
     },
     Sync(mojave_sync::Completion),

@@ -56,6 +56,7 @@ impl Run {
             // Budgets that fit some buckets, so that preloaded rows are evicted too.
             let config = CacheConfig {
                 account_bytes: 900,
+                preload_thread_count: 3,
                 record_bytes: 20_000,
                 record_age_ms: 700,
                 row_bytes: 4000,

@@ -176,6 +176,7 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
         archive: Box::new(disk.archive),
     };
     let mut tuning = options.tuning;
+    tuning.cache.preload_thread_count = resources.choose_preload_thread_count();
     tuning.cache.account_bytes =
         options.account_cache_bytes.unwrap_or_else(|| resources.choose_account_cache_bytes());
     let start_listening = |endpoint: &mut Endpoint| -> Result<SocketAddr> {

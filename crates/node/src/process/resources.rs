@@ -10,6 +10,8 @@ const MEMORY_SHARE_DIVISOR: u64 = 4;
 const MIN_ACCOUNT_CACHE_BYTES: u64 = 256 << 20;
 /// A start fills the cache, so this also bounds the time of a restart.
 const MAX_ACCOUNT_CACHE_BYTES: u64 = 4 << 30;
+/// One thread inserts what they read.
+const MAX_PRELOAD_THREADS: usize = 8;
 
 /// The prefaulted heaps of a host take at most the same fraction of its memory as the account caches.
 const PREFAULTED_BYTES_PER_ACCOUNT: u64 = 300;
@@ -48,6 +50,11 @@ impl Resources {
     /// The cache takes only what the shard's accounts need.
     pub fn choose_account_cache_bytes(&self) -> usize {
         self.compute_memory_share_bytes().clamp(MIN_ACCOUNT_CACHE_BYTES, MAX_ACCOUNT_CACHE_BYTES) as usize
+    }
+
+    /// A restart waits for the preload, and its committee is one fault closer to its limit meanwhile.
+    pub fn choose_preload_thread_count(&self) -> usize {
+        if self.shares_cpus() { 1 } else { self.cpu_count.min(MAX_PRELOAD_THREADS) }
     }
 
     pub fn shares_cpus(&self) -> bool {

@@ -83,7 +83,7 @@ impl Pipeline {
             self.offloading = Offloading::Requested;
             return None;
         }
-        self.state.poll_records(&batches, outbox).then_some(batches)
+        self.state.poll_rows(&batches, outbox).then_some(batches)
     }
 
     /// Returns `items`, or `None` if a job executes them.

@@ -14,14 +14,8 @@ use crate::execution::execute_commit;
 use crate::outbox::Outbox;
 
 const MAX_PREFETCH_JOBS: usize = 16;
-
-/// The job that reads the old records of the next commit.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum RecordJob {
-    NotStarted,
-    Running,
-    Finished,
-}
+/// The most jobs that read the accounts of one commit.
+const MAX_COMMIT_ACCOUNT_JOBS: usize = 8;
 
 pub(crate) struct ExecutedState {
     config: Arc<Config>,
@@ -30,7 +24,8 @@ pub(crate) struct ExecutedState {
     /// How often `executor` was reopened.
     generation: u64,
     job_count: usize,
-    record_job: RecordJob,
+    /// The running jobs that read rows of the next commit, or `None` before their start.
+    awaited_job_count: Option<usize>,
 }
 
 fn open_executor(config: &Config, store: &Arc<dyn StateStore>) -> SharedExecutor {
@@ -83,7 +78,7 @@ impl ExecutedState {
             store,
             generation: 0,
             job_count: 0,
-            record_job: RecordJob::NotStarted,
+            awaited_job_count: None,
         }
     }
 
@@ -92,24 +87,26 @@ impl ExecutedState {
         self.generation += 1;
     }
 
-    /// Returns whether `batches` may be executed. If they name many records that are not in memory, a job reads those
-    /// first, so that this thread keeps voting while the disk works.
-    pub fn poll_records(&mut self, batches: &[VerifiedItems], outbox: &mut Outbox) -> bool {
-        let min_count = self.config.tuning.min_offloaded_item_count;
-        if self.record_job == RecordJob::Finished {
-            self.record_job = RecordJob::NotStarted;
-        } else if self.record_job == RecordJob::NotStarted
+    /// Returns whether `batches` may be executed. If they name many records or accounts that are not in memory, as in a
+    /// replay, concurrent jobs read those first.
+    pub fn poll_rows(&mut self, batches: &[VerifiedItems], outbox: &mut Outbox) -> bool {
+        let min_count = self.config.tuning.min_offloaded_item_count.max(1);
+        if self.awaited_job_count.is_none()
             && batches.iter().map(|items| items.len()).sum::<usize>() >= min_count
         {
             let items = batches.iter().flat_map(|items| items.iter()).map(|item| item.item());
-            let plan = self.executor.plan_record_prefetch(items);
-            if plan.count_record_reads() >= min_count.max(1) {
-                self.record_job = RecordJob::Running;
-                // On the other queues it would delay verification, or wait for an export.
-                self.start_job(JobQueue::Archive, plan, outbox);
-            }
+            let (records, accounts) =
+                (self.executor.plan_record_prefetch(items.clone()), self.executor.plan_prefetch(items));
+            let account_job_count = (accounts.count_account_reads() / min_count).min(MAX_COMMIT_ACCOUNT_JOBS);
+            let mut plans =
+                if account_job_count > 0 { accounts.split_accounts(account_job_count) } else { Vec::new() };
+            plans.extend((records.count_record_reads() >= min_count).then_some(records));
+            self.awaited_job_count = Some(plans.len());
+            // On the other queues they would delay verification, or wait for an export.
+            plans.into_iter().for_each(|plan| self.start_job(JobQueue::Archive, plan, outbox));
         }
-        self.record_job == RecordJob::NotStarted
+        self.awaited_job_count.take_if(|count| *count == 0);
+        self.awaited_job_count.is_none()
     }
 
     pub fn execute_commit(&mut self, commit: &Commit, batches: &[VerifiedItems]) -> Vec<PendingBlock> {
@@ -163,15 +160,19 @@ impl ExecutedState {
 
     fn start_job(&mut self, queue: JobQueue, plan: PrefetchPlan, outbox: &mut Outbox) {
         self.job_count += 1;
-        let generation = self.generation;
-        outbox.run(queue, move || JobResult::Prefetch { generation, rows: plan.run() });
+        let (generation, is_awaited) = (self.generation, queue == JobQueue::Archive);
+        outbox.run(queue, move || JobResult::Prefetch { generation, is_awaited, rows: plan.run() });
     }
 
-    pub fn handle_job_result(&mut self, generation: u64, rows: Prefetched, sync: &SyncService) {
+    pub fn handle_job_result(
+        &mut self,
+        generation: u64,
+        is_awaited: bool,
+        rows: Prefetched,
+        sync: &SyncService,
+    ) {
         self.job_count -= 1;
-        if rows.has_records() {
-            self.record_job = RecordJob::Finished;
-        }
+        self.awaited_job_count.iter_mut().for_each(|count| *count -= usize::from(is_awaited));
         if generation == self.generation && !sync.is_syncing() {
             self.executor.insert_prefetched(rows);
         }

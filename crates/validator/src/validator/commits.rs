@@ -56,7 +56,10 @@ impl Validator {
     pub(super) fn inspect_decoded_batches(&mut self) {
         for items in self.pipeline.verification.take_decoded() {
             self.relay.observe_proposed(items.iter(), self.pipeline.executor());
-            self.pipeline.state.prefetch_accounts(items.iter(), &self.sync, &mut self.outbox);
+            // While it catches up, a batch is decoded either at its commit or long before.
+            if self.readiness.is_ready {
+                self.pipeline.state.prefetch_accounts(items.iter(), &self.sync, &mut self.outbox);
+            }
         }
     }
 

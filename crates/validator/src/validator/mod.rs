@@ -350,8 +350,8 @@ impl Validator {
             JobResult::Batch { author, batch, prepared } => {
                 self.pipeline.verification.handle_job_result(author, &batch, prepared, now)
             }
-            JobResult::Prefetch { generation, rows } => {
-                self.pipeline.state.handle_job_result(generation, rows, &self.sync)
+            JobResult::Prefetch { generation, is_awaited, rows } => {
+                self.pipeline.state.handle_job_result(generation, is_awaited, rows, &self.sync)
             }
             JobResult::Volume(completion) => self.sealed.volumes.handle_completion(completion, now),
             JobResult::ReadBack(result) => {

@@ -74,3 +74,18 @@ fn flood_of_stored_rows_delays_a_read_of_another_client_by_a_few_turns() {
         assert!(matches!(replies[..], [ServerMessage::Answers { .. }]), "read {id} got {replies:?}");
     }
 }
+
+#[test]
+fn replay_reads_the_uncached_accounts_of_a_commit_in_concurrent_jobs() {
+    let (mut committee, _) = start_cold_committee();
+    for number in 1000..2000_u128 {
+        let to = AccountId((number << 32).to_le_bytes()).with_bucket(ACCOUNT.bucket());
+        committee.submit_operation(Operation::Transfer { to, amount: 0 });
+    }
+    committee.run_for_ms(1000);
+    committee.members[0].max_read_job_count = 0;
+    committee.restart_member(0, ProtocolVersion::LATEST);
+    committee.run_for_ms(1000);
+    assert!(committee.members[0].max_read_job_count > 2);
+    assert_eq!(committee.get_status(0).certified_height, committee.get_status(1).certified_height);
+}
