@@ -53,3 +53,15 @@ quantity of their own, which a plan may even out if it makes no shard hot. The f
 | Shard 0 is down for 30 s, one run | No move |
 | One account at 95,000 requests/s, two runs | The account stays, but 27 and 37 other buckets start to move. The cause was not traced. Goodput collapsed in both runs. |
 | A step to 70% of 45,000/s, two runs | One plan, of 81 and 89 moves, 6 and 3 s after the step. The moves took up to 51 and 31 s, so requests timed out in one run and waited 45 s in the other. |
+
+## One event's opening
+
+In `oversubscribed.toml` the planner made 116 to 250 moves, the first about a second after the opening. The seller's bucket cannot move, and has about a quarter of its shard's load once the
+order rate applies. So ordinary buckets passed the test for a worthwhile move, and left to make up for it. They do lower the shard's load, but each plan forces a flush on the seller's shard at its busiest
+time, and delays the requests of the moved buckets by a hop.
+
+| Option | Verdict |
+|---|---|
+| Never move ordinary buckets for a large one | A shard with a permanently busy account stays overloaded |
+| Leave the large bucket out of the shard's load | With several large buckets on one shard, one too many would stay |
+| **Small buckets relieve the shard only down to the target plus its largest staying bucket, for its first 50 s of heat** | Chosen. In the model, an opening with a seller at half of the mean load caused 200 moves, and now none. |

@@ -329,6 +329,8 @@ impl Planner {
             self.was_plan_truncated || self.shards[shard.index()].draining_until_ms <= now_ms
         });
         let mut selection = Selection::new(network, view, loads, &self.smoothed_costs);
+        selection.lasting_sources =
+            network.shards().filter(|shard| self.shards[shard.index()].trend.is_lasting()).collect();
         for (shard, _) in hot_shards.iter().filter(|(_, urgency)| *urgency == Urgency::Immediate) {
             let destinations = self.shards[shard.index()].list_destinations(&available);
             selection.relieve(*shard, (mean_load * self.config.target_ratio) as u64, &destinations);

@@ -19,6 +19,8 @@ const MIN_RELIEF_SHARE: f64 = 0.001;
 const MIN_RELIEF_BUCKETS: f64 = 1.25;
 /// The same for a source with more than its share of the buckets, whose relief outlasts any hot spot.
 const MIN_SURPLUS_RELIEF_BUCKETS: f64 = 0.5;
+/// A bucket is large if it has this share of the mean load.
+const MIN_LARGE_SHARE: f64 = 0.1;
 
 #[derive(Clone)]
 pub struct Selection<'a> {
@@ -28,6 +30,8 @@ pub struct Selection<'a> {
     /// Each shard's load after `routes` and the moves in progress.
     loads: Vec<u64>,
     routes: Vec<BucketMove>,
+    /// The shards that have been hot for so long that small buckets make room for a large one that stays.
+    pub lasting_sources: Vec<ShardId>,
 }
 
 impl<'a> Selection<'a> {
@@ -37,7 +41,14 @@ impl<'a> Selection<'a> {
         loads: Vec<u64>,
         smoothed_costs: &'a BucketCosts,
     ) -> Self {
-        Self { parameters: &network.settings.parameters, view, smoothed_costs, loads, routes: Vec::new() }
+        Self {
+            parameters: &network.settings.parameters,
+            view,
+            smoothed_costs,
+            loads,
+            routes: Vec::new(),
+            lasting_sources: Vec::new(),
+        }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -70,15 +81,35 @@ impl<'a> Selection<'a> {
     /// Adds moves from `source` until its load is at most `target_load`, unless they would hardly help.
     pub fn relieve(&mut self, source: ShardId, target_load: u64, destinations: &[ShardId]) {
         let mut trial = self.clone();
+        let large_buckets = self.list_large_buckets(source);
         for bucket in self.rank_buckets(source) {
-            if trial.loads[source.index()] <= target_load {
-                break;
+            let is_staying = |large: &&BucketId| trial.routes.iter().all(|route| route.bucket != **large);
+            let staying_costs =
+                large_buckets.iter().filter(is_staying).map(|large| self.get_peak_cost(*large));
+            let tolerated_cost =
+                staying_costs.max().filter(|_| !large_buckets.contains(&bucket)).unwrap_or(0);
+            if trial.loads[source.index()] > target_load + tolerated_cost {
+                trial.try_move(bucket, source, destinations);
             }
-            trial.try_move(bucket, source, destinations);
         }
         if trial.loads[source.index()] * 100 <= self.loads[source.index()] * (100 - MIN_RELIEF_PERCENT) {
             *self = trial;
         }
+    }
+
+    /// Returns the buckets of `source` whose load no small ones make up for yet. That would take hundreds of moves, which
+    /// slow the source down just when its sale opens, and most sales are over before they pay.
+    fn list_large_buckets(&self, source: ShardId) -> Vec<BucketId> {
+        let mean_load = self.loads.iter().sum::<u64>() as f64 / self.loads.len() as f64;
+        let owners = (0..).map(BucketId).zip(project_owners(self.view));
+        let buckets = owners.filter(|(_, owner)| *owner == source && !self.lasting_sources.contains(owner));
+        let is_large = |bucket: &BucketId| self.get_peak_cost(*bucket) as f64 >= MIN_LARGE_SHARE * mean_load;
+        buckets.map(|(bucket, _)| bucket).filter(is_large).collect()
+    }
+
+    /// Returns the higher of the newest and the average cost of `bucket`, since one report may miss most of it.
+    fn get_peak_cost(&self, bucket: BucketId) -> u64 {
+        u64::from(self.view.loads[bucket.index()].cost_per_s).max(self.smoothed_costs.get_cost(bucket) as u64)
     }
 
     /// Returns the cost of moving `bucket`, in moves of an empty bucket.
@@ -118,9 +149,9 @@ impl<'a> Selection<'a> {
         let Some(&destination) = destinations.iter().min_by_key(|shard| self.loads[shard.index()]) else {
             return;
         };
-        // The higher of the two loads must fall by half the bucket's cost, of which one report may miss most. A bucket
-        // that would only take the peak with it fails this test and stays, and its neighbors move instead.
-        let min_relief = cost.max(self.smoothed_costs.get_cost(bucket) as u64) / 2;
+        // The higher of the two loads must fall by half the bucket's cost. A bucket that would only take the peak
+        // with it fails this test and stays.
+        let min_relief = self.get_peak_cost(bucket) / 2;
         let is_helpful =
             cost > 0 && self.loads[destination.index()] + cost + min_relief < self.loads[source.index()];
         if is_helpful && is_within_limits(self.parameters, self.view, &self.routes, bucket) {

@@ -18,6 +18,8 @@ const MIN_REPORT_COUNT: u32 = 3;
 const DECISIVE_EXCESS_COST: f64 = 8000.0;
 /// A step may go on rising, so the reports of this period complete its plan.
 const FOLLOW_UP_MS: f64 = 2000.0;
+/// A load that lasts this long is not the opening of a sale.
+const MIN_LASTING_MS: f64 = 50_000.0;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
@@ -69,6 +71,10 @@ pub struct LoadTrend {
 }
 
 impl LoadTrend {
+    pub fn is_lasting(&self) -> bool {
+        self.hot.is_some_and(|hot| hot.duration_ms >= MIN_LASTING_MS)
+    }
+
     /// Call it once per load report of the shard, with the time that it covers. Returns `None` unless the shard needs a plan.
     pub fn add_report(&mut self, sample: LoadSample, interval_ms: u64) -> Option<Urgency> {
         let interval_ms = interval_ms as f64;

@@ -86,3 +86,18 @@ fn reads_alone_make_a_shard_hot() {
     let counts = count_by_owner(&model, &buckets);
     assert!(counts.iter().all(|count| (6..=10).contains(count)), "{counts:?}");
 }
+
+#[test]
+fn opening_of_one_event_moves_no_ordinary_bucket() {
+    for (seller_cost, refused_cost) in [(20_000.0, 0), (20_000.0, 100_000), (60_000.0, 100_000)] {
+        let mut model = Model::with_zipf_wallets(6, 40_000.0);
+        model.run(5000);
+        model.costs.iter_mut().for_each(|cost| *cost *= 6.0);
+        model.add_promoter_cost(1, seller_cost);
+        model.set_refusals(&model.list_promoter_buckets(1), refused_cost);
+        model.run(2000);
+        model.set_refusals(&[], 0);
+        model.run(43_000);
+        assert_eq!(model.started.len(), 0, "seller_cost {seller_cost}, refused_cost {refused_cost}");
+    }
+}
