@@ -70,6 +70,7 @@ impl State {
         match PrimaryOrder::from_operation(operation) {
             Some(order) if self.sold_out_events.is_sold_out(order) => RequestKind::SoldOutOrder,
             _ if operation.is_round_trip() => RequestKind::RoundTrip,
+            _ if operation.is_seat_hold_or_release() => RequestKind::SeatHold,
             _ => RequestKind::OneWay,
         }
     }

@@ -283,7 +283,7 @@ fn queued_seat_holds_delay_neither_transfers_nor_orders() {
     let holds: Vec<_> =
         (0..=FIRST_QUEUED_INDEX).map(|_| request_permit(&admission, 0, 0, hold.clone())).collect();
     assert!(holds.last().unwrap().is_queued());
-    for operation in [Operation::Transfer { to: AccountId([8; 16]), amount: 1 }, build_order(1)] {
+    for operation in [TRANSFER, build_order(1)] {
         let permit = request_permit(&admission, 0, 0, operation);
         assert!(permit.has_window() && !permit.is_queued());
     }
@@ -303,10 +303,8 @@ fn queues_of_any_number_of_hot_sellers_delay_no_order_or_hold_for_another_seller
     for hot_seller_count in [1, 3, 4, 100] {
         let admission = create_admission();
         let operations = (0..hot_seller_count).flat_map(build_order_and_hold).cycle().take(30_000);
-        let mut crowd: Vec<_> =
+        let _crowd: Vec<_> =
             operations.map(|operation| request_permit(&admission, 0, 0, operation)).collect();
-        // Only their first requests end, which the gateway could not tell from those for a cold seller.
-        crowd.retain(|permit| !matches!(permit.slot, Slot::Reserve));
         for (seller_number, expected) in [(0, true), (hot_seller_count - 1, true), (hot_seller_count, false)]
         {
             for operation in build_order_and_hold(seller_number) {

@@ -21,6 +21,8 @@ const RESERVE_DIVISOR: usize = 4;
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum RequestKind {
     OneWay,
+    /// A seat hold or its release. Their queue must not delay the payments to their issuer.
+    SeatHold,
     RoundTrip,
     /// These are almost certain to be rejected, so their window has the smallest size.
     SoldOutOrder,
@@ -57,7 +59,10 @@ pub struct Window {
 
 impl Window {
     pub fn new(kind: RequestKind) -> Self {
-        let initial_size = if kind == RequestKind::OneWay { INITIAL_SIZE } else { INITIAL_ORDER_SIZE };
+        let initial_size = match kind {
+            RequestKind::OneWay | RequestKind::SeatHold => INITIAL_SIZE,
+            RequestKind::RoundTrip | RequestKind::SoldOutOrder => INITIAL_ORDER_SIZE,
+        };
         let slots = mojave_flow::Window::new(WindowConfig::for_throughput(MIN_SIZE, initial_size));
         Self {
             kind,

@@ -1,7 +1,7 @@
 //! Floods against one validator. These tests count the work that a flood causes, and check that the validator still
 //! serves another connection as fast as usual.
 
-use mojave_simulator::get_account_id;
+use mojave_simulator::{Scenario, get_account_id};
 use mojave_types::{ClientMessage, Height, Micros, Query, Refusal, ServerMessage, ShardId, Step};
 use mojave_validator::PeerMessage;
 
@@ -238,13 +238,17 @@ fn flood_from_many_light_connections_keeps_the_pending_requests_bounded() -> Tes
 
 #[test]
 fn payment_does_not_wait_behind_the_admitted_backlog_of_another_connection() -> TestResult {
-    let mut script = Script::start_quiet(1)?;
+    let mut script = Script::start(Scenario {
+        // The window admits the whole flood.
+        adjust_tuning: |tuning| tuning.min_committee_window_size *= 16,
+        ..Scenario::create_quiet(1, 4)
+    })?;
     // One author may propose this many only over three seconds, while the others propose nothing.
     (0..10).for_each(|wallet| send_transfers(&mut script, FLOOD, wallet, 2500));
-    script.run_for(50 * MILLISECOND)?;
-    assert!(count_pending(&script) > 1024);
+    script.run_for(300 * MILLISECOND)?;
     send_transfers(&mut script, PAYER, 1, 1);
     script.run_for(MAX_PAYMENT_TIME)?;
+    assert!(count_pending(&script) > 1024);
     assert_eq!(count_proven_entries(&script, PAYER), 1);
     script.finish()
 }

@@ -28,6 +28,8 @@ const MAX_BAD_SIGNATURES_PER_S: u64 = 500;
 const BAD_SIGNATURE_BURST: u64 = 250;
 /// One per seat of the largest hold.
 const MAX_EXEMPT_PER_ACCOUNT: usize = mojave_types::MAX_SEATS_PER_PURCHASE;
+/// A connection with at most this many pending requests is light.
+const MAX_LIGHT_CLIENT_REQUESTS: usize = 16;
 /// The signatures in one job. A larger batch is hardly cheaper per signature and delays the first request.
 const MAX_JOB_SIGNATURES: usize = 1024;
 /// Beside a running job, only full ones start.
@@ -51,7 +53,8 @@ pub(crate) struct Admission {
     /// The jobs from `first_job_number` on, with the results of those that have overtaken an earlier one.
     jobs: VecDeque<Option<CheckedSubmissions>>,
     first_job_number: u64,
-    verified: VecDeque<(Origin, VerifiedItem)>,
+    /// Those of light senders and connections, which are proposed first, and the others.
+    verified: [VecDeque<(Origin, VerifiedItem)>; 2],
     proposed: VecDeque<ProposedBatch>,
     client_counts: CountTable<ClientId>,
     account_counts: CountTable<AccountId>,
@@ -68,7 +71,7 @@ impl Admission {
             unverified: VecDeque::new(),
             jobs: VecDeque::new(),
             first_job_number: 0,
-            verified: VecDeque::new(),
+            verified: Default::default(),
             proposed: VecDeque::new(),
             client_counts: CountTable::default(),
             account_counts: CountTable::default(),
@@ -198,7 +201,11 @@ impl Admission {
     fn accept_checked(&mut self, checked: CheckedSubmissions, outbox: &mut Outbox, now: Micros) {
         for (origin, result) in checked {
             match result {
-                Ok(item) => self.verified.push_back((origin, item)),
+                Ok(item) => {
+                    let is_light = origin.slot.is_light()
+                        || self.client_counts.get_count(&origin.client) <= MAX_LIGHT_CLIENT_REQUESTS;
+                    self.verified[usize::from(!is_light)].push_back((origin, item));
+                }
                 Err(item) => {
                     self.release(&origin);
                     self.bad_signatures.spend(self.find_signature_payer(origin.client), 1, now);
@@ -227,7 +234,7 @@ impl Admission {
     }
 
     pub fn count_verified(&self) -> usize {
-        self.verified.len()
+        self.verified.iter().map(VecDeque::len).sum()
     }
 
     /// Verifies the requests that are too few for a job, so that they make the proposal at hand.
@@ -239,7 +246,7 @@ impl Admission {
     }
 
     pub fn pop_verified(&mut self) -> Option<(Origin, VerifiedItem)> {
-        self.verified.pop_front()
+        self.verified.iter_mut().find_map(VecDeque::pop_front)
     }
 
     pub fn record_proposal(
@@ -301,8 +308,8 @@ impl Admission {
                 }
             }
         }
-        requests.append(&mut self.verified);
-        self.verified = requests;
+        requests.append(&mut self.verified[0]);
+        self.verified[0] = requests;
         others
     }
 

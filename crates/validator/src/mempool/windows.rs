@@ -171,3 +171,34 @@ impl Windows {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use mojave_types::{AccountId, SenderRank};
+
+    use super::super::slot::Counterparty;
+    use super::*;
+
+    /// Execution rejects the orders, so they add nothing to the channel's backlog, and each names another seller.
+    #[test]
+    fn orders_behind_a_segment_that_is_never_acknowledged_are_bounded() {
+        let mut windows = Windows::new(&crate::test_support::create_config());
+        let class = RequestClass {
+            rank: SenderRank(0),
+            is_wasteful: false,
+            credential: None,
+            is_counterparty_hot: Some(false),
+            client: None,
+        };
+        let mut admitted_count = 0;
+        for number in 0..100_000_u64 {
+            let (account, now) = (AccountId(u128::from(number).to_le_bytes()), 1000 * number);
+            let counterparty = Some(Counterparty { shard: ShardId(1), account, priority: Priority::Order });
+            if let Ok(slot) = windows.occupy_slot(Slot { class, counterparty, channel: None }, now) {
+                windows.record_commit(slot, now, now);
+                admitted_count += 1;
+            }
+        }
+        assert_eq!(admitted_count, MAX_SLOT_COUNT);
+    }
+}
