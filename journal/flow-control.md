@@ -130,3 +130,5 @@ waited for over 4 s, lost their order, and found no spare capacity after the mov
 | The client | `DRAINING_LATENCY_PERCENT` (150), and the retries of `channel_backlog` on a timer per call |
 
 The lanes for busy senders remain. They decide who gets spare capacity, and not how much load a shard takes.
+
+The order of a backlog, the priority of the threads that flush and copy, and the probes were [changed later](overload-backlog.md).

@@ -15,11 +15,13 @@ const MIN_LATE_PERIOD_COUNT: u32 = 2;
 const LATE_RATE_FRACTION: f64 = 0.75;
 /// Only periods count that exceed the target by the target divided by this, since competing windows are all a little late.
 const LATENESS_DIVISOR: Micros = 4;
+/// At this multiple of the target latency, all competing windows are late at once, so a probe waits for no common time.
+const SUDDEN_LATENCY_FACTOR: Micros = 2;
 const PROBE_INTERVAL: Micros = 2_000_000;
 /// A full window whose base latency has risen makes a partial probe this often, in case the cause has ended.
 const RAISED_BASE_PROBE_INTERVAL: Micros = 3 * PROBE_INTERVAL;
 /// A whole probe idles the path for about three base latencies. A partial one keeps this part of what the base latency
-/// needs in flight. If the base includes a queue, the latency falls by as much, and a whole probe follows.
+/// needs in flight. If the base includes a queue, the latency falls by as much, and so does the base.
 const PARTIAL_PROBE_FRACTION: f64 = 0.75;
 /// The most by which the slots of a full window may exceed their mean use.
 const MAX_BURST_FACTOR: f64 = 1.5;
@@ -237,9 +239,7 @@ impl Window {
         if let Some(probe_at) = self.next_probe_at.take_if(|probe_at| *probe_at <= now)
             && now - probe_at < PROBE_INTERVAL.max(self.mean_latency.unwrap_or(0))
         {
-            let base_latency = self.base_latency.filter(|_| !self.needs_whole_probe());
-            let duration = (base_latency.unwrap_or(0) as f64 * PARTIAL_PROBE_FRACTION) as Micros;
-            self.start_probe(self.count_drained_within(duration), now);
+            if self.needs_whole_probe() { self.start_probe(0, now) } else { self.start_partial_probe(now) }
         }
         if matches!(self.probe, Some(Probe::Draining)) && self.in_flight_count <= self.probe_size {
             self.probe = Some(Probe::Measuring(now));
@@ -257,11 +257,20 @@ impl Window {
         self.period = Period { started_at: now, ..Period::default() };
     }
 
+    fn start_partial_probe(&mut self, now: Micros) {
+        let duration = (self.base_latency.unwrap_or(0) as f64 * PARTIAL_PROBE_FRACTION) as Micros;
+        self.start_probe(self.count_drained_within(duration), now);
+    }
+
     fn finish_probe(&mut self, mean_latency: Micros, now: Micros) {
         if self.probe_size > self.config.min_size {
             let threshold = self.base_latency.unwrap_or(0) as f64 * (1.0 + PARTIAL_PROBE_FRACTION) / 2.0;
-            if (mean_latency as f64) < threshold || self.is_far_above_target(mean_latency) {
+            if self.is_far_above_target(mean_latency) {
                 return self.start_probe(0, now);
+            }
+            if (mean_latency as f64) < threshold {
+                self.base_latency = Some(mean_latency);
+                return self.start_partial_probe(now);
             }
             (self.probe, self.last_rate) = (None, self.drain_rate);
             self.period = Period { started_at: now, ..Period::default() };
@@ -331,7 +340,9 @@ impl Window {
     /// Returns when a full window should probe.
     fn find_probe_time(&self, now: Micros) -> Option<Micros> {
         if self.needs_whole_probe() {
-            return now.checked_next_multiple_of(PROBE_INTERVAL);
+            let is_sudden = self.late_period_count >= MIN_LATE_PERIOD_COUNT
+                && self.mean_latency? > self.get_target_latency().saturating_mul(SUDDEN_LATENCY_FACTOR);
+            return if is_sudden { Some(now) } else { now.checked_next_multiple_of(PROBE_INTERVAL) };
         }
         let has_risen = self.base_latency?.saturating_sub(self.lowest_base_latency.unwrap_or(0))
             > self.config.min_slack / 4;

@@ -13,7 +13,7 @@ use crate::CallId;
 pub const RELEASE_COST: i64 = 64;
 /// What an answer earns while validators refuse some requests, and otherwise.
 pub const STEADY_CREDIT: i64 = RELEASE_COST * 9 / 8;
-const GROWTH_CREDIT: i64 = RELEASE_COST * 3 / 2;
+const GROWTH_CREDIT: i64 = RELEASE_COST * 2;
 /// A refusal returns this much, since the next validator may have room, or this one after its next commit.
 const REFUSAL_CREDIT: i64 = RELEASE_COST * 2 / 3;
 /// Answers come in bursts. Between them, new submissions cause this many releases on the credit of the next burst.

@@ -1,4 +1,7 @@
 //! One thread per ordered job queue, several for computation, and a pool for the jobs that read the archive.
+//!
+//! All have the protocol thread's priority: the moves that relieve a saturated shard wait for them. See
+//! `journal/overload-backlog.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,9 +23,6 @@ const THREADS: [(JobQueue, &str, usize); 4] = [
     (JobQueue::Bulk, "bulk", 1),
 ];
 
-/// No request waits for a flush or a copy, so they get a quarter of the protocol thread's share of a busy CPU.
-const BACKGROUND_NICE_INCREMENT: i32 = 6;
-
 /// They mostly wait for replies. They start on demand and end when idle.
 const MAX_ARCHIVE_THREADS: usize = 64;
 
@@ -42,19 +42,11 @@ pub(super) struct JobThreads {
     is_stopping: Arc<AtomicBool>,
 }
 
-fn lower_priority() {
-    // On Linux the nice value belongs to the thread, and raising it needs no privilege.
-    let _ = rustix::process::nice(BACKGROUND_NICE_INCREMENT);
-}
-
 impl JobThreads {
     pub fn spawn(inputs: &InputSender) -> Result<Self> {
         let mut jobs = Self::default();
         let mut builder = tokio::runtime::Builder::new_current_thread();
-        builder
-            .max_blocking_threads(MAX_ARCHIVE_THREADS)
-            .thread_name("archive")
-            .on_thread_start(lower_priority);
+        builder.max_blocking_threads(MAX_ARCHIVE_THREADS).thread_name("archive");
         jobs.archive_pool = Some((builder.build()?, inputs.clone()));
         for (queue, name) in THREADS.into_iter().flat_map(|(queue, name, count)| vec![(queue, name); count]) {
             let job_count = Arc::new(AtomicUsize::new(0));
@@ -64,9 +56,6 @@ impl JobThreads {
                 (inputs.clone(), jobs.is_stopping.clone(), tracing::Span::current());
             let run_jobs = move || {
                 let _span = span.entered();
-                if !matches!(queue, JobQueue::Compute | JobQueue::Execution) {
-                    lower_priority();
-                }
                 for job in receiver.iter().take_while(|_| !is_stopping.load(Ordering::Relaxed)) {
                     let completion = job();
                     job_count.fetch_sub(1, Ordering::Relaxed);

@@ -1,0 +1,59 @@
+# What happens to refused calls, and to the moves that would relieve them
+
+[docs/flow-control.md](../docs/flow-control.md) has the rules. This continues [the windows](flow-control.md).
+
+## Problem
+
+With the windows, an unannounced step had a worst p99 of 21 s instead of 10.6 s, and a saturated on-sale 48 s instead of 18 s, with unresolved requests.
+In a run of one oversubscribed event on a busy machine, 350,000 calls timed out in their clients' queues, while the validators settled a few hundred per second for a minute.
+
+## The backlog
+
+A queue turned last in, first out once a call had waited for 4 s. Two seconds after it stopped growing, it then yielded to new calls: it got one call for 16, and more only while the latency was
+within 1.15 times the lowest ever seen. A network near its capacity never has that latency, so the backlog starved.
+
+Two goals conflict. After a burst, new callers should have their earlier latency within 5 s, which needs them to go first. After a move or a stall, the lowest p99 needs the oldest to go first.
+What tells the cases apart is whether the demand has fallen.
+
+| Option | Verdict |
+|---|---|
+| A longer wait before the order turns | It only moves the threshold, and breaks the first goal for shorter bursts. Not built. |
+| Always in order | After 20 s at twice the capacity, new calls wait for half a minute. Not built. |
+| **In order until the demand falls by a quarter; then new calls first, and the backlog at a pace from the measured capacity** | Chosen |
+| Pace only by the deadline | In the client's model, 6,000 calls took 24 s where the spare capacity needs 7. A small backlog now gets all of that. |
+
+**The queues of one shard were not in order among each other.** Each is paced by its own answers, and one whose class gets no new calls has none to borrow from, so it loses every race for a slot.
+In the model, a shard runs at a quarter of its capacity for 10 s, and the least possible wait is 6.7 s:
+
+| Change | Longest latency |
+|---|---|
+| In order within each queue | 11.2 s |
+| An answer releases 3/2 of a call of its own queue if that lags | 12.8 s; it had no answers |
+| **Every answer of the shard releases a quarter of a call of a lagging queue** | Under 10 s |
+
+A full backlog now refuses new calls at once. They would have timed out, which leaves the caller with an unknown outcome a minute later, and took memory meanwhile.
+
+## Moves on a saturated shard
+
+Four validators shared one CPU. Five networks ran side by side on 32 AMD EPYC vCPUs without IFMA, which saturated all shards, so only the phases of the moves compare. One run each; times are from the first export.
+
+| Variant | The flush that is exported: CPU time, elapsed | Buckets staged: median, last | Whole move: median, longest |
+|---|---|---|---|
+| Flush and bulk threads at nice 6 | 0.13 s, 3.7 to 4.0 s | 7.2 s, 12.1 s | 12.0 s, 19.3 s |
+| **At the protocol thread's priority** | 0.10 s, 1.2 to 1.3 s | 4.3 s, not logged | 8.4 s, 9.2 s |
+| And bulk traffic at 30 MB/s at least, instead of 4 | 0.12 s, 1.4 s | 3.5 s, not logged | 7.9 s, 9.2 s |
+| And windows of three times the least size | 0.16 s, 1.9 s | 4.8 s, 5.9 s | 13.1 s, 15.0 s |
+
+The work is small, and has to be done anyway, so a low priority saves nothing. A higher floor for the pacer would endanger slow links for half a second of gain. We had planned an export without a flush, which could save only about a second more.
+
+## Commits that become slow
+
+In the simulator, a 400 ms sync in every quorum of a committee that is offered 5,000/s. The three changes were measured together: a probe starts at once at twice the target latency,
+a partial probe lowers the base itself instead of idling the path with a whole one, and a client doubles its rate per round trip without refusals.
+
+| | Until 5,000/s settle again | Worst p99 | Refusals |
+|---|---|---|---|
+| Before | 10 s | 8.7 s | 22,969 |
+| After | 7 s | 5.9 s | 16,625 |
+
+Taking the late latency as the base without a probe would save 3 s more. But if the capacity has fallen to a quarter instead, the window would grow fourfold. Not built.
