@@ -20,6 +20,7 @@ What tells the cases apart is whether the demand has fallen.
 | A longer wait before the order turns | It only moves the threshold, and breaks the first goal for shorter bursts. Not built. |
 | Always in order | After 20 s at twice the capacity, new calls wait for half a minute. Not built. |
 | **In order until the demand falls by a quarter; then new calls first, and the backlog at a pace from the measured capacity** | Chosen |
+| Stop yielding whenever the backlog grows | Built first. On real processes a short stall made a few new calls wait, the order returned, and their p99 was 25 s again. Only a rise in demand ends it now. |
 | Pace only by the deadline | In the client's model, 6,000 calls took 24 s where the spare capacity needs 7. A small backlog now gets all of that. |
 
 **The queues of one shard were not in order among each other.** Each is paced by its own answers, and one whose class gets no new calls has none to borrow from, so it loses every race for a slot.

@@ -24,7 +24,7 @@ const PROBE_INTERVAL: Micros = 20_000;
 /// While a shard answers nothing, the interval grows to the duration of that outage divided by this.
 const OUTAGE_DIVISOR: Micros = 16;
 const MAX_PROBE_INTERVAL: Micros = 2_000_000;
-/// A submission older than this is part of the backlog.
+/// A backlog yields for this long after a new submission.
 pub const MAX_NEW_AGE: Micros = 1_000_000;
 /// How long a refusal counts as evidence of an overload.
 const REFUSAL_LIFETIME: Micros = 1_000_000;
@@ -48,7 +48,8 @@ pub struct SendQueue {
     unanswered_since: Option<Micros>,
     /// The new submissions, less the releases, within `MAX_BORROWED_COUNT`.
     owed_count: i64,
-    is_yielding: bool,
+    /// While the backlog yields, the first call that is not part of it.
+    first_new_call: Option<CallId>,
 }
 
 impl SendQueue {
@@ -107,7 +108,9 @@ impl SendQueue {
     }
 
     fn can_borrow(&self) -> bool {
-        !self.is_yielding && self.owed_count > 0 && self.credit > -MAX_BORROWED_COUNT * RELEASE_COST
+        self.first_new_call.is_none()
+            && self.owed_count > 0
+            && self.credit > -MAX_BORROWED_COUNT * RELEASE_COST
     }
 
     /// Returns what an answer earns if only refusals limit the rate. `latency` is the usual time to an answer.
@@ -142,7 +145,10 @@ impl SendQueue {
         while let Some(oldest) = self.calls.first_entry().filter(|oldest| is_expiring(oldest.get())) {
             oldest.remove();
         }
-        if !std::mem::replace(&mut self.is_yielding, is_yielding) && is_yielding {
+        if !is_yielding {
+            self.first_new_call = None;
+        } else if self.first_new_call.is_none() {
+            self.first_new_call = Some(CallId(self.calls.last_key_value().map_or(0, |(call, _)| call.0 + 1)));
             self.forgive_debt();
         }
     }
@@ -161,12 +167,12 @@ impl SendQueue {
         if !self.can_release() {
             return None;
         }
-        let (_, newest_start) = self.calls.last_key_value()?;
-        let is_new = self.is_yielding && now.saturating_sub(*newest_start) <= MAX_NEW_AGE;
+        let new_call = self.first_new_call.and_then(|first| self.calls.range(first..).next());
+        let call = *new_call.or(self.calls.first_key_value())?.0;
         self.credit -= RELEASE_COST;
         self.owed_count = (self.owed_count - 1).max(0);
         self.unpaid_probe_count = (self.unpaid_probe_count - 1).max(0);
-        if is_new { self.calls.pop_last() } else { self.calls.pop_first() }.map(|(call, _)| call)
+        self.calls.remove(&call).map(|_| call)
     }
 
     fn can_release(&self) -> bool {
@@ -202,7 +208,7 @@ mod tests {
 
     #[test]
     fn answers_release_new_calls_first_only_while_the_backlog_yields() {
-        for (is_yielding, expected) in [(true, [10_001, 10_000, 0, 1]), (false, [0, 1, 2, 3])] {
+        for (is_yielding, expected) in [(true, [10_000, 10_001, 0, 1]), (false, [0, 1, 2, 3])] {
             let mut queue = create_backlog(NOW);
             queue.check_deadlines(TIMEOUT, is_yielding, NOW);
             (10_000..10_002).for_each(|call| queue.push(CallId(call), NOW, NOW));

@@ -185,3 +185,17 @@ fn calls_beyond_a_full_backlog_are_refused_at_once_and_none_times_out() {
         }
     }
 }
+
+#[test]
+fn stall_beside_a_yielding_backlog_delays_only_its_own_calls() {
+    let (mut world, mut load) = (create_world(60 * SECOND), Load::default());
+    load.run_phase(&mut world, 5000, 10 * SECOND);
+    load.run_phase(&mut world, 1000, 6 * SECOND);
+    world.ledgers[0].block_capacity = 0;
+    load.run_phase(&mut world, 1000, 2 * SECOND);
+    world.ledgers[0].block_capacity = BLOCK_CAPACITY;
+    load.run_phase(&mut world, 1000, 15 * SECOND);
+    let samples = load.collect_samples(&mut world);
+    let max_latencies = [15..23, 23..33].map(|seconds| find_max_latency(&samples, seconds));
+    assert!(max_latencies[0] < 6 * SECOND && max_latencies[1] < SECOND, "{max_latencies:?} us");
+}

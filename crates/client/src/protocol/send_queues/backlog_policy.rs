@@ -8,19 +8,21 @@ use mojave_types::Micros;
 const PERIOD: Micros = 500_000;
 /// The weight of one period in a mean rate. Answers come in bursts, one per block.
 const MEAN_WEIGHT: f64 = 0.4;
-/// An overload has ended if the demand is below this part of that during the last growth of the backlog.
+/// An overload has ended if the demand is below this part of its peak since the backlog began.
 const FALLEN_DEMAND_FRACTION: f64 = 0.75;
 /// A backlog whose oldest call has waited for less never yields.
 const MIN_YIELDING_WAIT: Micros = 2_000_000;
-/// One whose oldest call has waited for the timeout divided by this yields even to unchanged demand.
+/// One whose oldest call has waited for the timeout divided by this yields even to unchanged demand, if
+/// it can then meet its timeouts.
 const MAX_ORDERED_WAIT_DIVISOR: Micros = 3;
 /// A yielding backlog gets what it needs to meet its timeouts, within these parts of the spare capacity.
 const MIN_SPARE_FRACTION: f64 = 0.3;
 const MAX_SPARE_FRACTION: f64 = 0.75;
 /// One that the spare capacity drains within this many times `drain_time` gets all of that.
 const SMALL_BACKLOG_FACTOR: Micros = 4;
-/// It stops yielding once it has grown in this many periods in a row.
-const MAX_GROWING_PERIOD_COUNT: u32 = 2;
+/// It starts to yield only while the demand is below the first part of the capacity, and stops above the second.
+const MAX_STARTING_UTILIZATION: f64 = 0.85;
+const MAX_UTILIZATION: f64 = 0.95;
 /// A smaller backlog refuses no call. The rates measured under low demand say nothing about the capacity.
 const MIN_FULL_CALL_COUNT: usize = 16_384;
 
@@ -36,8 +38,6 @@ pub struct Period {
     pub started_at: Micros,
     pub arrival_count: u32,
     pub answer_count: u32,
-    /// The calls that were first queued or refused, less the queued ones that were saved.
-    pub growth_count: i64,
     /// The credit that a yielding backlog has earned, in releases.
     pub granted_count: f64,
 }
@@ -57,13 +57,13 @@ pub struct BacklogPolicy {
     drain_time: Micros,
     pub period: Period,
     arrival_rate: f64,
-    /// `arrival_rate` when the backlog last grew, or 0 if buckets have moved since.
-    overload_arrival_rate: f64,
+    /// The highest `arrival_rate` since the backlog began, or since buckets last moved.
+    peak_arrival_rate: f64,
     /// The mean rate of answers while the backlog last took the whole shard, and the highest such mean.
     capacity: f64,
     peak_capacity: f64,
-    grown_at: Micros,
-    growing_period_count: u32,
+    /// Since when the demand has been low enough for the backlog to yield.
+    relieved_at: Option<Micros>,
     pacing: Option<Pacing>,
 }
 
@@ -78,7 +78,7 @@ impl BacklogPolicy {
 
     /// A move changes the demand for a shard, but ends nobody's burst.
     pub fn forget_demand(&mut self) {
-        self.overload_arrival_rate = 0.0;
+        self.peak_arrival_rate = 0.0;
     }
 
     /// Returns whether the shard, at its best rate so far, would take over half of `timeout` to answer `call_count` calls.
@@ -97,7 +97,9 @@ impl BacklogPolicy {
     }
 
     pub fn follow_backlog(&mut self, backlog: BacklogState, timeout: Micros, now: Micros) {
-        self.pacing.take_if(|_| backlog.call_count == 0);
+        if backlog.call_count == 0 {
+            (self.pacing, self.peak_arrival_rate) = (None, 0.0);
+        }
         let duration = now.saturating_sub(self.period.started_at);
         if duration < PERIOD {
             return;
@@ -111,27 +113,33 @@ impl BacklogPolicy {
             add_sample(&mut self.capacity, period.answer_count);
             self.peak_capacity = self.peak_capacity.max(self.capacity);
         }
-        self.growing_period_count = if period.growth_count > 0 { self.growing_period_count + 1 } else { 0 };
-        if self.growing_period_count >= MAX_GROWING_PERIOD_COUNT {
-            (self.pacing, self.overload_arrival_rate, self.grown_at) = (None, self.arrival_rate, now);
-        }
-        let arrival_rate = f64::from(period.arrival_count) / duration as f64;
-        let has_demand_fallen =
-            arrival_rate.max(self.arrival_rate) < FALLEN_DEMAND_FRACTION * self.overload_arrival_rate;
-        let max_wait = if has_demand_fallen { MIN_YIELDING_WAIT } else { timeout / MAX_ORDERED_WAIT_DIVISOR };
+        self.peak_arrival_rate = self.peak_arrival_rate.max(self.arrival_rate);
+        self.update_pacing(backlog, f64::from(period.arrival_count) / duration as f64, timeout, now);
+    }
+
+    /// `arrival_rate` is that of the last period.
+    fn update_pacing(&mut self, backlog: BacklogState, arrival_rate: f64, timeout: Micros, now: Micros) {
         let spare_rate = (self.capacity - arrival_rate).max(0.0);
-        if backlog.oldest_wait > max_wait
-            && now.saturating_sub(self.grown_at) >= self.drain_time
-            && spare_rate > 0.0
+        // The newest call of the backlog is from `started_at`, and a call is not sent at the very end of its timeout.
+        let elapsed = self.pacing.map_or(0, |pacing| now.saturating_sub(pacing.started_at));
+        let needed_rate =
+            backlog.call_count as f64 / (timeout - timeout / 4).saturating_sub(elapsed).max(1) as f64;
+        let has_demand_fallen = arrival_rate < FALLEN_DEMAND_FRACTION * self.peak_arrival_rate;
+        let can_yield_to_same_demand = backlog.oldest_wait > timeout / MAX_ORDERED_WAIT_DIVISOR
+            && needed_rate <= MAX_SPARE_FRACTION * spare_rate;
+        let is_relieved = (has_demand_fallen || can_yield_to_same_demand)
+            && arrival_rate < MAX_STARTING_UTILIZATION * self.capacity;
+        self.relieved_at =
+            is_relieved.then(|| self.relieved_at.unwrap_or(self.period.started_at.saturating_sub(PERIOD)));
+        if self.relieved_at.is_some_and(|time| now.saturating_sub(time) >= self.drain_time)
+            && backlog.oldest_wait > MIN_YIELDING_WAIT
         {
             let small_count = spare_rate * self.drain_time.saturating_mul(SMALL_BACKLOG_FACTOR) as f64;
             let is_small = backlog.call_count as f64 <= small_count;
             self.pacing.get_or_insert(Pacing { started_at: now, is_small, min_rate: 0.0 });
         }
-        if let Some(Pacing { started_at, is_small, min_rate }) = &mut self.pacing {
-            // The newest queued call is from `started_at`, and a call is not sent at the very end of its timeout.
-            let remaining_time = (timeout - timeout / 4).saturating_sub(now.saturating_sub(*started_at));
-            let needed_rate = backlog.call_count as f64 / remaining_time.max(1) as f64;
+        self.pacing.take_if(|_| self.arrival_rate.min(arrival_rate) > MAX_UTILIZATION * self.capacity);
+        if let Some(Pacing { is_small, min_rate, .. }) = &mut self.pacing {
             let paced_rate =
                 needed_rate.clamp(MIN_SPARE_FRACTION * spare_rate, MAX_SPARE_FRACTION * spare_rate);
             *min_rate = if *is_small { spare_rate } else { paced_rate };

@@ -104,15 +104,7 @@ impl SendQueues {
         self.queues.entry(class).or_default().record_refusal(validator, weak_quorum, now)
     }
 
-    pub fn push(
-        &mut self,
-        class: SendClass,
-        call: CallId,
-        started_at: Micros,
-        was_queued: bool,
-        now: Micros,
-    ) {
-        self.policy.period.growth_count += i64::from(!was_queued);
+    pub fn push(&mut self, class: SendClass, call: CallId, started_at: Micros, now: Micros) {
         self.queues.entry(class).or_default().push(call, started_at, now);
     }
 
@@ -158,7 +150,6 @@ impl SendQueues {
     ) {
         self.save_latency.record(latency, now);
         self.policy.period.answer_count += 1;
-        self.policy.period.growth_count -= i64::from(was_queued);
         let yielding_credit =
             self.is_yielding(now).then(|| if was_queued { self.compute_yielding_credit(class) } else { 0 });
         self.policy.period.granted_count += yielding_credit.unwrap_or(0) as f64 / RELEASE_COST as f64;

@@ -198,9 +198,9 @@ impl Submission {
         (leg.state, leg.due_at, leg.current.validator.shard) = (LegState::Queued, Micros::MAX, shard);
         // The watch may expire meanwhile.
         self.legs[Role::Recipient as usize].stop();
-        let was_queued = std::mem::replace(&mut self.was_queued, true);
+        self.was_queued = true;
         let queues = &mut context.shards[shard.index()].send_queues;
-        queues.push(self.class, self.call, self.started_at, was_queued, context.now);
+        queues.push(self.class, self.call, self.started_at, context.now);
     }
 
     pub(super) fn is_in_full_queue(&self, context: &Context) -> bool {
