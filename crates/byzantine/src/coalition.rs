@@ -35,9 +35,14 @@ impl Coalition {
         }
     }
 
+    /// It has none on a shard that was added after its start.
+    pub fn list_members(&self, shard: ShardId) -> ValidatorSet {
+        self.members.get(shard.index()).copied().unwrap_or_default()
+    }
+
     /// Returns the correct validator of `shard` that some tactics treat differently from the others.
     pub fn get_victim(&self, shard: ShardId, size: CommitteeSize) -> ValidatorIndex {
-        let correct = ValidatorSet(size.members().0 & !self.members[shard.index()].0);
+        let correct = ValidatorSet(size.members().0 & !self.list_members(shard).0);
         correct.iter().cycle().nth((self.seed % 64) as usize).unwrap_or(ValidatorIndex(0))
     }
 }

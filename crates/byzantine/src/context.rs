@@ -43,6 +43,7 @@ pub(crate) struct Context {
 impl Context {
     pub fn new(config: &Config, mut coalition: Coalition) -> Self {
         let Config { network, id, secret_key, coin_secret, .. } = config.clone();
+        coalition.members.resize(coalition.members.len().max(id.shard.index() + 1), ValidatorSet::default());
         coalition.members[id.shard.index()].insert(id.index);
         let mut rng = ChaCha8Rng::from_seed(config.seed);
         Self {
@@ -69,7 +70,7 @@ impl Context {
     }
 
     pub fn list_correct(&self, shard: ShardId) -> ValidatorSet {
-        ValidatorSet(self.network.committee_size.members().0 & !self.coalition.members[shard.index()].0)
+        ValidatorSet(self.network.committee_size.members().0 & !self.coalition.list_members(shard).0)
     }
 
     /// Returns the other faulty validators of the committee, and `count` correct ones from index `offset` on.

@@ -174,7 +174,11 @@ pub fn scan_headers(
 }
 
 /// Checks that `block` follows `previous`, the block before it in the order of shard and height.
-fn find_chain_violation(previous: &Block, block: &Block) -> Option<(ViolationKind, String)> {
+fn find_chain_violation(
+    network: &Network,
+    previous: &Block,
+    block: &Block,
+) -> Option<(ViolationKind, String)> {
     let (parent, header) = (&previous.header, &block.header);
     if header.shard != parent.shard {
         None
@@ -197,7 +201,9 @@ fn find_chain_violation(previous: &Block, block: &Block) -> Option<(ViolationKin
         let message =
             format!("ledger time falls from {} to {}", parent.ledger_time_ms, header.ledger_time_ms);
         Some((ViolationKind::BrokenChain, message))
-    } else if !matches!(header.epoch.0.checked_sub(parent.epoch.0), Some(0 | 1)) {
+    } else if !(matches!(header.epoch.0.checked_sub(parent.epoch.0), Some(0 | 1))
+        || network.is_added_shard(header.shard) && parent.epoch.0 == 0)
+    {
         Some((ViolationKind::InvalidMove, format!("epoch {} follows epoch {}", header.epoch, parent.epoch)))
     } else {
         None
@@ -224,7 +230,7 @@ impl Logs {
 
         let mut is_chain = true;
         for pair in blocks.windows(2) {
-            if let Some((kind, message)) = find_chain_violation(&pair[0], &pair[1]) {
+            if let Some((kind, message)) = find_chain_violation(network, &pair[0], &pair[1]) {
                 findings.add(kind, format!("{}: {message}", pair[1].describe()));
                 is_chain = false;
             }

@@ -30,6 +30,7 @@ pub enum Activity {
 
 pub struct OwnershipLog {
     shard_count: usize,
+    genesis_shard_count: usize,
     /// In the order of epochs.
     switches: BTreeMap<BucketId, Vec<Switch>>,
 }
@@ -56,7 +57,11 @@ fn find_epoch_moves(logs: &Logs, block: BlockIndex) -> Result<Option<&EpochMoves
 impl OwnershipLog {
     /// Returns `None` if the events do not define one owner per bucket and epoch.
     pub fn verify(network: &Network, logs: &Logs, findings: &Findings) -> Option<Self> {
-        let mut ownership = Self { shard_count: network.shard_count(), switches: BTreeMap::new() };
+        let mut ownership = Self {
+            shard_count: network.shard_count(),
+            genesis_shard_count: network.genesis.committees.len(),
+            switches: BTreeMap::new(),
+        };
         let result =
             ownership.add_control_log(logs).and_then(|epochs| ownership.add_shard_logs(logs, &epochs));
         if let Err((block, message)) = result {
@@ -185,7 +190,7 @@ impl OwnershipLog {
     }
 
     pub fn get_owner(&self, bucket: BucketId, epoch: Epoch) -> ShardId {
-        let genesis_owner = ShardId((bucket.index() % self.shard_count) as u16);
+        let genesis_owner = ShardId((bucket.index() % self.genesis_shard_count) as u16);
         self.find_switch(bucket, epoch).map_or(genesis_owner, |switch| switch.route.destination)
     }
 

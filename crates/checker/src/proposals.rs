@@ -31,7 +31,11 @@ pub fn verify_authority(
     let has_quorums = has_operators && has_quorum(CONTROL_SHARD);
     let is_authorized = |change: &Change| match change {
         Change::SetPlannerKey(_) | Change::LimitCredentials { .. } => has_operators,
-        Change::SetOperatorKeys { .. } | Change::SetRegistrar(_) | Change::SetParameters(_) => has_quorums,
+        Change::SetOperatorKeys { .. }
+        | Change::SetRegistrar(_)
+        | Change::SetParameters(_)
+        | Change::AddShard(_)
+        | Change::RetireShard(_) => has_quorums,
         Change::ReplaceCommittee { shard, members } => {
             let previous_keys = list_keys(*shard);
             let new_keys =

@@ -133,7 +133,11 @@ impl Replay<'_, '_> {
     /// Checks that every shard knew of the cancellation of `event` before it settled at `position`.
     fn check_settled_cancellation(&self, position: Position, event: EventId) {
         let Context { network, logs, system, causality, .. } = self.context;
-        for shard in network.shards() {
+        // A shard that is added later must know of it before its first bucket, which `SystemLog` checks.
+        let added_count = system
+            .find_announcement_epoch(logs, event)
+            .map_or(0, |epoch| system.get_governance(epoch).additions.len());
+        for shard in network.shards().take(network.genesis.committees.len() + added_count) {
             match system.find_cancellation(shard, event) {
                 Some(first) if shard != logs.get_header(position.block).shard => {
                     causality.add_dependency(position.block, logs.get_header(first.block));

@@ -58,7 +58,50 @@ impl SystemLog {
                 return None;
             }
         }
+        for message in
+            network.shards().filter_map(|shard| system.check_added_shard(network, logs, shard).err())
+        {
+            findings.add(ViolationKind::CausalOrder, message);
+        }
         Some(system)
+    }
+
+    /// Returns the first epoch in which any shard knows of the cancellation of `event`.
+    pub fn find_announcement_epoch(&self, logs: &Logs, event: EventId) -> Option<Epoch> {
+        let positions =
+            (0..logs.chains.len() as u16).filter_map(|shard| self.find_cancellation(ShardId(shard), event));
+        positions.map(|position| logs.get_header(position.block).epoch).min()
+    }
+
+    /// Checks that an added shard starts at the epoch that adds it, and knows all earlier cancellations before its first bucket.
+    fn check_added_shard(&self, network: &Network, logs: &Logs, shard: ShardId) -> Result<(), String> {
+        let chain = &logs.chains[shard.index()];
+        let first_epoch = chain.iter().map(|block| logs.get_header(*block).epoch).find(|epoch| epoch.0 > 0);
+        let Some(first_epoch) = first_epoch.filter(|_| network.is_added_shard(shard)) else { return Ok(()) };
+        let proposal = self.governances.get(&first_epoch).and_then(|(_, signed)| signed.as_ref());
+        if proposal
+            .and_then(|signed| signed.proposal.find_addition())
+            .is_none_or(|addition| addition.start.shard != shard)
+        {
+            return Err(format!("shard {shard} starts in epoch {first_epoch}, which does not add it"));
+        }
+        let is_activation = |event: &ShardEvent| matches!(event, ShardEvent::BucketActivated { .. });
+        let Some(&activation) =
+            chain.iter().find(|block| logs.get_block(**block).events.iter().any(is_activation))
+        else {
+            return Ok(());
+        };
+        let mut earlier = self
+            .list_cancellations()
+            .filter(|(_, position)| logs.get_header(position.block).epoch < first_epoch);
+        match earlier.find(|(event, _)| {
+            self.find_cancellation(shard, *event).is_none_or(|first| first.block > activation)
+        }) {
+            Some((event, _)) => {
+                Err(format!("shard {shard} takes a bucket before it knows of the cancellation of {event:?}"))
+            }
+            None => Ok(()),
+        }
     }
 
     fn add_block(
@@ -118,7 +161,7 @@ impl SystemLog {
         if let Some(&signed) = proposals.first().filter(|_| is_first && header.shard == CONTROL_SHARD) {
             let mut governance = self.get_governance(parent_epoch).clone();
             crate::proposals::verify_authority(network, &governance, header.ledger_time_ms, signed)?;
-            governance.apply_proposal(&signed.proposal);
+            governance.apply_proposal(signed);
             self.governances.insert(header.epoch, (governance, Some(signed.clone())));
         }
         let expected =

@@ -71,7 +71,12 @@ impl Books {
 
     pub fn check_headers(&self, context: &Context, genesis: &GenesisState) {
         let mut on_channels = Value::default();
-        for (chain, initial) in context.logs.chains.iter().zip(genesis.compute_shard_totals()) {
+        for (chain, initial) in context
+            .logs
+            .chains
+            .iter()
+            .zip(genesis.compute_shard_totals().into_iter().chain(std::iter::repeat(Value::default())))
+        {
             self.check_chain(context, chain, initial);
             let totals = context.logs.get_header(chain[chain.len() - 1]).totals;
             on_channels = on_channels

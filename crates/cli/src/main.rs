@@ -9,6 +9,7 @@ mod credential;
 mod csv_input;
 mod environment;
 mod escaping;
+mod governance;
 mod logging;
 mod output_file;
 mod session;

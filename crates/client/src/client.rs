@@ -60,6 +60,13 @@ impl Client {
         Ok(Self { network, id_clock, connection: Arc::new(Connection::spawn(driver, max_in_flight)?) })
     }
 
+    /// Returns a handle whose [`Self::network`] has the governance and the shards that the process knows by now.
+    pub fn with_known_governance(&self) -> Self {
+        let network = Arc::new(self.network.with_governance((*self.network.get_known_governance()).clone()));
+        Self { network, ..self.clone() }
+    }
+
+    /// It stays the same, although calls follow added shards.
     pub fn network(&self) -> &Arc<Network> {
         &self.network
     }

@@ -30,6 +30,8 @@ pub struct Driver {
     endpoint: Endpoint,
     clock: Clock,
     reports_clock: bool,
+    /// That of the endpoint's network.
+    shard_count: usize,
     /// The validator whose connection closed last.
     last_disconnected: Option<ValidatorId>,
     /// The shards in which a validator has refused the credential since `take_credential_refusal`.
@@ -61,6 +63,7 @@ impl Driver {
         let endpoint =
             Endpoint::new(EndpointConfig { network, identity, listener: None, emulation, limits })?;
         Ok(Self {
+            shard_count: core.network().shard_count(),
             core,
             endpoint,
             clock: Clock::new(),
@@ -136,7 +139,7 @@ impl Driver {
         self.send_frames();
         let deadline = if self.core.has_events() { Some(0) } else { self.core.next_deadline() };
         let timer_wait = deadline.map(|deadline| Duration::from_micros(deadline.saturating_sub(self.now())));
-        let Self { core, endpoint, clock, reports_clock, last_disconnected, refused_shards } = self;
+        let Self { core, endpoint, clock, reports_clock, last_disconnected, refused_shards, .. } = self;
         let (mut turn_time, mut connected_validators) = (None, Vec::new());
         endpoint.poll(Some(timer_wait.map_or(max_wait, |wait| wait.min(max_wait))), &mut |event| {
             let now = *turn_time.get_or_insert_with(|| clock.now());
@@ -176,6 +179,9 @@ impl Driver {
     }
 
     fn send_frames(&mut self) {
+        if std::mem::replace(&mut self.shard_count, self.core.network().shard_count()) != self.shard_count {
+            self.endpoint.set_network(self.core.network().clone());
+        }
         self.core.drain_frames(|to, frame| self.endpoint.send(Peer::Validator(to), Lane::Data, frame));
         self.endpoint.flush();
     }

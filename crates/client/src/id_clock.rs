@@ -47,6 +47,10 @@ impl IdClock {
         })))
     }
 
+    pub(crate) fn set_shard_count(&self, shard_count: usize) {
+        self.lock().headers.resize(shard_count, (0, Height(0)));
+    }
+
     fn lock(&self) -> MutexGuard<'_, Observations> {
         self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }

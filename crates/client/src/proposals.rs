@@ -1,6 +1,6 @@
 //! Reads the governance, submits proposals, and lets a process follow them.
 
-use std::sync::{Arc, mpsc};
+use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
 use mojave_types::{
@@ -31,12 +31,17 @@ impl Client {
     pub fn fetch_governance(&self) -> Result<Option<GovernanceView>, ClientError> {
         let extract = |answer| if let Answer::Governance(view) = answer { Some(*view) } else { None };
         match self.read_with(Query::GOVERNANCE, extract).wait() {
-            Ok(view) => {
-                self.network().observe_governance(&Arc::new(view.governance.clone()));
-                Ok(Some(view))
-            }
+            Ok(view) => Ok(Some(view)),
             Err(ClientError::Refused(Refusal::Malformed)) => Ok(None),
             Err(error) => Err(error),
+        }
+    }
+
+    /// Like [`Self::fetch_governance`], for a caller that can go on without it after `max_wait`.
+    pub fn wait_for_governance(&self, max_wait: Duration) {
+        let (started_at, mut read) = (Instant::now(), self.read(Query::GOVERNANCE));
+        while read.try_take().is_none() && started_at.elapsed() < max_wait {
+            std::thread::sleep(Duration::from_millis(1));
         }
     }
 
@@ -74,7 +79,9 @@ pub struct GovernanceFollower {
 }
 
 impl GovernanceFollower {
-    pub fn start(client: Client) -> std::io::Result<Self> {
+    /// Waits up to `max_wait` for the first answer.
+    pub fn start(client: Client, max_wait: Duration) -> std::io::Result<Self> {
+        client.wait_for_governance(max_wait);
         let (stop_sender, stop_receiver) = mpsc::channel();
         std::thread::Builder::new().name("governance".to_owned()).spawn(move || {
             loop {

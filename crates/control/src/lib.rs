@@ -13,7 +13,9 @@ mod tests;
 mod verdict_history;
 
 pub use demand::ShardDemands;
-pub use plan_check::{check_plan, check_sale_plan, project_shard_loads, retain_comparable_shards};
+pub use plan_check::{
+    check_plan, check_sale_plan, count_projected_buckets, project_shard_loads, retain_comparable_shards,
+};
 pub use sale_forecast::{SaleForecast, UpcomingSale, estimate_sale_cost};
 pub use state::{ControlEffect, ControlState, LoadReport};
 pub use system::SystemControl;

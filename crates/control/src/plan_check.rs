@@ -81,6 +81,7 @@ fn check_routes(network: &Network, view: &ControlView, routes: &[BucketMove]) ->
         route.bucket.index() < BUCKET_COUNT
             && route.source.max(route.destination).index() < network.shard_count()
             && route.source != route.destination
+            && network.governance.accepts_buckets(route.destination)
             && buckets.insert(route.bucket)
     });
     require(is_well_formed && !routes.is_empty(), PlanRejection::Malformed)?;
@@ -108,12 +109,26 @@ fn check_limits(network: &Network, view: &ControlView, routes: &[BucketMove]) ->
 /// The tests that the operator skips. The peak is taken over the shards that the plan touches, so that a
 /// shard that no move can relieve does not block the relief of another.
 fn check_benefit(network: &Network, view: &ControlView, routes: &[BucketMove]) -> Result<(), PlanRejection> {
+    if routes.iter().all(|route| !network.governance.accepts_buckets(route.source)) {
+        return Ok(());
+    }
     let is_cooling_down = view.cooling_down.iter().any(|(bucket, until_ms)| {
         view.ledger_time_ms < *until_ms && routes.iter().any(|route| route.bucket == *bucket)
     });
     require(!is_cooling_down, PlanRejection::CoolingDown)?;
+    let (counts, share) =
+        (count_projected_buckets(network, view, routes), network.compute_bucket_share() as u64);
+    let fills_added_shard = |route: &BucketMove| {
+        network.is_added_shard(route.destination)
+            && counts[route.destination.index()] <= share
+            && counts[route.source.index()] >= share
+    };
+    if routes.iter().all(fills_added_shard) {
+        return Ok(());
+    }
     let [loads_before, loads_after] = [&[], routes].map(|routes| project_shard_loads(network, view, routes));
-    let mut shards: Vec<_> = network.shards().collect();
+    let mut shards: Vec<_> =
+        network.shards().filter(|shard| network.governance.accepts_buckets(*shard)).collect();
     if view.system_config.protocol_version.find_config().is_some_and(|protocol| protocol.reports_demand) {
         let costs = view.loads.iter().map(|load| f64::from(load.cost_per_s));
         retain_comparable_shards(&mut shards, view, costs, compute_mean(&loads_before) as f64);
@@ -188,6 +203,16 @@ pub fn project_shard_loads(network: &Network, view: &ControlView, routes: &[Buck
     sum_by_projected_owner(network, view, routes, costs)
 }
 
+/// Like [`project_shard_loads`], for the number of buckets.
+pub fn count_projected_buckets(network: &Network, view: &ControlView, routes: &[BucketMove]) -> Vec<u64> {
+    sum_by_projected_owner(
+        network,
+        view,
+        routes,
+        (0..BUCKET_COUNT as u16).map(|bucket| (BucketId(bucket), 1)),
+    )
+}
+
 fn sum_by_projected_owner(
     network: &Network,
     view: &ControlView,
@@ -198,7 +223,8 @@ fn sum_by_projected_owner(
     for route in view.moves.iter().map(|status| &status.route).chain(routes) {
         owners[route.bucket.index()] = route.destination;
     }
-    let mut loads = vec![0; network.shard_count()];
+    // A caller may not know the newest shard yet.
+    let mut loads = vec![0; network.shard_count().max(view.supported_versions.len())];
     for (bucket, amount) in amounts {
         loads[owners[bucket.index()].index()] += u64::from(amount);
     }

@@ -95,7 +95,7 @@ impl ControlState {
         Self {
             cooldown_ms: parameters.move_cooldown_ms,
             report_interval_ms: parameters.load_report_interval_ms,
-            ownership: Ownership::for_genesis(network.shard_count()),
+            ownership: network.build_genesis_ownership(),
             next_plan_number: 0,
             next_move_id: MoveId(0),
             is_planner_paused: false,
@@ -299,6 +299,12 @@ impl ControlState {
     pub fn start_epoch(&mut self) -> Epoch {
         self.ownership.epoch += 1;
         self.ownership.epoch
+    }
+
+    /// The validators of the new shard must support `version`, since they start with it.
+    pub fn add_shard(&mut self, network: &Network, version: mojave_types::ProtocolVersion) {
+        self.reported_at_ms.push(0);
+        self.system.supported_versions.push(vec![version; network.committee_size.0]);
     }
 
     pub fn set_parameters(&mut self, parameters: &mojave_types::Parameters) {

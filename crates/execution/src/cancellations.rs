@@ -14,6 +14,15 @@ pub fn is_cancellation_known(state: &mut State, event: EventId) -> bool {
     state.rows.load::<bool>(RowKey::for_cancelled_event(event)).is_some()
 }
 
+pub fn list_known_cancellations(state: &State) -> Vec<EventId> {
+    let ((start, end), mut events) = (RowKey::get_cancelled_event_range(), Vec::new());
+    state.rows.scan(start, end, |key, _| {
+        events.extend(key.parse_cancelled_event());
+        true
+    });
+    events
+}
+
 /// Stores the cancellation outside all buckets, so that no move carries it away.
 pub fn store_cancellation(state: &mut State, block: &mut BlockBuilder, event: EventId) {
     state.write_unversioned_row(RowKey::for_cancelled_event(event), Some(encode(&true)));
@@ -32,6 +41,11 @@ impl CancellationQueue {
     pub fn new(network: &Network, shard: ShardId) -> Self {
         let peers = network.shards().filter(|peer| *peer != shard);
         Self { announced_count: 0, confirmed_counts: peers.map(|peer| (peer, 0)).collect() }
+    }
+
+    /// `peer` learns of the earlier cancellations from its introduction.
+    pub fn add_peer(&mut self, peer: ShardId) {
+        self.confirmed_counts.insert(peer, self.announced_count);
     }
 
     /// Tells every other shard of `event`, and keeps `receipt` until all have confirmed. Returns it if there are none.

@@ -9,8 +9,8 @@ use mojave_state::BucketSummary;
 use mojave_state::keys::RowKey;
 use mojave_types::storage::{ChangeSet, ChangeVisitor, Partition};
 use mojave_types::{
-    Account, AccountId, BUCKET_COUNT, BucketId, EventId, Network, Ownership, Population, ShardId,
-    WALLET_ROW_BYTES, encode, encode_into,
+    Account, AccountId, BUCKET_COUNT, BucketId, EventId, Network, Population, ShardId, WALLET_ROW_BYTES,
+    encode, encode_into,
 };
 
 /// The number of accounts in one piece, about 16 MB.
@@ -73,7 +73,7 @@ fn list_contents(network: &Network, shard: ShardId) -> BTreeMap<BucketId, Bucket
             contents.extra_wallet_count += u64::from(promoter.extra_wallet_count);
         }
     }
-    let owners = Ownership::for_genesis(network.shard_count()).owners;
+    let owners = network.build_genesis_ownership().owners;
     buckets.retain(|bucket, _| owners.get(bucket.index()) == Some(&shard));
     buckets
 }

@@ -37,6 +37,7 @@ pub struct Version {
     pub header: BlockHeader,
     pub protocol: &'static ProtocolConfig,
     pub network: Arc<mojave_types::Network>,
+    pub records: Vec<Arc<mojave_types::CommitteeRecord>>,
     pub ownership: Arc<Ownership>,
     pub control: Option<Arc<ControlState>>,
     pub lead_certificate: Option<Arc<Certificate>>,
@@ -114,7 +115,7 @@ impl VersionHistory {
         self.segment_values.resize_with(version.segment_counts.len(), Default::default);
         let oldest = self.versions.front().unwrap_or(&version);
         for (index, values) in self.segment_values.iter_mut().enumerate() {
-            values.remove_before(oldest.acknowledged_counts[index]);
+            values.remove_before(oldest.acknowledged_counts.get(index).copied().unwrap_or(0));
             let sequences = version.acknowledged_counts[index]..version.segment_counts[index].queued_count;
             values.add_segments(&state.rows, ShardId(index as u16), sequences);
         }
@@ -204,7 +205,13 @@ impl VersionHistory {
             let segment_values = values.list_values(acknowledged_count..queued_count);
             ChannelBooks { acknowledged_count, queued_count, executed_count, segment_values }
         };
-        let channels = self.segment_values.iter().enumerate().map(build_channel).collect();
+        let channels = self
+            .segment_values
+            .iter()
+            .take(version.segment_counts.len())
+            .enumerate()
+            .map(build_channel)
+            .collect();
         ShardBooks { header: version.header.clone(), channels }
     }
 
@@ -253,7 +260,9 @@ impl VersionHistory {
             }
             Query::GOVERNANCE => Answer::Governance(Box::new(crate::executor::build_governance_view(
                 &version.network,
-                ledger_time_ms,
+                &version.header,
+                version.protocol,
+                &version.records,
             ))),
             Query::SEGMENT_COUNTS => match version.protocol.returns_pruned_outcomes {
                 true => {

@@ -35,7 +35,7 @@ pub struct ShardRow {
 
 /// Returns the buckets of a genesis without accounts. A snapshot stores only those that differ from these.
 fn list_empty_buckets(network: &Network, shard: ShardId) -> impl Iterator<Item = Bucket> {
-    let owners = Ownership::for_genesis(network.shard_count()).owners;
+    let owners = network.build_genesis_ownership().owners;
     owners.into_iter().zip(0..).map(move |(owner, id)| Bucket::new(BucketId(id), owner == shard))
 }
 
@@ -63,16 +63,20 @@ impl ShardRow {
     }
 
     fn for_genesis(network: &Network, shard: ShardId, held: Value) -> Self {
+        let generation =
+            network.governance.find_addition(shard).map_or(0, |addition| addition.start.generation);
+        let epoch = mojave_types::Epoch(0).move_to_generation(generation as usize);
         Self {
             header: BlockHeader {
                 shard,
+                epoch,
                 ledger_time_ms: network.genesis.created_at_ms,
                 eligible: network.committee_size.members(),
                 totals: Totals { held, issued_tickets: held.tickets, ..Totals::default() },
                 ..BlockHeader::default()
             },
             position: None,
-            ownership: Arc::new(Ownership::for_genesis(network.shard_count())),
+            ownership: Arc::new(Ownership { epoch, ..network.build_genesis_ownership() }),
             control: (shard == CONTROL_SHARD).then(|| Arc::new(ControlState::new(network))),
             channels: network.shards().map(|_| Channel::default()).collect(),
             source: MigrationSource::default(),

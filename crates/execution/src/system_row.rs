@@ -24,7 +24,8 @@ impl SystemRow {
     fn for_genesis(network: &Network, shard: ShardId) -> Self {
         Self {
             config: SystemConfig {
-                protocol_version: network.genesis.protocol_version,
+                protocol_version: (network.governance.find_addition(shard))
+                    .map_or(network.genesis.protocol_version, |addition| addition.start.protocol_version),
                 ..SystemConfig::default()
             },
             version_reports: VersionReports::new(network),

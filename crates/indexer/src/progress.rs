@@ -175,6 +175,12 @@ impl Progress {
         if progress.network_id != network.id {
             return Err(IndexError::WrongNetwork { expected: network.id, actual: progress.network_id });
         }
+        // No shard passes the block that adds an unknown one, which starts at or above the time of such a block.
+        let ledger_time_ms = progress.cut.shards.iter().map(|tip| tip.ledger_time_ms).min().unwrap_or(0);
+        while progress.cut.shards.len() < network.shard_count() {
+            progress.cut.shards.push(ShardProgress { ledger_time_ms, ..ShardProgress::default() });
+            progress.chain.header_hashes.push(Some(network.id));
+        }
         progress.postings.first_sequence = progress.books.retained.first_sequence;
         for (shard, tip) in network.shards().zip(&progress.cut.shards) {
             let ShardProgress { height, epoch, ledger_time_ms } = *tip;

@@ -121,6 +121,13 @@ fn are_sources_cut(block: &CertifiedBlock, cut: &LogCut) -> bool {
         })
     };
     block.events.iter().all(|event| {
+        if let ShardEvent::ProposalApplied(signed) = event {
+            // The indexer starts again with that shard.
+            return signed
+                .proposal
+                .find_addition()
+                .is_none_or(|addition| addition.start.shard.index() < cut.shards.len());
+        }
         let ShardEvent::BucketActivated { id, .. } = event else { return true };
         let switch = find_switch_in_block(*id)
             .map(|(_, route)| (route.source, block.certificate.header.epoch))

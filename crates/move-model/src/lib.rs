@@ -7,6 +7,7 @@
 
 pub mod cart;
 mod protocol;
+pub mod shard_set;
 mod state;
 
 use stateright::{Model, Property};

@@ -11,6 +11,7 @@ mod sales;
 mod selection;
 mod service;
 mod settled_costs;
+mod shard_changes;
 mod spread;
 mod stalls;
 mod submission;

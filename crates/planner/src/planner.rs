@@ -143,7 +143,8 @@ impl Planner {
             None => {
                 let routes = elapsed_ms
                     .and_then(|elapsed_ms| self.plan_moves(network, view, demand, elapsed_ms, now_ms));
-                PlanAction::Move(routes.or_else(|| self.plan_sales(network, view, demand, now_ms))?)
+                let routes = routes.or_else(|| self.plan_sales(network, view, demand, now_ms));
+                PlanAction::Move(routes.or_else(|| self.plan_shard_changes(network, view, now_ms))?)
             }
         };
         let plan = build_plan(view, action);
@@ -169,16 +170,24 @@ impl Planner {
         }
         let is_network_busy =
             2 * loads.iter().filter(|load| **load >= MIN_BUSY_COST_PER_S).count() > loads.len();
+        let is_filling = |shard| {
+            let count_buckets = || view.ownership.owners.iter().filter(|owner| **owner == shard).count();
+            network.is_added_shard(shard) && count_buckets() < network.compute_bucket_share() / 2
+        };
         let is_available = |shard: &ShardId| {
             let history = &mut self.shards[shard.index()];
-            let is_down = is_network_busy && loads[shard.index()] == 0;
+            let is_down = is_network_busy && loads[shard.index()] == 0 && !is_filling(*shard);
             if is_down && history.has_reported {
                 history.outage.record_cause(now_ms, now_ms);
             }
             history.has_reported = is_network_busy && (history.has_reported || !is_down);
             !is_down && !history.outage.is_present(now_ms) && history.ignored_until_ms <= now_ms
         };
-        network.shards().filter(is_available).collect()
+        network
+            .shards()
+            .filter(|shard| network.governance.accepts_buckets(*shard))
+            .filter(is_available)
+            .collect()
     }
 
     /// Returns the time since a view had something new, if that is long.
@@ -246,6 +255,25 @@ impl Planner {
             spread.relieve_shard(*shard, &self.shards[shard.index()].list_destinations(available))
         };
         available.iter().map(relieve_shard).find(|routes| !routes.is_empty())
+    }
+
+    /// Present load and sales come first, so this waits until nothing moves.
+    fn plan_shard_changes(
+        &mut self,
+        network: &Network,
+        view: &ControlView,
+        now_ms: u64,
+    ) -> Option<Vec<BucketMove>> {
+        let governance = &network.governance;
+        if !view.moves.is_empty() || governance.additions.is_empty() && governance.draining_shards.is_empty()
+        {
+            return None;
+        }
+        let mut available = self.list_available_shards(network, view, now_ms);
+        available.extend(&governance.draining_shards);
+        let loads = project_shard_loads(network, view, &[]);
+        Some(crate::shard_changes::select_shard_moves(network, view, &available, loads))
+            .filter(|routes| !routes.is_empty())
     }
 
     fn compute_hot_load(&self, network: &Network, mean_load: f64) -> f64 {

@@ -31,7 +31,14 @@ struct ProgressPoller {
 }
 
 impl ProgressPoller {
-    fn poll_validators(&mut self, client: &Client, view: &ControlView, now_ms: u64, planner: &mut Planner) {
+    fn poll_validators(
+        &mut self,
+        client: &Client,
+        network: &mojave_types::Network,
+        view: &ControlView,
+        now_ms: u64,
+        planner: &mut Planner,
+    ) {
         self.calls.retain(|validator, call| {
             let result = call.try_take();
             if let Some(Ok(status)) = &result {
@@ -45,7 +52,7 @@ impl ProgressPoller {
         self.next_poll_ms = now_ms + PROGRESS_POLL_INTERVAL_MS;
         let shards: BTreeSet<_> =
             view.moves.iter().flat_map(|status| [status.route.source, status.route.destination]).collect();
-        for validator in client.network().validators().filter(|validator| shards.contains(&validator.shard)) {
+        for validator in network.validators().filter(|validator| shards.contains(&validator.shard)) {
             self.calls.entry(validator).or_insert_with(|| client.get_validator_status(validator));
         }
     }
@@ -82,6 +89,9 @@ pub fn run_planner(
         let result = read_views(client, reports_demand);
         read_task.record_result(result.is_ok());
         match result {
+            Ok((view, _)) if view.supported_versions.len() != network.shard_count() => {
+                _ = client.fetch_governance()
+            }
             Ok((view, demand)) => {
                 let protocol = view.system_config.protocol_version.find_config();
                 reports_demand = protocol.is_some_and(|protocol| protocol.reports_demand);
@@ -98,7 +108,7 @@ pub fn run_planner(
                 }
                 // A read takes two round trips.
                 let round_trip_ms = read_started_at.elapsed().as_millis() as u64 / 2;
-                progress.poll_validators(client, &view, now_ms, &mut planner);
+                progress.poll_validators(client, &network, &view, now_ms, &mut planner);
                 if let Some(action) = planner.propose_action(&network, &view, &demand, now_ms, round_trip_ms)
                 {
                     submit_action(&mut submitter, &view, action, status);

@@ -49,6 +49,8 @@ pub enum Event {
     Fault(Fault),
     /// These three repeat until the network is healed.
     DrawFault,
+    StartAddition,
+    AdvanceAddition,
     DrawReplacement,
     AdvanceReplacement,
     /// Replaces `DeliverToNode` once two nodes can have one index, for the frame of a sender to a recipient.

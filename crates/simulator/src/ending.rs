@@ -28,6 +28,7 @@ impl World {
         self.heal()?;
         self.run_until("all requests to resolve", Self::are_clients_idle)?;
         self.cluster.end_coalition();
+        self.run_until("the addition", Self::is_addition_complete)?;
         self.run_until("the handover", Self::is_replacement_complete)?;
         self.finish_moves()?;
         for index in 0..FINAL_RESEND_COUNT {

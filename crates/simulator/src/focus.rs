@@ -29,6 +29,10 @@ pub fn run_focus(world: &mut World) -> Result<(), String> {
         start_random_faults(&mut world.cluster);
         world.step_faults = Some(StepFaults::default());
     }
+    if world.cluster.scenario.has_added_shard() {
+        let delay = world.cluster.draw_duration(20);
+        world.cluster.agenda.schedule_after(delay, Event::StartAddition);
+    }
     if world.cluster.scenario.has_handovers() {
         let delay = world.cluster.draw_duration(20);
         world.cluster.agenda.schedule_after(delay, Event::DrawReplacement);
@@ -38,6 +42,7 @@ pub fn run_focus(world: &mut World) -> Result<(), String> {
         schedule_upgrades(&mut world.cluster);
     }
     if has_upgrade
+        || world.cluster.scenario.has_added_shard()
         || world.cluster.network.shard_count() > 1 && world.cluster.scenario.focus.has_random_faults()
     {
         world.workload.is_planning = true;

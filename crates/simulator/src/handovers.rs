@@ -41,7 +41,12 @@ pub fn fork_network(network: &Network) -> Arc<Network> {
 }
 
 fn copy_handovers(source: &Network, destination: &Network, count: usize) {
-    for handover in source.iter_handovers(&destination.count_handovers()).take(count) {
+    let counts = destination.count_handovers();
+    for handover in source
+        .iter_handovers(&counts)
+        .filter(|handover| handover.get_shard().index() < counts.len())
+        .take(count)
+    {
         destination.add_handover(handover).expect("the source has verified it");
     }
 }
@@ -58,7 +63,10 @@ impl Node {
 
     /// Returns the key that its transport accepts for `peer`.
     pub fn find_peer_key(&self, peer: ValidatorId) -> Option<PublicKey> {
-        let network = &self.config.network;
+        // A validator gives its transport the shards that it learns of.
+        let grown = (peer.shard.index() >= self.config.network.shard_count())
+            .then(|| self.config.network.find_grown_network());
+        let network = grown.as_ref().and_then(Option::as_ref).unwrap_or(&self.config.network);
         if peer.shard != self.id().shard || self.awaits_handover() {
             return Some(network.get_validator(peer)?.public_key);
         }

@@ -6,6 +6,7 @@
 
 #![deny(clippy::disallowed_methods)]
 
+mod added_shards;
 mod agenda;
 mod attack;
 mod batch_shadowing;

@@ -25,8 +25,8 @@ impl Planning {
         Self { rng, submitted: Vec::new(), ignored_validators: BTreeSet::new() }
     }
 
-    fn draw_moves(&mut self, network: &Network, view: &ControlView) -> PlanAction {
-        let shard_count = network.shard_count() as u16;
+    fn draw_moves(&mut self, view: &ControlView) -> PlanAction {
+        let shard_count = view.supported_versions.len() as u16;
         let is_settled = |bucket: &BucketId| view.moves.iter().all(|status| status.route.bucket != *bucket);
         let mut moves = Vec::new();
         for bucket in (0..USED_BUCKET_COUNT).map(BucketId).filter(is_settled) {
@@ -59,8 +59,11 @@ impl Planning {
     /// Returns a plan that activates the latest protocol without the validators that have not reported it.
     pub fn sign_activation(&mut self, network: &Network, view: &ControlView) -> SignedPlan {
         let version = ProtocolVersion::LATEST;
-        let is_outdated =
-            |id: &ValidatorId| view.supported_versions[id.shard.index()][id.index.index()] < version;
+        let is_outdated = |id: &ValidatorId| {
+            view.supported_versions
+                .get(id.shard.index())
+                .is_some_and(|versions| versions[id.index.index()] < version)
+        };
         let ignored_validators: Vec<_> = network.validators().filter(is_outdated).collect();
         self.ignored_validators.extend(&ignored_validators);
         let action = PlanAction::ActivateProtocol { version, ignored_validators };
@@ -109,7 +112,7 @@ impl Planning {
             4..7 if !view.moves.is_empty() => {
                 (PlanAction::Abort(view.moves.choose(&mut self.rng)?.id), "planner")
             }
-            _ => (self.draw_moves(network, view), "operator"),
+            _ => (self.draw_moves(view), "operator"),
         };
         let plan = Plan { number: view.next_plan_number, expires_at_ms: u64::MAX, action }
             .sign(network, &derive_key(signer));

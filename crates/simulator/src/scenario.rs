@@ -130,6 +130,11 @@ impl Scenario {
         self.seed >= 2000 && self.seed % 4 == 2 && self.focus.has_random_faults() && !self.has_upgrade
     }
 
+    /// Returns whether a shard is added early in the fault phase.
+    pub fn has_added_shard(&self) -> bool {
+        self.has_proposals() && self.seed % 9 != 3 && self.committee_size == 4
+    }
+
     /// Returns a network with even delays, default settings and no faulty validator, for a directed test.
     pub fn create_quiet(shard_count: u16, committee_size: u8) -> Self {
         Self {

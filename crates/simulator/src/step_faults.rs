@@ -55,6 +55,9 @@ fn find_step(message: ChannelMessage) -> Option<Counter> {
         | ChannelMessage::TimeProbe { .. }
         | ChannelMessage::TimeSample { .. }
         | ChannelMessage::ProposalEpoch(_)
+        | ChannelMessage::Introduction(_)
+        | ChannelMessage::KnownCancellations(_)
+        | ChannelMessage::IntroductionEnd
         | ChannelMessage::CancellationConfirmed => None,
     }
 }

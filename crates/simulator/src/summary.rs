@@ -31,6 +31,7 @@ define_counters! {
     RejectedPlans,
     /// Counted once on each shard.
     AppliedProposals,
+    AddedShards,
     MigratingRefusals,
     /// `overloaded` refusals by a ready validator, and orders that were returned as `route_congested`.
     CongestionRefusals,

@@ -152,6 +152,9 @@ impl World {
                 self.leader_scheduler.iter_mut().for_each(|scheduler| scheduler.poll(&mut self.cluster))
             }
             Event::DeliverToPeer(nodes, frame) => self.cluster.deliver_peer_frame(nodes, frame),
+            Event::StartAddition if self.cluster.is_healed => {}
+            Event::StartAddition => _ = self.start_addition(),
+            Event::AdvanceAddition => self.advance_addition(),
             Event::AdvanceReplacement => self.advance_replacement()?,
             _ if self.cluster.is_healed => {}
             Event::DrawReplacement => self.draw_replacement(),

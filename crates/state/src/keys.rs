@@ -304,6 +304,15 @@ impl RowKey {
         Self::for_table(Partition::SHARD, EXPIRY_TICKS_TABLE)
     }
 
+    pub fn for_awaited_introductions() -> Self {
+        Self::for_system_state().append(b"introductions")
+    }
+
+    pub fn get_cancelled_event_range() -> (Self, Self) {
+        let prefix = Self::for_table(Partition::SHARD, CANCELLED_EVENT_TABLE);
+        (prefix, prefix.get_prefix_end())
+    }
+
     pub fn for_governance() -> Self {
         Self::for_system_state().append(b"governance")
     }
@@ -318,6 +327,11 @@ impl RowKey {
 
     pub fn for_draw(event: EventId) -> Self {
         Self::for_table(Partition::SHARD, DRAW_TABLE).append_event(event)
+    }
+
+    pub fn get_draw_range() -> (Self, Self) {
+        let prefix = Self::for_table(Partition::SHARD, DRAW_TABLE);
+        (prefix, prefix.get_prefix_end())
     }
 
     pub fn for_pending_draws() -> Self {

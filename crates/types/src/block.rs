@@ -172,6 +172,10 @@ impl Certificate {
     ) -> Result<(), ProofError> {
         let signers = match record {
             Some(record) => Ok((&record.committee, Cow::Owned(record.create_block_domain()))),
+            // Validators learn of an added shard at different times.
+            None if network.is_added_shard(self.header.shard) => {
+                Err(ProofError::UnknownShard(self.header.shard))
+            }
             None => {
                 network.find_first_term(self.header.shard, self.get_signing_generation()).map(borrow_signers)
             }

@@ -79,6 +79,8 @@ pub struct Term {
     pub block_domain: Domain,
     /// Both are absent in the first term of a generation.
     start: Option<(Arc<CommitteeRecord>, Handover)>,
+    /// That of the first term of an added shard in its generation.
+    first_record: Option<Arc<CommitteeRecord>>,
     successor: OnceLock<Arc<Term>>,
 }
 
@@ -91,12 +93,26 @@ impl Term {
     ) -> Self {
         let block_domain = Domain::new(BLOCK_DOMAIN_TAG, &record_hash.unwrap_or(id));
         let successor = OnceLock::new();
-        Self { index: 0, committee, first_height, record_hash, block_domain, start: None, successor }
+        Self {
+            index: 0,
+            committee,
+            first_height,
+            record_hash,
+            block_domain,
+            start: None,
+            first_record: None,
+            successor,
+        }
     }
 
     /// Returns its record if a handover has started it. Bundles carry that record.
     pub fn get_handover_record(&self) -> Option<&Arc<CommitteeRecord>> {
         self.start.as_ref().map(|(record, _)| record)
+    }
+
+    /// Returns the record that its bundles and handovers carry, unless every validator can derive it from genesis.
+    pub fn get_carried_record(&self) -> Option<&Arc<CommitteeRecord>> {
+        self.get_handover_record().or(self.first_record.as_ref())
     }
 
     /// Returns the handover that has started it.
@@ -151,6 +167,7 @@ impl Term {
             record_hash: Some(record.compute_hash()),
             block_domain: record.create_block_domain(),
             start: Some((Arc::new(record), handover.clone())),
+            first_record: None,
             successor: OnceLock::new(),
         };
         Ok(self.successor.set(Arc::new(successor)).is_ok())
@@ -182,17 +199,15 @@ impl Network {
             let record = CommitteeRecord {
                 shard,
                 committee: last.committee.clone(),
-                first_height: restore.heights[shard.index()].saturating_add(1),
+                first_height: restore.get_height(shard).saturating_add(1),
                 previous: last.record_hash.unwrap_or(self.id),
                 link: hash_value("mojave/manifest:", &restore.manifest),
             };
             let record_hash = (!restore.manifest.is_empty()).then(|| record.compute_hash());
-            terms.push(Arc::new(Term::create_first(
-                record.committee,
-                record.first_height,
-                record_hash,
-                self.id,
-            )));
+            let first_record =
+                self.is_added_shard(shard).then(|| Arc::new(record.clone().without_addresses()));
+            let term = Term::create_first(record.committee, record.first_height, record_hash, self.id);
+            terms.push(Arc::new(Term { first_record, ..term }));
         }
         Ok(terms)
     }
@@ -215,8 +230,9 @@ impl Network {
         let shard = ShardId(self.terms.len() as u16);
         let record = CommitteeRecord { shard, committee, first_height: Height(1), previous: self.id, link };
         let record_hash = Some(record.compute_hash());
+        let first_record = Some(Arc::new(record.clone().without_addresses()));
         let first = Term::create_first(record.committee, record.first_height, record_hash, self.id);
-        self.terms.push(self.derive_terms(shard, first, generation)?);
+        self.terms.push(self.derive_terms(shard, Term { first_record, ..first }, generation)?);
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! The genesis document, which fixes the committees, the parameters and the initial state.
 
-use std::sync::{Arc, RwLock};
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, RwLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, Domain, PublicKey};
@@ -134,18 +135,22 @@ impl Genesis {
         require((1..=BUCKET_COUNT).contains(&shard_count), || {
             format!("the shard count must be 1 to {BUCKET_COUNT}, got {shard_count}")
         })?;
-        let has_all_shards = |restore: &Restore| {
-            restore.heights.len() == shard_count && [0, shard_count].contains(&restore.shard_times_ms.len())
+        let additions = self.governance.iter().flat_map(|governance| &governance.additions);
+        let starts =
+            Vec::from_iter(additions.filter_map(|signed| Some(&signed.proposal.find_addition()?.start)));
+        let has_all_shards = |(restore, generation): (&Restore, u32)| {
+            let count = shard_count + starts.iter().filter(|start| start.generation <= generation).count();
+            restore.heights.len() == count && [0, count].contains(&restore.shard_times_ms.len())
         };
-        require(self.restores.iter().all(has_all_shards), || {
+        require(self.restores.iter().zip(0..).all(has_all_shards), || {
             format!("each of restores must have {shard_count} heights and shard_times_ms, one per shard")
         })?;
         let size = self.committees[0].validators.len();
         require(size % 3 == 1 && (4..=MAX_COMMITTEE_SIZE).contains(&size), || {
             format!("a committee must have 3f+1 validators (4, 7, 10, ... {MAX_COMMITTEE_SIZE}), got {size}")
         })?;
-        let has_valid_manifest = |Restore { manifest, .. }: &Restore| {
-            [0, shard_count].contains(&manifest.len())
+        let has_valid_manifest = |Restore { manifest, heights, .. }: &Restore| {
+            [0, heights.len()].contains(&manifest.len())
                 && manifest.iter().all(|shard| shard.has_quorum_of_nonces(CommitteeSize(size)))
         };
         require(self.restores.iter().all(has_valid_manifest), || {
@@ -219,6 +224,8 @@ pub struct Network {
     pub request_domain: Domain,
     /// The first committees, indexed by shard and then by generation. Clones share them, and so the handovers after them.
     pub(crate) terms: Vec<Vec<Arc<Term>>>,
+    /// Those of each added shard that any clone has had, by the digest of its proposal.
+    pub(crate) added_terms: Arc<Mutex<BTreeMap<Digest, Vec<Arc<Term>>>>>,
     pub plan_domain: Domain,
     pub proposal_domain: Domain,
     /// That of an `UncertifiedSignature`, which therefore counts in no certificate.
@@ -258,6 +265,7 @@ impl Network {
             committee_size,
             request_domain: Domain::new("mojave/request", &id),
             terms: Vec::new(),
+            added_terms: Arc::default(),
             plan_domain: Domain::new("mojave/plan", &id),
             proposal_domain: crate::proposal::create_proposal_domain(&id),
             uncertified_block_domain: Domain::new("mojave/uncertified", &restore_id),
@@ -266,6 +274,9 @@ impl Network {
         network
             .derive_genesis_terms()
             .map_err(|error| GenesisError(format!("one of handovers is invalid: {error}")))?;
+        network
+            .derive_added_terms()
+            .map_err(|error| GenesisError(format!("an added shard is invalid: {error}")))?;
         Ok(network)
     }
 

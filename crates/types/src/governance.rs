@@ -25,6 +25,12 @@ pub struct Governance {
     pub applied_digests: Vec<Digest>,
     /// Indexed by the validator's key.
     pub addresses: BTreeMap<PublicKey, AnnouncedAddress>,
+    /// The proposals that have added shards, in order. Their approvals prove those shards to the SDKs.
+    #[serde(default)]
+    pub additions: Vec<crate::SignedProposal>,
+    /// They take no buckets, and the planner moves theirs away.
+    #[serde(default)]
+    pub draining_shards: std::collections::BTreeSet<crate::ShardId>,
     /// The last approved successor of each shard's first committee. Its handover may be yet to come.
     #[serde(default)]
     pub committees: BTreeMap<crate::ShardId, Vec<crate::Member>>,
@@ -36,7 +42,12 @@ pub struct Governance {
 impl Network {
     /// Returns this network under `governance`.
     pub fn with_governance(&self, governance: Governance) -> Self {
-        Self { settings: governance.settings.clone(), governance: Arc::new(governance), ..self.clone() }
+        let mut network =
+            Self { settings: governance.settings.clone(), governance: Arc::new(governance), ..self.clone() };
+        network
+            .derive_added_terms()
+            .expect("the ledger has checked each addition, and genesis its handovers");
+        network
     }
 
     /// Returns the newest governance that this process has seen. It differs between validators, so execution must not use it.
@@ -74,6 +85,8 @@ impl Governance {
             settings: Settings::for_genesis(genesis),
             applied_digests: Vec::new(),
             addresses: BTreeMap::new(),
+            additions: Vec::new(),
+            draining_shards: Default::default(),
             committees: BTreeMap::new(),
             member_keys: Default::default(),
         }
@@ -86,6 +99,13 @@ impl Governance {
             None => network.get_first_committee(shard).clone(),
         };
         network.shards().map(get_committee).collect()
+    }
+
+    /// Returns the governance of a copy of the state in the network of `genesis`, which has its own keys and addresses.
+    pub fn into_copy(self, genesis: &Genesis) -> Self {
+        let (mut copy, Settings { parameters, registrar, .. }) = (Self::for_genesis(genesis), self.settings);
+        (copy.settings.parameters, copy.settings.registrar) = (parameters, registrar);
+        Self { applied_digests: self.applied_digests, draining_shards: self.draining_shards, ..copy }
     }
 
     /// Returns a number that grows with each proposal and announcement, so that the newer of two states is known.
@@ -119,7 +139,9 @@ impl Governance {
     }
 
     /// Applies a proposal that has passed `GovernanceView::check_proposal`.
-    pub fn apply_proposal(&mut self, proposal: &Proposal) {
+    pub fn apply_proposal(&mut self, signed: &crate::SignedProposal) {
+        let proposal = &signed.proposal;
+        self.additions.extend(proposal.find_addition().map(|_| signed.clone()));
         proposal.changes.iter().for_each(|change| self.apply_change(proposal, change));
         if proposal.find_announcer().is_none() {
             self.applied_digests.push(proposal.compute_digest());
@@ -142,6 +164,10 @@ impl Governance {
                 self.member_keys.extend(members.iter().map(|member| member.public_key));
                 self.committees.insert(*shard, members.clone());
             }
+            Change::AddShard(addition) => {
+                self.member_keys.extend(addition.members.iter().map(|member| member.public_key))
+            }
+            Change::RetireShard(shard) => _ = self.draining_shards.insert(*shard),
             Change::SetPlannerKey(key) => settings.planner_key = *key,
             Change::SetRegistrar(account) => settings.registrar = *account,
             Change::SetParameters(parameters) => settings.parameters = parameters.clone(),

@@ -56,7 +56,7 @@ impl Item {
 
     /// Returns the item that orders `bundle`, with the record of the committee that must have signed it.
     pub fn for_bundle(bundle: Box<Bundle>, network: &crate::Network) -> Self {
-        match bundle.certificate.find_term(network).ok().and_then(crate::Term::get_handover_record) {
+        match bundle.certificate.find_term(network).ok().and_then(crate::Term::get_carried_record) {
             Some(record) => Self::RecordedBundle(bundle, record.clone()),
             None => Self::Bundle(bundle),
         }

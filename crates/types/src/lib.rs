@@ -2,6 +2,7 @@
 
 #![deny(clippy::disallowed_methods)]
 
+mod added_shards;
 pub mod archive;
 mod availability;
 mod block;
@@ -56,6 +57,7 @@ mod version;
 pub mod volume;
 mod wire;
 
+pub use added_shards::*;
 pub use availability::*;
 pub use block::*;
 pub use books::*;

@@ -38,6 +38,10 @@ pub enum Change {
         shard: crate::ShardId,
         members: Vec<crate::Member>,
     },
+    /// The only change of its proposal.
+    AddShard(crate::ShardAddition),
+    /// Drains the shard, which retires once nothing depends on it.
+    RetireShard(crate::ShardId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -79,6 +79,8 @@ pub struct GovernanceView {
     pub governance: Governance,
     /// Indexed by shard.
     pub committees: Vec<Committee>,
+    /// What a shard that is added now must start from.
+    pub next_shard: crate::ShardStart,
 }
 
 pub fn is_valid_address(address: &str) -> bool {
@@ -107,7 +109,13 @@ impl GovernanceView {
                     shards.insert(CONTROL_SHARD);
                     named_keys.extend(keys.iter().filter(|key| !settings.is_operator_key(key)));
                 }
-                Change::SetRegistrar(_) | Change::SetParameters(_) => _ = shards.insert(CONTROL_SHARD),
+                Change::AddShard(addition) => {
+                    shards.insert(CONTROL_SHARD);
+                    named_keys.extend(addition.members.iter().map(|member| member.public_key));
+                }
+                Change::SetRegistrar(_) | Change::SetParameters(_) | Change::RetireShard(_) => {
+                    _ = shards.insert(CONTROL_SHARD)
+                }
                 Change::SetPlannerKey(_) | Change::LimitCredentials { .. } => {}
                 Change::ReplaceCommittee { shard, members } => {
                     shards.insert(*shard);
@@ -189,7 +197,7 @@ impl GovernanceView {
     }
 
     /// A key has one role, and a replaced operator key never returns.
-    fn check_new_key(&self, role: &str, key: &PublicKey) -> Result<(), ProposalRejection> {
+    pub(crate) fn check_new_key(&self, role: &str, key: &PublicKey) -> Result<(), ProposalRejection> {
         let settings = &self.governance.settings;
         require(key.is_registrable(), || format!("{role} {key} is invalid"))?;
         let is_used = settings.is_role_key(key)
@@ -268,6 +276,8 @@ impl GovernanceView {
             }
             Change::SetPlannerKey(key) => self.check_new_key("planner key", key),
             Change::SetRegistrar(_) => Ok(()),
+            Change::AddShard(addition) => self.check_addition(network, proposal, addition),
+            Change::RetireShard(shard) => self.check_drain(*shard),
             Change::ReplaceCommittee { shard, members } => {
                 self.check_successor(network, proposal, *shard, members)
             }
@@ -278,6 +288,13 @@ impl GovernanceView {
                     Strictness::Practical
                 };
                 parameters.validate(strictness).map_err(ProposalRejection::Invalid)?;
+                let (max_lead_ms, lead_ms) =
+                    (network.genesis.parameters.max_id_lead_ms, parameters.max_id_lead_ms);
+                require(lead_ms <= max_lead_ms, || {
+                    format!(
+                        "max_id_lead_ms must be at most {max_lead_ms}, that of genesis, on which look-ups in the index rely, got {lead_ms}"
+                    )
+                })?;
                 let (current_ms, proposed_ms) =
                     (settings.parameters.record_retention_ms, parameters.record_retention_ms);
                 require(proposed_ms == current_ms, || {

@@ -59,6 +59,11 @@ impl BlockHeader {
 }
 
 impl Restore {
+    /// Returns the last kept height of `shard`, which is 0 if it was added later.
+    pub fn get_height(&self, shard: ShardId) -> Height {
+        self.heights.get(shard.index()).copied().unwrap_or_default()
+    }
+
     /// Returns whether execution has reached its cut, so that a later replay can repeat it.
     pub fn is_executed(&self) -> bool {
         self.manifest.first().is_some_and(|shard| shard.is_executed)
@@ -143,8 +148,8 @@ impl Network {
     /// Returns the highest height of `shard` that no restore has discarded from `generation`.
     pub fn get_last_kept_height(&self, shard: ShardId, generation: usize) -> Height {
         let later_restores = self.genesis.restores.iter().skip(generation);
-        let heights = later_restores.filter_map(|restore| restore.heights.get(shard.index()));
-        heights.copied().min().unwrap_or(Height::MAX)
+        let heights = later_restores.map(|restore| restore.get_height(shard));
+        heights.min().unwrap_or(Height::MAX)
     }
 
     /// Returns the generation that has made the valid block `height` of `shard`.

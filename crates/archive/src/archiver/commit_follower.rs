@@ -136,7 +136,7 @@ impl CommitFollower {
     fn find_start_height(&self) -> Result<Height> {
         let ShardContext { archive, shard, .. } = &*self.context;
         let genesis = &self.context.get_network().genesis;
-        let cut_height = genesis.restores.last().map_or(Height(0), |restore| restore.heights[shard.index()]);
+        let cut_height = genesis.restores.last().map_or(Height(0), |restore| restore.get_height(*shard));
         let last_height = ArchivedInputs::new(archive, *shard).find_last_height()?;
         if last_height.is_some() || genesis.protocol_version.get_config().has_checkpoints {
             self.context.lock_inputs().stored_height = Some(last_height.unwrap_or(cut_height));

@@ -200,7 +200,7 @@ impl Bucket<'_> {
                 sale.seats.push(OfferedSeat { seat, origin: SeatOrigin::Listed { price, is_reserved } });
             }
         }
-        let fee_bps = if sale.is_escrowed { 0 } else { self.genesis.document.parameters.fee_bps };
+        let fee_bps = if sale.is_escrowed { 0 } else { conditions.settings.parameters.fee_bps };
         sale.fee = compute_share(total, fee_bps).min(total - sale.royalty);
         Ok((total, Some(sale)))
     }

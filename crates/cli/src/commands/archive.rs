@@ -134,7 +134,7 @@ fn verify_archive(arguments: VerifyArguments) -> Result<()> {
         .without_later_restores();
     archive.probe_reading()?;
     let credential = arguments.network.credential.load_command_credential(&network, directory)?;
-    let session = arguments.network.connect()?;
+    let session = arguments.network.connect_with_governance()?;
     let (first_height, timeout) = (Height(arguments.from_height), Duration::from_secs(arguments.wait.into()));
     let (archive, client, credential) = (&archive, &session.client, &credential);
     let mut reports = std::thread::scope(|scope| {

@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use mojave_archive::{Archive, ArchiveLocation, run_archiver};
-use mojave_client::{Client, ClientConfig, GovernanceFollower};
+use mojave_client::ClientConfig;
 use mojave_client::{LinkEmulation, load_credential};
 use mojave_node::Interrupt;
 
@@ -70,9 +70,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
         reports_clock: false,
         ..ClientConfig::default()
     };
-    let _follower =
-        GovernanceFollower::start(Client::connect(network.clone(), config, arguments.emulate_link)?)?;
-    run_archiver(Archive::open(&location, network)?, credential, arguments.emulate_link, &status, || {
-        interrupt.is_set()
-    })
+    let service = crate::governance::ServiceNetwork::connect(network, config, arguments.emulate_link)?;
+    let archive = Archive::open(&location, service.network.clone())?;
+    run_archiver(archive, credential, arguments.emulate_link, &status, || {
+        interrupt.is_set() || service.has_other_shards()
+    })?;
+    if interrupt.is_set() { Ok(()) } else { service.restart_if_outdated() }
 }

@@ -1,7 +1,6 @@
 //! `mojave gateway`.
 
 use std::path::PathBuf;
-use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -17,6 +16,7 @@ use mojave_types::Network;
 
 use crate::credential::CredentialArguments;
 use crate::environment::TOKEN_VARIABLE;
+use crate::governance::ServiceNetwork;
 use crate::session::{load_network, locate_network};
 use crate::standard_output::print_progress;
 
@@ -78,26 +78,30 @@ impl ServerArguments {
         Ok(ClientConfig { credential, timeout: MAX_TIMEOUT_MS * 1000, ..ClientConfig::default() })
     }
 
-    /// Serves until Ctrl-C, or until `check_health` fails.
+    pub fn connect_network(&self) -> Result<ServiceNetwork> {
+        let network = load_network(&self.network)?;
+        ServiceNetwork::connect(network.clone(), self.build_client_config(&network)?, self.emulate_link)
+    }
+
+    /// Serves until Ctrl-C, until the shards change, or until `check_health` fails.
     pub fn serve_api(
         self,
         role: Role,
-        network: Arc<Network>,
+        service: &ServiceNetwork,
         listen_address: String,
         database: Option<DatabaseLocation>,
         mut check_health: impl FnMut() -> Result<()>,
     ) -> Result<()> {
         crate::logging::configure_logging().with_ansi(false).init();
         mojave_node::raise_file_limit();
-        let interrupt = Interrupt::install()?;
-        let index = database.map(|database| open_index(database, &network)).transpose()?;
+        let (network, interrupt) = (&service.network, Interrupt::install()?);
+        let index = database.map(|database| open_index(database, network)).transpose()?;
         let config = ClientConfig {
             max_in_flight: MAX_CALLS_IN_FLIGHT / CLIENT_COUNT,
-            ..self.build_client_config(&network)?
+            ..self.build_client_config(network)?
         };
         let connect_client =
             || anyhow::Ok(Client::connect(network.clone(), config.clone(), self.emulate_link)?);
-        let _follower = mojave_client::GovernanceFollower::start(connect_client()?)?;
         let mut token_file = self.token_file.map(TokenFile::open).transpose()?;
         let authentication = match load_authentication(token_file.as_ref())? {
             Authentication::LoopbackOnly if self.allow_anonymous => Authentication::Anonymous,
@@ -122,7 +126,7 @@ impl ServerArguments {
         };
         let gateway = Gateway::start(connect_client, gateway_config)?;
         print_progress(format!("id        {}\ngateway   {}", network.id, gateway.get_url()));
-        while !interrupt.is_set() {
+        while !interrupt.is_set() && !service.has_other_shards() {
             check_health()?;
             token_file.iter_mut().for_each(TokenFile::reload_tokens);
             tls_files.iter_mut().for_each(TlsFiles::reload_certificate);
@@ -161,6 +165,7 @@ pub fn open_index(database: DatabaseLocation, network: &Network) -> Result<Index
 pub fn run(arguments: Arguments) -> Result<()> {
     // Parsed here, since clap would print an invalid URL together with its password.
     let database = arguments.database.as_deref().map(str::parse).transpose()?;
-    let network = load_network(&arguments.server.network)?;
-    arguments.server.serve_api(Role::Gateway, network, arguments.listen, database, || Ok(()))
+    let service = arguments.server.connect_network()?;
+    arguments.server.serve_api(Role::Gateway, &service, arguments.listen, database, || Ok(()))?;
+    service.restart_if_outdated()
 }

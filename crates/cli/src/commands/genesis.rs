@@ -78,6 +78,7 @@ fn merge_existing_genesis(directory: &HostDirectory, mut network: Network) -> Re
             network.id
         );
         network.genesis.restores = existing.genesis.restores.clone();
+        network.genesis.governance = existing.genesis.governance.clone();
     }
     Ok(network)
 }

@@ -126,7 +126,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         return run_command(command);
     }
     let database = arguments.database.locate_database(&arguments.server.network)?;
-    let network = load_network(&arguments.server.network)?;
+    let service = arguments.server.connect_network()?;
+    let network = service.network.clone();
     let client = Client::connect(network.clone(), arguments.server.build_client_config(&network)?, None)?;
     let archive = arguments.archive.map(|location| Archive::open(&location, network.clone())).transpose()?;
     let mut indexer = start_indexer(client, archive, &database, |writer| {
@@ -135,7 +136,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
             NonZeroU64::new(arguments.partition_entry_count).unwrap_or(NonZeroU64::MIN),
         );
     })?;
-    arguments.server.serve_api(Role::Indexer, network, arguments.listen, Some(database), || {
+    arguments.server.serve_api(Role::Indexer, &service, arguments.listen, Some(database), || {
         Ok(indexer.require_running()?)
-    })
+    })?;
+    drop(indexer);
+    service.restart_if_outdated()
 }

@@ -79,7 +79,7 @@ fn open_or_create(arguments: &Arguments, console: Console) -> Result<LocalNetwor
     }
     let local = LocalNetwork::open(directory, options, console)?;
     let network = local.get_network();
-    if (network.shard_count(), network.committee_size.0) != (shards, validators_per_shard) {
+    if (network.genesis.committees.len(), network.committee_size.0) != (shards, validators_per_shard) {
         console.progress.show_warning(&format!(
             "{} already holds {} shards of {} validators, so --shards and --validators-per-shard have no effect",
             arguments.network.display(),
@@ -127,16 +127,22 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let mut local = open_or_create(&arguments, terminal.get_console())?;
     local.start_validators(terminal.get_console())?;
     let network = local.get_network().clone();
-    if !arguments.no_planner && network.shard_count() > 1 {
+    if !arguments.no_planner {
         local.start_planner()?;
     }
-    set_behavior(&mut local, network.validators(), arguments.byzantine)?;
+    set_behavior(
+        &mut local,
+        network.validators().filter(|id| !network.is_added_shard(id.shard)),
+        arguments.byzantine,
+    )?;
     let database = DatabaseLocation::Sqlite(local.directory.get_root().join(DEFAULT_DATABASE_NAME));
     let database = (!arguments.no_indexer).then_some(database);
-    let start =
-        |database| start_indexer(local.connect_client()?, Some(local.open_archive()?), database, |_| {});
-    let mut indexer = database.as_ref().map(start).transpose()?;
-    let gateway = start_local_gateway(&local, &arguments.listen, database)?;
+    let start = |local: &LocalNetwork, database: &DatabaseLocation| {
+        start_indexer(local.connect_client()?, Some(local.open_archive()?), database, |_| {})
+    };
+    let mut indexer = database.as_ref().map(|database| start(&local, database)).transpose()?;
+    let mut gateway = start_local_gateway(&local, &arguments.listen, database.clone())?;
+    let listen_address = gateway.get_url().replace("http://", "");
     terminal.clear();
     print_progress(format!("network   {}", local.directory.get_root().display()));
     print_progress(format!("shards    {} of {} validators", network.shard_count(), network.committee_size.0));
@@ -144,7 +150,16 @@ pub fn run(arguments: Arguments) -> Result<()> {
     print_progress(format!("gateway   {}", gateway.get_url()));
     print_progress(format!("treasury  {}", network.genesis.fee_account));
     print_progress("Ready. Other commands find the network by --network or MOJAVE_NETWORK. Ctrl-C stops it.");
+    let service = crate::governance::ServiceNetwork::connect(network.clone(), Default::default(), None)?;
     while !terminal.interrupt.is_set() {
+        if service.network.get_known_governance().count_shard_changes()
+            != local.get_network().governance.count_shard_changes()
+        {
+            local.install_governance()?;
+            drop((indexer, gateway));
+            indexer = database.as_ref().map(|database| start(&local, database)).transpose()?;
+            gateway = start_local_gateway(&local, &listen_address, database.clone())?;
+        }
         let restarted = local.restart_exited(terminal.get_console())?;
         set_behavior(&mut local, restarted, arguments.byzantine)?;
         match indexer.iter_mut().try_for_each(|indexer| indexer.require_running()) {

@@ -86,7 +86,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let credential = Some(ClientCredential { secret_key: secret_key.clone(), signed: None });
     let client_config = ClientConfig { credential, reports_clock: false, ..ClientConfig::default() };
     let client = Client::connect(network, client_config, arguments.emulate_link)?;
-    let _follower = mojave_client::GovernanceFollower::start(client.clone())?;
+    let _follower = mojave_client::GovernanceFollower::start(client.clone(), std::time::Duration::ZERO)?;
     let config =
         PlannerConfig { trigger_ratio, target_ratio, min_hot_cost_per_s, ..PlannerConfig::default() };
     let status = arguments.monitor.start_monitor("planner")?;

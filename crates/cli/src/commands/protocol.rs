@@ -182,7 +182,7 @@ fn activate_version(
 
 pub fn run(Arguments { command, from, mut network }: Arguments) -> Result<()> {
     network.credential.set_default_path(network.get_names().get_key_path(&from));
-    let session = network.connect()?;
+    let session = network.connect_with_governance()?;
     match command {
         Command::Show => show_versions(&session),
         Command::Activate { version, ignore } => {

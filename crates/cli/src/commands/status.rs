@@ -101,7 +101,7 @@ fn describe_inherited_lead(
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let session = arguments.network.connect()?;
+    let session = arguments.network.connect_with_governance()?;
     let (client, network) = (&session.client, session.client.network());
     let size = network.committee_size;
     let mut committees = CommitteeReports::fetch_all(client);

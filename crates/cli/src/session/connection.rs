@@ -98,6 +98,15 @@ impl NetworkArguments {
         self.timeout.map(Duration::from_secs)
     }
 
+    /// Like [`Self::connect`], for a command that lists the shards or signs with a role key. It goes on with genesis.json
+    /// alone if the control shard does not answer.
+    pub fn connect_with_governance(self) -> Result<Session> {
+        let session = self.connect()?;
+        let max_wait = Duration::from_micros(session.client.get_max_round_trip()) * ID_CLOCK_ROUND_TRIP_COUNT;
+        session.client.wait_for_governance(max_wait.max(ID_CLOCK_TIMEOUT));
+        Ok(Session { client: session.client.with_known_governance(), ..session })
+    }
+
     /// Fails at once, instead of after the timeout, if no validator accepts a connection.
     pub fn connect(self) -> Result<Session> {
         let network = self.load_network()?;

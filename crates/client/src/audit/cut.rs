@@ -29,6 +29,17 @@ pub fn find_cut(
     mut read_books: impl FnMut(&[BooksRequest]) -> Result<Vec<ShardBooks>, AuditError>,
     shard_count: usize,
 ) -> Result<(Vec<ShardBooks>, Vec<ChannelId>), AuditError> {
+    // A shard has no channel with one that it has not heard of. One beyond `shard_count` was added during the audit.
+    let mut read_books = |requests: &[BooksRequest]| {
+        let mut all_books = read_books(requests)?;
+        for books in &mut all_books {
+            if books.channels.len() > shard_count {
+                return Err(AuditError::NoConsistentCut);
+            }
+            books.channels.resize(shard_count, Default::default());
+        }
+        Ok(all_books)
+    };
     let current_requests = Vec::from_iter((0..shard_count as u16).map(|shard| (ShardId(shard), None)));
     let mut cut = read_books(&current_requests)?;
     // A shard executes only certified messages, so these heights have every cause of the cut.

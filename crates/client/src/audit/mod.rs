@@ -44,11 +44,14 @@ pub enum AuditError {
 /// Returns a report that is balanced or has a discrepancy, or else an error.
 pub fn audit(client: &Client, options: &AuditOptions) -> Result<AuditReport, AuditError> {
     let (cut, mut report) = retry_with_new_heights(client, || {
+        client.fetch_governance()?;
+        let client = &client.with_known_governance();
         let (cut, broken_channels) =
             cut::find_cut(|requests| read_books(client, requests), client.network().shard_count())?;
         let report = AuditReport::new(client.network(), &cut, broken_channels);
         Ok((cut, report))
     })?;
+    let client = &client.with_known_governance();
     for books in &cut {
         blocks::verify_recent_blocks(client, &books.header, &mut report)?;
     }

@@ -32,7 +32,10 @@ impl ClientCore {
         Ok(CallId(self.call_count - 1))
     }
 
-    fn check_shard(&self, shard: ShardId) -> Result<(), ClientError> {
+    fn check_shard(&mut self, shard: ShardId) -> Result<(), ClientError> {
+        if shard.index() >= self.context.network.shard_count() {
+            self.context.follow_added_shards();
+        }
         let shard_count = self.context.network.shard_count();
         require(shard.index() < shard_count, || format!("shard must be below {shard_count}, got {shard}"))
     }
@@ -170,6 +173,7 @@ impl ClientCore {
         validator: ValidatorId,
         now: Micros,
     ) -> Result<CallId, ClientError> {
+        _ = self.check_shard(validator.shard);
         let is_known = self.context.network.get_validator(validator).is_some();
         require(is_known, || format!("validator {validator} is not in genesis"))?;
         let call = self.allocate_call(now)?;

@@ -91,12 +91,10 @@ pub struct Context {
     frames: Vec<(ValidatorId, usize)>,
 }
 
-impl Context {
-    pub fn new(network: Arc<Network>, config: ClientConfig, seed: [u8; 32]) -> Self {
-        let mut rng = ChaCha12Rng::from_seed(seed);
-        let size = network.committee_size;
+impl ShardState {
+    fn new(size: mojave_types::CommitteeSize, config: &ClientConfig, rng: &mut ChaCha12Rng) -> Self {
         let mut create_health = || Health::new(size, ValidatorIndex(rng.random_range(0..size.0 as u8)));
-        let shards = network.shards().map(|_| ShardState {
+        Self {
             run: None,
             write_health: create_health(),
             read_health: create_health(),
@@ -114,10 +112,50 @@ impl Context {
             stalled_resends: RateLimiter::new(STALLED_RESENDS_PER_S, STALLED_RESEND_BURST),
             send_queues: SendQueues::new(config.backlog_drain_time),
             backup_watches: BackupWatches::default(),
-        });
+        }
+    }
+}
+
+impl Context {
+    /// Follows the shards that the quorum read `read` shows to have been added.
+    pub fn observe_shards(&mut self, read: &crate::ReadResult) {
+        use mojave_types::Answer;
+        let owners = match &read.answer {
+            Answer::Governance(view) => {
+                self.network.observe_governance(&Arc::new(view.governance.clone()));
+                if self.follow_added_shards() {
+                    self.routes.request_refresh(read.shard);
+                }
+                return;
+            }
+            Answer::Ownership(ownership) => &ownership.owners,
+            Answer::Control(view) => &view.ownership.owners,
+            _ => return,
+        };
+        if owners.iter().any(|owner| owner.index() >= self.shards.len()) && !self.follow_added_shards() {
+            self.routes.request_governance(read.shard);
+        }
+    }
+
+    /// Adopts the shards that the process knows. Returns whether there is a new one.
+    pub fn follow_added_shards(&mut self) -> bool {
+        let Some(network) = self.network.find_grown_network() else { return false };
+        let create_state = || ShardState::new(network.committee_size, &self.config, &mut self.rng);
+        self.shards.resize_with(network.shard_count(), create_state);
+        self.routes.set_shard_count(network.shard_count());
+        self.network = network;
+        true
+    }
+
+    pub fn new(network: Arc<Network>, config: ClientConfig, seed: [u8; 32]) -> Self {
+        let mut rng = ChaCha12Rng::from_seed(seed);
+        let shards =
+            network.shards().map(|_| ShardState::new(network.committee_size, &config, &mut rng)).collect();
+        let mut routes = Routes::new(network.genesis.committees.len());
+        routes.set_shard_count(network.shard_count());
         Self {
-            shards: shards.collect(),
-            routes: Routes::new(network.shard_count()),
+            shards,
+            routes,
             sender_ranks: SenderRanks::new(rng.random()),
             network,
             config,

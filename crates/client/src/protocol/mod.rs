@@ -360,7 +360,12 @@ impl ClientCore {
         }
         let context = &mut self.context;
         if let Some((call, shard)) = context.routes.start_refresh(context.now) {
-            self.reads.calls.start(call, Query::Ownership, Target::Shard(shard), 0, Micros::MAX, context);
+            let query = if std::mem::take(&mut context.routes.lacks_shard) {
+                Query::GOVERNANCE
+            } else {
+                Query::Ownership
+            };
+            self.reads.calls.start(call, query, Target::Shard(shard), 0, Micros::MAX, context);
         }
         self.reads.send_due(context);
     }
@@ -393,6 +398,9 @@ impl ClientCore {
     }
 
     fn handle_read(&mut self, call: CallId, result: Result<ReadResult, ClientError>) {
+        if let Ok(read) = &result {
+            self.context.observe_shards(read);
+        }
         let routes = &mut self.context.routes;
         let have_routes_changed = match result.as_ref().map(|read| &read.answer) {
             Ok(Answer::Ownership(ownership)) => routes.adopt_ownership(ownership),

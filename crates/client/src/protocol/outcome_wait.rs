@@ -96,7 +96,11 @@ impl OutcomeWait {
             (_, Ok((shard, Answer::SegmentCounts(counts)))) => {
                 self.segment_counts.remove(&shard);
                 let is_behind = self.segment_counts.iter().any(|(source, source_counts)| {
-                    counts[source.index()].executed_count < source_counts[shard.index()].queued_count
+                    let get_counts = |counts: &[_], peer: ShardId| -> mojave_types::SegmentCounts {
+                        counts.get(peer.index()).copied().unwrap_or_default()
+                    };
+                    get_counts(&counts, *source).executed_count
+                        < get_counts(source_counts, shard).queued_count
                 });
                 if is_behind || counts[shard.index()].queued_count > 0 {
                     self.steps.push_front(AwaitSegments(shard));

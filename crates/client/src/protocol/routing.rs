@@ -12,6 +12,8 @@ const PARALLEL_REFRESH_INTERVAL: Micros = 1_000_000;
 
 pub struct Routes {
     shard_count: usize,
+    /// Whether a validator has named an unknown shard, so that the next refresh reads the governance.
+    pub lacks_shard: bool,
     ownership: Ownership,
     pub id_clock: IdClock,
     /// The shard to read the map from, and the epoch that it is known to have reached, if any.
@@ -26,9 +28,11 @@ pub struct Routes {
 }
 
 impl Routes {
+    /// `shard_count` is that of genesis.
     pub fn new(shard_count: usize) -> Self {
         Self {
             shard_count,
+            lacks_shard: false,
             ownership: Ownership::for_genesis(shard_count),
             id_clock: IdClock::new(shard_count),
             requested: None,
@@ -37,6 +41,16 @@ impl Routes {
             refresh_count: 0,
             refresh_started_at: None,
         }
+    }
+
+    pub fn set_shard_count(&mut self, shard_count: usize) {
+        self.shard_count = shard_count;
+        self.id_clock.set_shard_count(shard_count);
+    }
+
+    /// Requests a read of the governance from `source`, which has named an unknown shard.
+    pub fn request_governance(&mut self, source: ShardId) {
+        (self.lacks_shard, self.requested) = (true, Some((source, None)));
     }
 
     pub fn get_owner(&self, bucket: BucketId) -> ShardId {

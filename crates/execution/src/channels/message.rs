@@ -146,6 +146,11 @@ pub enum Message {
     ProposalEpoch(Box<mojave_types::SignedProposal>),
     /// To every other shard: from the issuer's with each schedule, and from the control shard with the seed.
     Draw(Box<Draw>),
+    /// To an added shard, in place of the marker of the epoch that adds it.
+    Introduction(Box<crate::executor::Introduction>),
+    /// They follow `Introduction`, and need no confirmation.
+    KnownCancellations(Vec<EventId>),
+    IntroductionEnd,
 }
 
 impl Message {

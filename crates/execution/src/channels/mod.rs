@@ -62,6 +62,10 @@ impl Channels {
         &self.peers
     }
 
+    pub fn add_peer(&mut self) {
+        self.peers.push(Channel::default());
+    }
+
     fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
         (0..self.peers.len() as u16).map(ShardId)
     }

@@ -26,6 +26,10 @@ impl CommitteeRegistry {
         self.records.get(&shard)
     }
 
+    pub(super) fn list_records(&self) -> Vec<Arc<CommitteeRecord>> {
+        self.records.values().cloned().collect()
+    }
+
     /// The newest generation of `network` must be that of the state.
     pub fn get_committee<'a>(&'a self, network: &'a Network, shard: ShardId) -> &'a Committee {
         self.find_record(shard).map_or(&network.get_first_term(shard).committee, |record| &record.committee)
@@ -77,13 +81,31 @@ impl Executor {
         }
     }
 
+    /// Starts the registry of an added shard with the records that its proposal names.
+    pub(super) fn adopt_first_records(&mut self) {
+        if let Some(addition) = self.network.governance.find_addition(self.shard)
+            && self.get_height().0 == 0
+            && !self.awaits_first_block()
+        {
+            let records = addition.start.records.iter();
+            self.committees.records =
+                records.map(|record| (record.shard, Arc::new(record.clone()))).collect();
+        }
+    }
+
+    fn is_current_committee(&self, shard: ShardId, signers: Option<&Arc<CommitteeRecord>>) -> bool {
+        let first_term = self.network.find_first_term(shard, self.ownership.epoch.get_generation());
+        first_term
+            .is_ok_and(|term| self.committees.find_record(shard).or(term.get_carried_record()) == signers)
+    }
+
     /// Ignores a bundle unless `signers` are the current committee of its source. Retired keys could otherwise create money.
     pub(super) fn execute_signed_bundle(
         &mut self,
         bundle: &Bundle,
         signers: Option<&Arc<CommitteeRecord>>,
     ) -> Result<(), ExecutionError> {
-        if self.committees.find_record(bundle.source()) != signers {
+        if !self.is_current_committee(bundle.source(), signers) {
             return Ok(());
         }
         self.execute_bundle(bundle)
@@ -94,7 +116,7 @@ impl Executor {
         if header.shard != self.shard
             && header.shard.index() < self.network.shard_count()
             && header.epoch.get_generation() == self.ownership.epoch.get_generation()
-            && self.committees.find_record(header.shard) == signers.as_ref()
+            && self.is_current_committee(header.shard, signers.as_ref())
         {
             self.committees.append_record(&self.network, header, &handover.members);
         }

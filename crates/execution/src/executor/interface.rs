@@ -100,7 +100,9 @@ impl Executor {
         let relays =
             Some(self.get_header().eligible).filter(|_| self.protocol.relays_chunks).unwrap_or_default();
         let exports = self.source.list_tasks(&self.state.seals, validator);
-        exports.chain(self.destination.list_tasks(validator, relays)).collect()
+        let stagings =
+            self.destination.list_tasks(validator, relays).filter(|_| !self.awaits_introductions());
+        exports.chain(stagings).collect()
     }
 
     /// Returns the leaves of the newest header's `channels_root`.

@@ -127,13 +127,25 @@ impl Executor {
                 self.create_hop_executor().accept_receipt(receipt, Some(&request));
             }
             Message::Outcome { key, record } => self.create_hop_executor().route_outcome(key, record),
-            Message::Epoch { .. } | Message::ConfiguredEpoch { .. } | Message::ProposalEpoch(_)
+            Message::Epoch { .. }
+            | Message::ConfiguredEpoch { .. }
+            | Message::ProposalEpoch(_)
+            | Message::Introduction(_)
                 if epoch <= self.block.header.epoch => {}
             Message::Epoch { moves } => self.start_epoch(epoch, moves, None, None)?,
             Message::ProposalEpoch(signed) => self.start_epoch(epoch, Vec::new(), None, Some(&signed))?,
             Message::ConfiguredEpoch { moves, config } => {
                 self.start_epoch(epoch, moves, Some(config), None)?
             }
+            Message::Introduction(introduction) => self.apply_introduction(epoch, *introduction)?,
+            Message::KnownCancellations(events) => {
+                for event in events {
+                    if !crate::cancellations::is_cancellation_known(state, event) {
+                        store_cancellation(state, &mut self.block, event);
+                    }
+                }
+            }
+            Message::IntroductionEnd => _ = self.awaited_introductions.remove(&sender),
             Message::SupportedVersions(versions) => {
                 self.update_control(|control, _| control.system.apply_version_report(sender, versions));
             }

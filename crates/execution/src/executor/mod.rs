@@ -1,5 +1,6 @@
 //! The executor: turns each commit into blocks.
 
+mod added_shards;
 mod checkpoints;
 mod committees;
 mod draws;
@@ -26,6 +27,7 @@ use mojave_types::{
     VerifiedItem,
 };
 
+pub(crate) use self::added_shards::Introduction;
 use self::checkpoints::Checkpoints;
 pub use self::committees::CommitteeRegistry;
 pub(crate) use self::proposals::build_governance_view;
@@ -93,6 +95,8 @@ pub struct Executor {
     snapshots: SnapshotSchedule,
     checkpoints: Checkpoints,
     committees: CommitteeRegistry,
+    /// On an added shard, the earlier shards whose introductions have not ended.
+    awaited_introductions: BTreeSet<ShardId>,
     history: VersionHistory,
     preloads: PreloadQueue,
 
@@ -105,7 +109,7 @@ pub struct Executor {
 impl Executor {
     /// Resumes from the snapshot in `store`, or from genesis if it has only the rows of `genesis::plan_rows`.
     pub fn open(network: Arc<Network>, shard: ShardId, store: SharedReader, config: CacheConfig) -> Self {
-        let network = proposals::load_network(&network, &*store);
+        let network = proposals::load_network(&network, shard, &*store);
         let (row, buckets) = ShardRow::load(&network, shard, &*store);
         let ShardRow { header, position, ownership, mut control, channels, mut source, destination, load } =
             row;
@@ -130,6 +134,7 @@ impl Executor {
             restored_receipts: load_optional_row(&*store, RowKey::for_restored_receipt_range()),
             checkpoints: load_optional_row(&*store, RowKey::for_checkpoints()),
             committees: load_optional_row(&*store, RowKey::for_committees()),
+            awaited_introductions: load_optional_row(&*store, RowKey::for_awaited_introductions()),
             system_config: system.config,
             protocol: ProtocolVersion::LATEST.get_config(),
             supported_version: ProtocolVersion::LATEST,
@@ -159,6 +164,7 @@ impl Executor {
             load,
         };
         executor.preloads.add_copies(executor.destination.list_live_copies());
+        executor.adopt_first_records();
         executor.error = executor.select_protocol().err();
         executor.publish_version();
         executor
@@ -480,6 +486,7 @@ impl Executor {
             Version {
                 header: self.block.get_finished_header().clone(),
                 network: self.network.clone(),
+                records: self.committees.list_records(),
                 protocol: self.protocol,
                 ownership: self.ownership.clone(),
                 control: self.control.clone(),

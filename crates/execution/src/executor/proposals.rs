@@ -2,9 +2,13 @@
 
 use std::sync::Arc;
 
+use mojave_crypto::Digest;
 use mojave_state::keys::RowKey;
 use mojave_types::storage::StateReader;
-use mojave_types::{Governance, GovernanceView, Network, ShardEvent, SignedProposal};
+use mojave_types::{
+    BlockHeader, CommitteeRecord, Governance, GovernanceView, Network, ProtocolConfig, ShardEvent,
+    ShardStart, SignedProposal,
+};
 
 use super::Executor;
 use crate::block::ExecutionError;
@@ -25,9 +29,14 @@ impl Executor {
     pub fn accepts_proposal(&self, signed: &SignedProposal) -> bool {
         self.control.is_some()
             && self.protocol.has_proposals
-            && build_governance_view(&self.network, self.block.header.ledger_time_ms)
-                .check_proposal(&self.network, signed)
-                .is_ok()
+            && build_governance_view(
+                &self.network,
+                &self.block.header,
+                self.protocol,
+                &self.committees.list_records(),
+            )
+            .check_proposal(&self.network, signed)
+            .is_ok()
     }
 
     /// An accepted proposal starts an epoch of its own. Any other changes nothing.
@@ -44,18 +53,29 @@ impl Executor {
     /// Adds the governance to the snapshot being taken, unless it is that of genesis.
     pub(super) fn write_governance_row(&mut self) {
         let governance = Some(&*self.network.governance).filter(|governance| governance.get_version() > 0);
-        write_optional_row(&mut self.state, RowKey::for_governance(), &governance);
+        write_optional_row(
+            &mut self.state,
+            RowKey::for_governance(),
+            &governance.map(|governance| (self.network.id, governance)),
+        );
     }
 
-    /// Runs on every shard, at the start of the proposal's epoch.
-    pub(super) fn apply_proposal(&mut self, signed: &SignedProposal) {
-        let mut governance = Governance::clone(&self.network.governance);
-        governance.apply_proposal(&signed.proposal);
+    pub(super) fn set_governance(&mut self, governance: Governance) {
         self.network = Arc::new(self.network.with_governance(governance));
         let parameters = &self.network.settings.parameters;
         self.channels.max_backlog_bytes = parameters.max_channel_backlog_bytes;
         if let Some(control) = &mut self.control {
             Arc::make_mut(control).set_parameters(parameters);
+        }
+    }
+
+    /// Runs on every shard, at the start of the proposal's epoch.
+    pub(super) fn apply_proposal(&mut self, signed: &SignedProposal) {
+        let mut governance = Governance::clone(&self.network.governance);
+        governance.apply_proposal(signed);
+        self.set_governance(governance);
+        if let Some(addition) = signed.proposal.find_addition() {
+            self.introduce_shard(addition.start.shard);
         }
         for change in &signed.proposal.changes {
             if let mojave_types::Change::ReplaceCommittee { shard, members } = change
@@ -69,14 +89,35 @@ impl Executor {
 }
 
 /// Returns `network` under the governance of the snapshot in `store`, whatever genesis.json has installed.
-pub(super) fn load_network(network: &Network, store: &dyn StateReader) -> Arc<Network> {
-    let stored: Option<Governance> = load_optional_row(store, RowKey::for_governance());
-    Arc::new(network.with_governance(stored.unwrap_or_else(|| Governance::for_genesis(&network.genesis))))
+pub(super) fn load_network(
+    network: &Network,
+    shard: mojave_types::ShardId,
+    store: &dyn StateReader,
+) -> Arc<Network> {
+    let stored: Option<(Digest, Governance)> = load_optional_row(store, RowKey::for_governance());
+    let stored = stored.map(|(network_id, governance)| match network_id == network.id {
+        true => governance,
+        false => governance.into_copy(&network.genesis),
+    });
+    Arc::new(network.with_governance(
+        stored.unwrap_or_else(|| super::added_shards::build_first_governance(network, shard)),
+    ))
 }
 
-pub(crate) fn build_governance_view(network: &Network, ledger_time_ms: u64) -> GovernanceView {
+pub(crate) fn build_governance_view(
+    network: &Network,
+    header: &BlockHeader,
+    protocol: &ProtocolConfig,
+    records: &[Arc<CommitteeRecord>],
+) -> GovernanceView {
     GovernanceView {
-        ledger_time_ms,
+        ledger_time_ms: header.ledger_time_ms,
+        next_shard: ShardStart {
+            shard: mojave_types::ShardId(network.shard_count() as u16),
+            generation: header.epoch.get_generation() as u32,
+            protocol_version: protocol.version,
+            records: records.iter().map(|record| CommitteeRecord::clone(record)).collect(),
+        },
         governance: Governance::clone(&network.governance),
         committees: network.governance.list_committees(network),
     }

@@ -30,6 +30,7 @@ impl Executor {
     fn take_snapshot(&mut self, exported: &[BucketId]) -> StateChanges {
         self.start_checkpoint_if_due();
         self.write_governance_row();
+        self.write_introduction_row();
         let (header, timer_ms) = (self.block.get_finished_header(), self.get_timer_ms());
         if self.protocol.leaves_residues {
             let (parameters, ages) = (&self.network.settings.parameters, &self.snapshots.id_ages);

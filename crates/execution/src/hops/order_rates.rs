@@ -98,6 +98,14 @@ impl OrderRates {
         self.find_active(event).is_some()
     }
 
+    /// Iterates over the active rates, each with its remaining duration.
+    pub fn list_active_rates(&self) -> impl Iterator<Item = OrderRate> {
+        self.rates.values().filter(|active| active.is_active(self.time_ms)).map(|active| {
+            let duration_ms = active.rate.duration_ms - (self.time_ms - active.received_at_ms);
+            OrderRate { duration_ms, ..active.rate.clone() }
+        })
+    }
+
     /// Returns the time since the last announcement of the active rate of `event`.
     pub fn get_age_ms(&self, event: EventId) -> Option<u64> {
         self.find_active(event).map(|active| self.time_ms - active.received_at_ms)

@@ -21,7 +21,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use mojave_client::{Client, ClientError};
 use mojave_indexer::ShardProgress;
-use mojave_types::{Answer, BlockHeader, CONTROL_SHARD, Ownership, Query, ShardId, ValidatorId};
+use mojave_types::{Answer, BlockHeader, CONTROL_SHARD, Query, ShardId, ValidatorId};
 use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
@@ -96,7 +96,7 @@ impl Monitor {
             history,
             first_sample: SetOnce::new(),
         });
-        let genesis_ownership = Ownership::for_genesis(client.network().shards().count());
+        let genesis_ownership = client.network().build_genesis_ownership();
         monitor.lock_history().topology.record_ownership(&genesis_ownership);
         for shard in client.network().shards() {
             runtime.spawn(monitor.clone().fetch_ownership(shard));

@@ -1,5 +1,7 @@
 //! Checks the model exhaustively, and shows that each weakened variant breaks a property.
 
+mod shard_set;
+
 use mojave_move_model::*;
 use stateright::{Checker, HasDiscoveries, Model};
 

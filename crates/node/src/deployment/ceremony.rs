@@ -330,6 +330,15 @@ pub fn assemble_genesis(
     placement: &Placement,
     exchange: &ExchangeDirectory,
 ) -> Result<Network> {
+    ensure!(
+        file.first_shard == 0,
+        "a hosts file with first_shard is for `mojave proposal create --add-shard`"
+    );
+    build_real_network(file, assemble_committees(placement, exchange)?)
+}
+
+/// Returns the committees of `placement`, whose ceremonies must have finished.
+pub fn assemble_committees(placement: &Placement, exchange: &ExchangeDirectory) -> Result<Vec<Committee>> {
     let mut committees = Vec::new();
     for assignments in &placement.committees {
         let members: Vec<_> = assignments.iter().map(|assignment| assignment.id).collect();
@@ -342,6 +351,10 @@ pub fn assemble_genesis(
             read_confirmed_keys(exchange, &members)?.into_iter().zip(assignments).map(build_info).collect();
         committees.push(Committee { validators });
     }
+    Ok(committees)
+}
+
+fn build_real_network(file: &HostsFile, committees: Vec<Committee>) -> Result<Network> {
     let genesis = file.build_genesis(committees, false)?;
     refuse_derived_keys(&genesis, &list_genesis_keys(&genesis))?;
     ensure!(

@@ -16,6 +16,9 @@ use serde::Deserialize;
 pub struct HostsFile {
     pub name: String,
     pub shards: u16,
+    /// Above 0 in the file of shards that are added to a running network.
+    #[serde(default)]
+    pub first_shard: u16,
     #[serde(default = "get_default_committee_size")]
     pub validators_per_shard: usize,
     pub hosts: Vec<Host>,
@@ -110,6 +113,11 @@ impl HostsFile {
         ensure!(
             (1..=BUCKET_COUNT).contains(&shards.into()),
             "shards must be 1 to {BUCKET_COUNT}, got {shards}"
+        );
+        ensure!(
+            usize::from(file.first_shard) < BUCKET_COUNT,
+            "first_shard must be below {BUCKET_COUNT}, got {}",
+            file.first_shard
         );
         ensure!(
             size % 3 == 1 && (4..=MAX_COMMITTEE_SIZE).contains(&size),

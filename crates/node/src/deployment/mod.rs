@@ -10,7 +10,9 @@ mod placement;
 mod replacement;
 mod restore_nonces;
 
-pub use ceremony::{CeremonyProgress, advance_ceremony, assemble_genesis, generate_validator_keys};
+pub use ceremony::{
+    CeremonyProgress, advance_ceremony, assemble_committees, assemble_genesis, generate_validator_keys,
+};
 pub use dealer::{TestNetwork, derive_test_network, rederive_test_network, refuse_derived_keys};
 pub use directory::{HostDirectory, parse_validator_id};
 pub use exchange::ExchangeDirectory;

@@ -68,7 +68,7 @@ impl Placement {
         }
         let mut placement = Self { committees: Vec::new(), max_per_site: 0 };
         let mut addresses = BTreeSet::new();
-        for shard in (0..file.shards).map(ShardId) {
+        for shard in (file.first_shard..file.first_shard + file.shards).map(ShardId) {
             let mut committee = Vec::<Assignment>::new();
             let mut site_counts = BTreeMap::<&str, usize>::new();
             for index in size.members().iter() {

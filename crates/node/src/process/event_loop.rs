@@ -87,7 +87,7 @@ impl EventLoop {
         inputs: &Receiver<Input>,
         mut cleanup: CopyCleanup,
         mut turn_pacer: Option<TurnPacer>,
-        mut handovers: HandoverWatch,
+        (mut handovers, mut governance): (HandoverWatch, super::governance::GovernanceWatch),
     ) -> Result<StopReason> {
         loop {
             let now = self.clock.now();
@@ -108,6 +108,7 @@ impl EventLoop {
                 }
             }
             let effects = self.protocol.poll_effects(now);
+            governance.poll(self.protocol.get_validator(), &mut self.endpoint)?;
             handovers.poll(self.protocol.get_validator(), &mut self.endpoint, now)?;
             if let Err(reason) = self.apply_effects(effects, now) {
                 return Ok(reason);

@@ -5,6 +5,7 @@ mod copy_cleanup;
 mod disk_watch;
 mod event_loop;
 mod faults;
+mod governance;
 mod handovers;
 mod input;
 mod jobs;
@@ -87,7 +88,7 @@ pub enum StandardInput {
 
 /// Runs a validator on the calling thread until it stops. It installs the handlers of SIGTERM and SIGINT.
 pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
-    let network = options.network;
+    let network = governance::load_governance(options.network, &options.data_directory);
     let has_faults = options.behavior.is_some() || options.standard_input == StandardInput::FaultCommands;
     ensure!(
         network.genesis.is_test_network || !has_faults,
@@ -202,6 +203,7 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     }
     prefault_heap(options.prefaulted_heap_bytes.unwrap_or(heap_bytes));
 
+    let governance_watch = governance::GovernanceWatch::new(&validator.get_config().network, data_directory);
     let mut handover_watch = HandoverWatch::new(options.key_path, data_directory);
     handover_watch.poll(&mut validator, &mut endpoint, clock.now())?;
     let listen_address = early_address.map_or_else(|| start_listening(&mut endpoint), Ok)?;
@@ -223,7 +225,7 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
         &input_receiver,
         CopyCleanup(disk.damaged_copies),
         paces_turns.then(TurnPacer::open),
-        handover_watch,
+        (handover_watch, governance_watch),
     )?;
     // The job threads finish a running flush.
     disk.store.set_flush_urgency(true);

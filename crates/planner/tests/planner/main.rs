@@ -6,6 +6,7 @@ mod model;
 mod overload;
 mod queues;
 mod sales;
+mod shard_changes;
 mod stalls;
 mod steps;
 

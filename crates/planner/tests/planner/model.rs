@@ -81,6 +81,29 @@ impl Model {
         model
     }
 
+    pub fn change_governance(&mut self, change: impl FnOnce(&mut mojave_types::Governance)) {
+        let mut governance = (*self.network.governance).clone();
+        change(&mut governance);
+        self.network = self.network.with_governance(governance);
+    }
+
+    pub fn add_shard(&mut self) {
+        use mojave_types::{Change, Proposal, ProtocolVersion, ShardAddition, ShardStart, SignedProposal};
+        let (shard, protocol_version) = (ShardId(self.network.shard_count() as u16), ProtocolVersion::LATEST);
+        let members = build_genesis(shard.0 + 1, 4).committees[shard.index()].to_members();
+        let start = ShardStart { shard, generation: 0, protocol_version, records: Vec::new() };
+        let changes = vec![Change::AddShard(ShardAddition { members, start })];
+        let signed = SignedProposal::new(Proposal {
+            network_id: self.network.id,
+            number: 0,
+            expires_at_ms: 0,
+            changes,
+        });
+        self.change_governance(|governance| governance.apply_proposal(&signed));
+        self.state.add_shard(&self.network, protocol_version);
+        self.demands.push(DemandReport::default());
+    }
+
     /// Returns the first `count` buckets that genesis gives to shard 1.
     pub fn list_promoter_buckets(&self, count: usize) -> Vec<BucketId> {
         (0..count).map(|index| BucketId((1 + index * self.network.shard_count()) as u16)).collect()

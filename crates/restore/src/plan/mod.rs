@@ -172,6 +172,10 @@ pub fn rehearse_restore(options: &PlanOptions, progress: &RestoreProgress) -> Re
 /// Returns the genesis of a new network: the ledger of `source` with the name, the validators and the keys of `own`.
 fn derive_genesis(source: &Network, own: &Network) -> Result<Genesis> {
     ensure!(
+        source.governance.additions.is_empty(),
+        "a network with added shards cannot be copied to a new one yet"
+    );
+    ensure!(
         (own.shard_count(), own.committee_size) == (source.shard_count(), source.committee_size),
         "the new network needs {} shards of {} validators",
         source.shard_count(),
@@ -185,7 +189,15 @@ fn derive_genesis(source: &Network, own: &Network) -> Result<Genesis> {
     // The network id covers the name but no address, and each copy needs another one.
     let name = format!("{name}-copy-{:016x}", rand::random::<u64>());
     let is_test_network = is_test_network || source.genesis.is_test_network;
-    Ok(Genesis { name, committees, operator_key, planner_key, is_test_network, ..source.genesis.clone() })
+    Ok(Genesis {
+        name,
+        committees,
+        operator_key,
+        planner_key,
+        is_test_network,
+        governance: None,
+        ..source.genesis.clone()
+    })
 }
 
 /// Fails if a host knows a restore that the plan does not.
@@ -272,6 +284,14 @@ pub fn restore_network(
     let (plan, mut report) = run_in_workspace(&options.directory.0, |workspace| {
         let PlannedCut { cuts, recorder, mut report } =
             find_cut(&generations, (&archive, &survivors), recording, workspace, progress)?;
+        let governance = cuts[0].replay.get_executor().get_governance();
+        let [actual, expected] = [&lost.governance, governance].map(|governance| governance.additions.len());
+        ensure!(
+            actual == expected,
+            "proposals have added {expected} shards up to the cut, but genesis.json has {actual}; use the genesis.json that \
+             `mojave proposal submit` has written for the last of those, which the hosts of that shard have"
+        );
+        let governance = (governance.get_version() > 0).then(|| (**governance).clone());
         report.generation = find_unused_generation(&archive, &lost)?;
         report.discarded_block_count =
             report.discarded_block_count.saturating_add((!forked_validators.is_empty()).into());
@@ -294,7 +314,9 @@ pub fn restore_network(
                 genesis: Genesis { restores, ..genesis },
                 source_genesis: Some(restored.genesis.clone()),
             },
-            None => Plan { genesis: restored.genesis.clone(), source_genesis: None },
+            None => {
+                Plan { genesis: Genesis { governance, ..restored.genesis.clone() }, source_genesis: None }
+            }
         };
         let network = Arc::new(Network::new(plan.genesis.clone())?);
         let destination = open_archive(&options.archive, &network)?;

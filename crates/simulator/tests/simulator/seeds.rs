@@ -9,7 +9,7 @@ const CLOCK_COUNTERS: [Counter; 2] = [Counter::ClockLags, Counter::ClockLeads];
 const HANDOVER_COUNTERS: [Counter; 2] = [Counter::Handovers, Counter::RefusedPeerFrames];
 const RESTORE_COUNTERS: [Counter; 2] = [Counter::Restores, Counter::RestoredUncertifiedBlocks];
 
-const PROPOSAL_COUNTERS: [Counter; 1] = [Counter::AppliedProposals];
+const PROPOSAL_COUNTERS: [Counter; 2] = [Counter::AppliedProposals, Counter::AddedShards];
 
 fn run_seed(seed: u64) -> RunSummary {
     simulate_seed(seed)

@@ -120,6 +120,16 @@ pub fn back_up_disks(faults: &[Fault], local: &mut LocalNetwork) -> Result<()> {
     candidates.try_for_each(|id| local.back_up_disk(id))
 }
 
+/// Returns the shard whose buckets have the most scheduled load at `time_s`.
+pub fn find_hot_shard(context: &FaultContext, time_s: f64) -> ShardId {
+    let (network, bucket_loads) = (context.local.get_network(), context.model.estimate_bucket_loads(time_s));
+    let mut loads = vec![0; network.shard_count()];
+    for (owner, load) in context.follower.lock_chain().ownership.owners.iter().zip(bucket_loads) {
+        loads[owner.index()] += load;
+    }
+    network.shards().max_by_key(|shard| loads[shard.index()]).unwrap_or(CONTROL_SHARD)
+}
+
 impl FaultInjector {
     pub fn new(faults: &[Fault], load_started_at: Micros) -> Self {
         Self {
@@ -179,14 +189,7 @@ impl FaultInjector {
             ShardSelector::Number(shard) => vec![ShardId(shard as u16)],
             ShardSelector::All => network.shards().collect(),
             ShardSelector::Control => vec![CONTROL_SHARD],
-            ShardSelector::Hot => {
-                let mut loads = vec![0; network.shard_count()];
-                let bucket_loads = context.model.estimate_bucket_loads(at_s);
-                for (owner, load) in context.follower.lock_chain().ownership.owners.iter().zip(bucket_loads) {
-                    loads[owner.index()] += load;
-                }
-                network.shards().max_by_key(|shard| loads[shard.index()]).into_iter().collect()
-            }
+            ShardSelector::Hot => vec![find_hot_shard(context, at_s)],
             ShardSelector::MigrationSource | ShardSelector::MigrationDestination => {
                 let active = context.follower.lock_chain().list_moves().find(|observed| observed.is_active());
                 let has_waited = now >= self.load_started_at + to_micros(at_s) + MOVE_WAIT;

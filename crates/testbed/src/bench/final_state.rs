@@ -78,6 +78,7 @@ fn read_all(client: &Client, queries: Vec<Query>, clock: Clock) -> Result<(Histo
         let Some((started_at, query, read)) = in_flight.pop_front() else { return Ok((history, heights)) };
         let ReadResult { shard, height, answer } =
             read.wait().with_context(|| format!("cannot read {query:?} after the load"))?;
+        heights.resize(heights.len().max(shard.index() + 1), Height(0));
         heights[shard.index()] = heights[shard.index()].max(height);
         history.record_read(started_at, clock.now(), shard, height, query, answer);
     }

@@ -85,9 +85,14 @@ impl Follower {
         cpus: &[usize],
         should_verify: bool,
     ) -> Result<Self> {
+        // `shards` may have some that are yet to be added.
+        let shard_count =
+            shards.iter().map(|shard| shard.index() + 1).fold(network.shard_count(), usize::max);
+        let mut chain = Chain::new(network.shard_count());
+        chain.shards.resize(shard_count, Default::default());
         let shared = Arc::new(Shared {
-            chain: Mutex::new(Chain::new(network.shard_count())),
-            sources: Mutex::new(vec![network.committee_size.members(); network.shard_count()]),
+            chain: Mutex::new(chain),
+            sources: Mutex::new(vec![network.committee_size.members(); shard_count]),
             shards,
             should_verify,
             should_stop: AtomicBool::new(false),
@@ -119,7 +124,7 @@ impl Follower {
     pub fn wait_for_heights(&mut self, heights: &[Height], console: Console) -> Result<()> {
         for shard in self.shared.shards.clone() {
             let (mut followed_height, mut advanced_at) = (Height(0), Instant::now());
-            while followed_height < heights[shard.index()] {
+            while followed_height < heights.get(shard.index()).copied().unwrap_or_default() {
                 let height = self.lock_chain().shards[shard.index()].get_height();
                 if height > followed_height {
                     (followed_height, advanced_at) = (height, Instant::now());
@@ -200,11 +205,15 @@ fn follow_blocks(
     mut file: Option<&mut BackgroundFile>,
 ) -> Result<()> {
     let mut endpoint = open_observer_endpoint(network)?;
-    let mut cursors = vec![Cursor::default(); network.shard_count()];
+    let (mut network, mut cursors) = (network.clone(), vec![Cursor::default(); lock(&shared.sources).len()]);
     let retry_timeout = if shared.should_verify { REMOTE_RETRY_TIMEOUT } else { RETRY_TIMEOUT };
     while !shared.should_stop.load(Ordering::Relaxed) {
         let (now, sources) = (clock.now(), lock(&shared.sources).clone());
-        for &shard in &shared.shards {
+        if let Some(grown) = network.find_grown_network() {
+            endpoint.set_network(grown.clone());
+            network = grown;
+        }
+        for &shard in shared.shards.iter().filter(|shard| shard.index() < network.shard_count()) {
             let (cursor, sources) = (&mut cursors[shard.index()], sources[shard.index()]);
             if !sources.contains(cursor.source)
                 || cursor.asked_at.is_some_and(|time| now - time > retry_timeout)
@@ -224,7 +233,7 @@ fn follow_blocks(
                 cursor.asked_at = Some(now);
             }
         }
-        for (from, blocks) in receive_blocks(&mut endpoint, network, shared.should_verify)? {
+        for (from, blocks) in receive_blocks(&mut endpoint, &network, shared.should_verify)? {
             if !lock(&shared.sources)[from.shard.index()].contains(from.index) {
                 continue;
             }
@@ -233,6 +242,13 @@ fn follow_blocks(
                 let prefix = BlockPrefix::deserialize(&mut block.as_slice())
                     .with_context(|| format!("validator {from} sent a block that does not decode"))?;
                 if prefix.certificate.header.height == chain.shards[from.shard.index()].get_height() + 1 {
+                    if let Some(handover) =
+                        mojave_types::Handover::from_block(&prefix.certificate, &prefix.events)
+                    {
+                        network
+                            .add_handover(&handover)
+                            .with_context(|| format!("validator {from} sent an invalid handover"))?;
+                    }
                     chain.append_block(from.shard, prefix, received_at);
                     if let Some(file) = &mut file {
                         write_frame(&block, file).context("cannot write the blocks")?;

@@ -12,6 +12,7 @@ mod gateway_faults;
 mod monitor;
 mod operator;
 mod peers;
+mod reconfigurations;
 mod recorded_files;
 mod recording;
 mod remote_drain;

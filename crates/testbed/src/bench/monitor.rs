@@ -87,6 +87,12 @@ impl Monitor {
         })
     }
 
+    /// Starts to watch the added shards of `network`.
+    pub fn follow_network(&mut self, network: &Arc<Network>) {
+        self.endpoint.set_network(network.clone());
+        network.validators().for_each(|id| _ = self.views.entry(id).or_default());
+    }
+
     /// Forgets the status of a process that has ended.
     pub fn reset_validator(&mut self, id: ValidatorId) {
         self.views.insert(id, ValidatorView { valid_at: self.clock.now(), ..ValidatorView::default() });

@@ -25,6 +25,10 @@ impl Operator {
         Self { client, secret_key, should_stop: Arc::default(), threads: Vec::new() }
     }
 
+    pub fn get_client(&self) -> &Client {
+        &self.client
+    }
+
     /// Moves `bucket` to the least loaded other shard, as soon as it is not moving.
     pub fn start_move(&mut self, bucket: BucketId) {
         let (client, key, should_stop) =
@@ -74,7 +78,8 @@ fn submit_move(
     let network = client.network();
     loop {
         let view = client.get_control_view().wait()?;
-        let route = choose_route(&view, network.shard_count(), bucket).context("there is no other shard")?;
+        let route =
+            choose_route(&view, view.supported_versions.len(), bucket).context("there is no other shard")?;
         let rejection = if view.moves.iter().any(|status| status.route.bucket == bucket) {
             PlanRejection::Conflicting
         } else {

@@ -45,6 +45,8 @@ pub struct Recording {
     pub(crate) gateway_faults: Vec<GatewayFaultRecord>,
     #[borsh(skip)]
     pub(crate) usage: Option<ResourceUsage>,
+    #[borsh(skip)]
+    pub(crate) reconfigurations: Vec<super::reconfigurations::ReconfigurationReport>,
 }
 
 impl Recording {
@@ -61,6 +63,7 @@ impl Recording {
             faults: Vec::new(),
             gateway_faults: Vec::new(),
             usage: None,
+            reconfigurations: Vec::new(),
         }
     }
 }

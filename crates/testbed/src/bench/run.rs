@@ -32,6 +32,7 @@ pub fn record_run(
     on_second: &mut dyn FnMut(&LiveSecond),
 ) -> Result<Recording> {
     let RunOptions { workload, network, console, .. } = run;
+    ensure!(local.is_some() || workload.reconfigurations.is_empty(), "reconfigurations need a local network");
     console.progress.show_stage("Connecting the clients");
     let directory: &PathBuf = &run.load.output_directory;
     fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
@@ -51,7 +52,11 @@ pub fn record_run(
     }
     // A local network has an archive, from which the check reads the blocks.
     let copy_path = local.is_none().then(|| directory.join(format!("{part_index}.blocks")));
-    let shards = network.shards().skip(part_index).step_by(run.observer_count).collect();
+    let shards = (0..workload.count_shards_at(f64::MAX) as u16)
+        .map(mojave_types::ShardId)
+        .skip(part_index)
+        .step_by(run.observer_count)
+        .collect();
     let mut follower =
         Follower::start(network, shards, clock, copy_path.as_deref(), &run.load.cpus, local.is_none())?;
     let client = connect_client(network, run.load.links.get_link(0))?;

@@ -83,6 +83,7 @@ pub struct Supervisor<'a> {
     pub follower: Follower,
     monitor: Monitor,
     injector: FaultInjector,
+    reconfigurer: super::reconfigurations::Reconfigurer,
     gateway_faults: Vec<GatewayFaultRecord>,
     site_outages: Vec<SiteOutage>,
     /// Present once the load on a local network has started.
@@ -106,6 +107,11 @@ impl<'a> Supervisor<'a> {
         Ok(Self {
             monitor: Monitor::new(&run.network, clock, started_at)?,
             injector: FaultInjector::new(&run.workload.faults, started_at),
+            reconfigurer: super::reconfigurations::Reconfigurer::new(
+                operator.get_client().clone(),
+                &run.workload.reconfigurations,
+                started_at,
+            ),
             gateway_faults: gateway_faults::create_records(&run.workload.list_gateway_faults()),
             site_outages: if local.is_some() {
                 Vec::new()
@@ -134,6 +140,9 @@ impl<'a> Supervisor<'a> {
         Ok(Recording {
             measurements: self.monitor.measurements,
             faults: self.injector.records,
+            reconfigurations: self
+                .reconfigurer
+                .build_reports(&chain, self.started_at + to_micros(self.model.workload.get_duration_s())),
             gateway_faults: self.gateway_faults,
             site_outages: self.site_outages,
             usage: (self.sampler.zip(self.shard_cpu))
@@ -162,7 +171,7 @@ impl<'a> Supervisor<'a> {
         self.sampler = self.local.as_deref().map(UsageSampler::start);
         let ends_at = self.started_at + to_micros(self.model.workload.get_duration_s());
         let planner = self.model.workload.planner;
-        let mut planner_start = (planner.enabled && self.model.workload.network.shards > 1)
+        let mut planner_start = (planner.enabled && self.model.workload.count_shards_at(f64::MAX) > 1)
             .then(|| self.started_at + to_micros(planner.start_at_s));
         loop {
             self.tick(false)?;
@@ -224,6 +233,7 @@ impl<'a> Supervisor<'a> {
             follower: &self.follower,
             model: self.model,
         };
+        self.reconfigurer.poll(&mut context, now, is_drained)?;
         self.injector.poll(&mut context, now, is_drained)
     }
 
@@ -260,6 +270,8 @@ impl<'a> Supervisor<'a> {
         let mut views = self.monitor.views.iter();
         if !self.operator.stop() {
             Some("the verdict on an operator's plan")
+        } else if self.reconfigurer.is_busy() {
+            Some("a reconfiguration")
         } else if !chain.is_settled() {
             Some("moves and receipts in flight")
         } else if self.injector.is_recovering() || self.site_outages.iter().any(SiteOutage::is_recovering) {

@@ -61,6 +61,7 @@ impl UsageSampler {
     /// Returns the CPU time of each shard since the start.
     pub fn measure_shards(&mut self, local: &LocalNetwork) -> Vec<CpuTime> {
         let current = read_counters(local, &mut self.usage).shard_cpu;
+        self.initial.shard_cpu.resize(current.len(), CpuTime::default());
         current.iter().zip(&self.initial.shard_cpu).map(|(cpu, initial)| cpu.minus(*initial)).collect()
     }
 

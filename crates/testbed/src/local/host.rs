@@ -118,7 +118,8 @@ impl CpuPlan {
     pub fn get_shard_cpus(&self, shard: ShardId) -> &[usize] {
         match self.cpus_per_shard {
             0 => &self.available,
-            count => &self.available[shard.index() * count..][..count],
+            // An added shard may find no CPUs of its own.
+            count => self.available.chunks_exact(count).nth(shard.index()).unwrap_or(&self.available),
         }
     }
 

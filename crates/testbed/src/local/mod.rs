@@ -6,6 +6,7 @@ mod genesis;
 pub(crate) mod host;
 pub(crate) mod machine_load;
 mod process;
+mod reconfigurations;
 
 use std::collections::BTreeMap;
 use std::ffi::OsString;
@@ -121,7 +122,9 @@ impl LocalNetwork {
             ));
         }
         Ok(Self {
-            validators: network.validators().map(|id| (id, ValidatorSlot::default())).collect(),
+            validators: (network.validators().filter(|id| !network.is_added_shard(id.shard)))
+                .map(|id| (id, ValidatorSlot::default()))
+                .collect(),
             planner: None,
             archiver: None,
             gateways: Vec::new(),
@@ -142,6 +145,16 @@ impl LocalNetwork {
         &self.network
     }
 
+    /// Adopts the governance that the process has seen, and writes it to genesis.json.
+    pub fn install_governance(&mut self) -> Result<()> {
+        let governance = (*self.network.get_known_governance()).clone();
+        let genesis =
+            Genesis { governance: Some(governance.clone()), ..self.network.build_current_genesis() };
+        mojave_node::save_genesis(self.directory.paths.get_genesis_path(), &genesis)?;
+        self.network = Arc::new(self.network.with_governance(governance));
+        Ok(())
+    }
+
     pub(crate) fn get_cpus(&self) -> &CpuPlan {
         &self.cpus
     }
@@ -153,7 +166,7 @@ impl LocalNetwork {
 
     /// Starts the archiver and every validator, and waits until all validators are ready.
     pub fn start_validators(&mut self, console: Console) -> Result<()> {
-        let mut waiting: Vec<ValidatorId> = self.network.validators().collect();
+        let mut waiting: Vec<ValidatorId> = self.validators.keys().copied().collect();
         let total = waiting.len();
         console.progress.show_stage(&format!("Starting {total} validators"));
         // Validators log an error if they find no archive.

@@ -2,6 +2,7 @@
 
 mod faults;
 mod placement;
+mod reconfigurations;
 mod validation;
 mod wan;
 
@@ -13,6 +14,7 @@ use mojave_types::{Amount, Parameters};
 use serde::Deserialize;
 
 pub use self::faults::{Fault, FaultKind, GatewayFault, ShardSelector, ValidatorSelector};
+pub use self::reconfigurations::{Reconfiguration, ReconfigurationKind};
 pub use self::wan::Wan;
 
 #[derive(Clone, Debug, Deserialize)]
@@ -34,6 +36,8 @@ pub struct Workload {
     pub gateway_faults: Vec<GatewayFault>,
     #[serde(default)]
     pub moves: Vec<OperatorMove>,
+    #[serde(default)]
+    pub reconfigurations: Vec<Reconfiguration>,
     #[serde(default)]
     pub planner: PlannerSettings,
     #[serde(default)]

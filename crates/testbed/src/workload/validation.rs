@@ -179,7 +179,7 @@ impl Workload {
                 fault.gateway
             );
         }
-        Ok(())
+        self.validate_reconfigurations()
     }
 
     fn validate_bots_and_readers(&self, phase: &Phase) -> Result<()> {

@@ -105,7 +105,7 @@ impl Proposals {
 
 pub(crate) struct InboundRelay {
     config: Arc<Config>,
-    rng: ChaCha20Rng,
+    pub(super) rng: ChaCha20Rng,
     commit_time: CommitTime,
     held: BTreeMap<ValidatorId, VecDeque<HeldBundle>>,
     /// Assembled bundles that are valid and wait for the next own batch, and their size.

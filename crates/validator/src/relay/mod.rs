@@ -48,6 +48,11 @@ impl Relay {
         }
     }
 
+    /// Starts again with the shards of `config`. As after a restart, pulls repair what it forgets.
+    pub fn restart(&mut self, config: Arc<Config>) {
+        *self = Self::new(config, rand::SeedableRng::from_rng(&mut self.inbound.rng));
+    }
+
     pub fn set_commit_time(&mut self, commit_time: CommitTime) {
         self.inbound.set_commit_time(commit_time);
         self.outbound.set_commit_time(commit_time);

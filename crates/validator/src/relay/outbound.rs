@@ -144,7 +144,9 @@ impl OutboundRelay {
     /// before the certificate.
     fn plan_parts(&self, block: &ExecutedBlock, executor: &Executor) -> Vec<(ShardId, Part, bool)> {
         let protocol = executor.get_protocol();
-        let mut sent: Vec<_> = block.sent.iter().collect();
+        // A tentative block may send to a shard that it adds. The pulls deliver that later.
+        let mut sent: Vec<_> =
+            block.sent.iter().filter(|(peer, _)| peer.index() < self.channels.len()).collect();
         sent.sort_by_cached_key(|(_, run)| Reverse(run.segments.iter().map(Vec::len).sum::<usize>()));
         let mut parts = Vec::new();
         for (rank, sent) in sent.into_iter().enumerate() {

@@ -35,7 +35,11 @@ impl Routes {
 
     /// Notes the eligible set in a certified header of another shard.
     pub fn observe_header(&mut self, header: &BlockHeader) {
-        self.eligible[header.shard.index()] = header.eligible;
+        // A bundle with a record is valid whatever shard it names.
+        self.eligible
+            .get_mut(header.shard.index())
+            .into_iter()
+            .for_each(|eligible| *eligible = header.eligible);
     }
 
     /// Returns at least two validators that both shards find reliable.

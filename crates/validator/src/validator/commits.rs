@@ -156,6 +156,24 @@ impl Validator {
             self.system_config = (executor.get_header().epoch, executor.get_system_config().clone());
             self.config.network.observe_governance(executor.get_governance());
         }
+        if executor.get_network().shard_count() > self.config.network.shard_count() {
+            let network = std::sync::Arc::new(
+                self.config.network.with_governance((**executor.get_governance()).clone()),
+            );
+            self.config =
+                std::sync::Arc::new(crate::Config { network, ..crate::Config::clone(&self.config) });
+            // Their genesis.json may lack the handovers that were announced before they existed.
+            let added_peers = self
+                .config
+                .network
+                .validators()
+                .filter(|peer| self.config.network.is_added_shard(peer.shard));
+            added_peers
+                .filter(|peer| peer.shard != self.config.id.shard)
+                .for_each(|peer| self.terms.gossip.start_exchange(peer, now));
+            self.relay.restart(self.config.clone());
+            self.relay.set_commit_time(self.commit_time);
+        }
         self.relay.follow_execution(executor, &mut self.outbox, now);
         self.mempool.follow_execution(executor, now);
         let sealed = executor.borrow_sealed();

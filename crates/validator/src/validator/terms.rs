@@ -322,7 +322,7 @@ impl Validator {
             self.terms.gossip.lacks_handover |=
                 get_term_start(term) != start && !(is_own && executor.has_ended_term());
             if let Some(handover) = term.get_successor().and_then(Term::get_handover).filter(|_| !is_own) {
-                items.push((term.get_handover_record(), handover));
+                items.push((term.get_carried_record(), handover));
             }
         }
         if items.is_empty() {

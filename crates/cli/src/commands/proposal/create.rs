@@ -7,6 +7,7 @@ use anyhow::{Context, Result, ensure};
 use mojave_client::load_credential;
 use mojave_crypto::PublicKey;
 use mojave_network::read_wall_clock;
+use mojave_node::deployment::{ExchangeDirectory, HostsFile, Placement, assemble_committees};
 use mojave_types::{Change, GovernanceView, Parameters, Proposal, SignedProposal};
 
 use super::{show, write_proposal};
@@ -38,6 +39,15 @@ pub struct Arguments {
     /// Change a parameter of genesis, such as fee_bps=300
     #[arg(long, value_name = "NAME=VALUE")]
     set: Vec<String>,
+    /// Add the next shard of this hosts file, whose hosts have finished `mojave ceremony`
+    #[arg(long, value_name = "HOSTS_FILE", requires = "exchange")]
+    add_shard: Option<PathBuf>,
+    /// The directory of that ceremony
+    #[arg(long, value_name = "DIR", requires = "add_shard")]
+    exchange: Option<PathBuf>,
+    /// Let the planner move all buckets off this shard, which retires once nothing depends on it
+    #[arg(long, value_name = "SHARD")]
+    retire_shard: Vec<u16>,
     /// The time in which it must be submitted
     #[arg(long, value_name = "DURATION", default_value = "14d", value_parser = humantime::parse_duration)]
     valid_for: Duration,
@@ -104,6 +114,30 @@ fn list_changes(session: &Session, view: &GovernanceView, arguments: &Arguments)
     if !arguments.set.is_empty() {
         changes.push(Change::SetParameters(assign_parameters(&settings.parameters, &arguments.set)?));
     }
+    if let Some((hosts_path, exchange_path)) = arguments.add_shard.as_ref().zip(arguments.exchange.clone()) {
+        let (file, start) = (HostsFile::load(hosts_path)?, view.next_shard.clone());
+        let index = start.shard.0.checked_sub(file.first_shard).filter(|index| *index < file.shards);
+        let index = index.with_context(|| {
+            format!(
+                "the next shard is {}, but {} has first_shard = {} and shards = {}",
+                start.shard,
+                hosts_path.display(),
+                file.first_shard,
+                file.shards
+            )
+        })?;
+        let committees = assemble_committees(
+            &Placement::compute(&file)?,
+            &ExchangeDirectory::new(exchange_path, &file.name),
+        )?;
+        changes.push(Change::AddShard(mojave_types::ShardAddition {
+            members: committees[usize::from(index)].to_members(),
+            start,
+        }));
+    }
+    changes.extend(
+        arguments.retire_shard.iter().map(|shard| Change::RetireShard(mojave_types::ShardId(*shard))),
+    );
     Ok(changes)
 }
 

@@ -126,7 +126,7 @@ fn install_governance(session: &Session, governance: &Governance) -> Result<Path
 }
 
 /// Validators would close the connection at the moment of the change, so the command could not report it.
-fn require_lasting_credential(session: &Session, proposal: &Proposal) -> Result<()> {
+fn require_lasting_credential(session: &Session, signed: &SignedProposal) -> Result<()> {
     let (network, options) = (session.client.network(), &session.options);
     let Some(credential) = options.credential.load_command_credential(network, options.get_directory())?
     else {
@@ -135,7 +135,7 @@ fn require_lasting_credential(session: &Session, proposal: &Proposal) -> Result<
     let key = Some(credential.secret_key.public_key());
     let client = AuthenticatedClient::authenticate(network, key, credential.signed.as_ref())?;
     let mut governance = Governance::clone(&network.get_known_governance());
-    governance.apply_proposal(proposal);
+    governance.apply_proposal(signed);
     ensure!(
         !client.has_lost_authority(&governance.settings),
         "the proposal invalidates the key or credential with which this command connects; pass another in --credential, \
@@ -146,7 +146,7 @@ fn require_lasting_credential(session: &Session, proposal: &Proposal) -> Result<
 
 /// Like [`submit_proposal`], without printing the result.
 pub(super) fn apply_proposal(session: &Session, signed: &SignedProposal) -> Result<()> {
-    require_lasting_credential(session, &signed.proposal)?;
+    require_lasting_credential(session, signed)?;
     let governance = session.client.submit_proposal(signed)?.governance;
     if let Err(error) = install_governance(session, &governance) {
         print_notice(format_args!("warning: {error:#}; run `mojave proposal install`"));

@@ -29,6 +29,17 @@ fn describe_change(change: &Change, settings: &Settings) -> String {
         Change::LimitCredentials { issuer, client_keys } => {
             format!("all credentials by {issuer} become invalid, except [{}]", join_items(client_keys))
         }
+        Change::AddShard(addition) => {
+            let describe = |member: &mojave_types::Member| {
+                format!("\n            {} at {:?}", member.public_key, member.address)
+            };
+            format!(
+                "shard {} is added, with{}",
+                addition.start.shard,
+                String::from_iter(addition.members.iter().map(describe))
+            )
+        }
+        Change::RetireShard(shard) => format!("shard {shard} is drained, and then retired"),
         Change::SetPlannerKey(key) => format!("the planner's key becomes {key}"),
         Change::SetRegistrar(account) => format!("the registrar becomes {account}"),
         Change::SetParameters(parameters) => {
@@ -110,6 +121,12 @@ pub fn show_governance(session: &Session) -> Result<()> {
     writeln!(text, "planner   {planner_key}\nregistrar {registrar}")?;
     for (name, value) in list_parameters(parameters) {
         writeln!(text, "parameter {name} = {value}")?;
+    }
+    for addition in governance.additions.iter().filter_map(|signed| signed.proposal.find_addition()) {
+        writeln!(text, "added     shard {}", addition.start.shard)?;
+    }
+    for shard in &governance.draining_shards {
+        writeln!(text, "draining  shard {shard}")?;
     }
     for (key, announced) in &governance.addresses {
         writeln!(text, "address   {} of validator {key}", announced.address)?;

@@ -136,7 +136,7 @@ impl Refund<'_> {
 
 pub fn refund_event(network: NetworkArguments, arguments: RefundArguments) -> Result<()> {
     let location = arguments.database.locate_database(&network.network)?;
-    let session = &network.connect()?;
+    let session = &network.connect_with_governance()?;
     let (issuer, secret_key) = session.names.load_signer(&arguments.from)?;
     let event = EventId { issuer, number: arguments.event.event_number };
     let index =

@@ -130,4 +130,5 @@ fn real_network_requires_a_valid_credential() {
     deployment.assert_command_fails(&format!("{show} h1 --credential shop.credential.key"), "has revoked");
     deployment.run_command(&format!("{show} h2"));
     super::proposals::check_replacement_of_operator_key(&deployment);
+    super::proposals::check_added_shard(&deployment);
 }

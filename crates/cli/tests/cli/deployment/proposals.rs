@@ -59,3 +59,46 @@ pub(super) fn check_replacement_of_operator_key(deployment: &Deployment) {
     deployment.run_command("plan pause --network h2 --from a.key");
     deployment.run_command("audit --network h2");
 }
+
+/// Runs after [`check_replacement_of_operator_key`]. The genesis.json of `h1` learns of no proposal.
+pub(super) fn check_added_shard(deployment: &Deployment) {
+    let root = deployment.root.path();
+    let run = |line: &str| deployment.run_command(&format!("proposal {line} --network h2"));
+    let hosts = std::fs::read_to_string(root.join("hosts.toml")).unwrap();
+    let hosts = hosts
+        .replace("shards = 2", "shards = 1\nfirst_shard = 2")
+        .replace("site =", "first_port = 7900\nsite =");
+    std::fs::write(root.join("added.toml"), hosts).unwrap();
+    let options = "--hosts added.toml --directory added-HOST --exchange added-exchange --host HOST";
+    for command in ["keygen validators", "ceremony", "ceremony"] {
+        deployment.run_on_hosts(&format!("{command} {options}"));
+    }
+    run("create add.json --add-shard added.toml --exchange added-exchange");
+    run("approve add.json --key a.key --key b.key");
+    for (directory, shard) in [("h", 0), ("added-h", 2)] {
+        deployment.assert_command_fails("proposal submit add.json --network h2", "approvals by");
+        for index in 0..4 {
+            run(&format!(
+                "approve add.json --key {directory}{}/validators/{shard}-{index}/validator.key",
+                index + 1
+            ));
+        }
+    }
+    run("submit add.json");
+    let start_host = |host| {
+        let directory = format!("added-h{host}");
+        std::fs::copy(root.join("h2/genesis.json"), root.join(&directory).join("genesis.json")).unwrap();
+        deployment.run_command(&format!("host --directory {directory} --initialize"));
+        Background::start(root, &["host", "--directory", &directory, "--allow-no-archive"])
+    };
+    let _hosts = Vec::from_iter((1..=4).map(start_host));
+    let outdated = "--network h1 --credential h2/credential.key";
+    wait_until("the shard is ready", || {
+        create_command(root, &split_words("status --network h2")).output().unwrap().status.success()
+    });
+    deployment.run_command("plan submit alice.key --to 2 --network h2 --from a.key");
+    deployment.run_command(&format!("transfer --from alice.key --to bob.key --amount 1 {outdated}"));
+    let audit: Value =
+        serde_json::from_str(&deployment.run_command(&format!("audit --json {outdated}"))).unwrap();
+    assert_eq!(audit["shards"].as_array().unwrap().len(), 3, "{audit}");
+}

@@ -126,9 +126,11 @@ impl Batch {
         let is_match = |(query, answer): (&Query, &Answer)| match (query, answer) {
             (&Query::INHERITED_TIMES, Answer::InheritedTimes { .. }) => true,
             (&Query::GOVERNANCE, _) => matches!(answer, Answer::Governance(_)),
-            (&Query::SEGMENT_COUNTS, Answer::SegmentCounts(counts)) => counts.len() == network.shard_count(),
+            (&Query::SEGMENT_COUNTS, Answer::SegmentCounts(counts)) => {
+                counts.len() >= network.genesis.committees.len()
+            }
             (&Query::BOOKS, Answer::Books(books)) => {
-                books.channels.len() == network.shard_count()
+                books.channels.len() >= network.genesis.committees.len()
                     && books.header.shard == self.shard
                     && !network.is_discarded(&books.header)
             }

@@ -249,6 +249,7 @@ impl ReadCalls {
                 context.routes.request_refresh(read.shard);
                 read.shard = owner;
             }
+            (Refusal::WrongShard { .. }, Target::Owner) => context.routes.request_governance(read.shard),
             (Refusal::Migrating { .. } | Refusal::Overloaded { .. }, Target::Owner) => {}
             _ => return self.finish(call, Err(ClientError::Refused(refusal))),
         }

@@ -74,7 +74,10 @@ impl Submission {
         }
         if let Refusal::WrongShard { owner } = refusal {
             leg.hint = context.network.get_committee(owner).map(|_| owner);
-            context.routes.request_refresh(from.shard);
+            match leg.hint {
+                Some(_) => context.routes.request_refresh(from.shard),
+                None => context.routes.request_governance(from.shard),
+            }
         }
         let earlier_count = increment(&mut leg.refusal_count);
         let weak_quorum = context.network.committee_size.weak_quorum();

@@ -90,6 +90,23 @@ impl TestNetwork {
 
     pub fn from_genesis(genesis: Genesis) -> Self {
         let network = Arc::new(Network::new(genesis).unwrap());
+        let mut test = Self {
+            shards: Vec::new(),
+            history: History::default(),
+            now_ms: START_TIME_MS,
+            clock_lags_ms: Vec::new(),
+            attests_scanned_manifests: false,
+            request_count: 0,
+            exports: BTreeMap::new(),
+            network: network.clone(),
+        };
+        network.shards().for_each(|_| _ = test.start_added_shard(network.clone()));
+        test
+    }
+
+    /// Starts the replicas of the next shard of `network`, and returns that shard.
+    pub fn start_added_shard(&mut self, network: Arc<Network>) -> u16 {
+        let shard = ShardId(self.shards.len() as u16);
         let no_cache = CacheConfig {
             account_bytes: 0,
             record_bytes: 0,
@@ -98,23 +115,16 @@ impl TestNetwork {
             version_retention_ms: 8 * COMMIT_INTERVAL_MS,
             ..CacheConfig::default()
         };
-        let build_shard = |shard| TestShard {
+        self.shards.push(TestShard {
             primary: Replica::new(&network, shard, CacheConfig::default()),
             secondary: Replica::new(&network, shard, no_cache.clone()),
             blocks: Vec::new(),
             commits: Vec::new(),
             suspended_read: None,
-        };
-        Self {
-            shards: network.shards().map(build_shard).collect(),
-            history: History::default(),
-            now_ms: START_TIME_MS,
-            clock_lags_ms: vec![0; network.shard_count()],
-            attests_scanned_manifests: false,
-            request_count: 0,
-            exports: BTreeMap::new(),
-            network,
-        }
+        });
+        self.clock_lags_ms.push(0);
+        self.network = network;
+        shard.0
     }
 
     pub fn get_executor(&mut self, shard: u16) -> &mut Executor {
@@ -207,11 +217,12 @@ impl TestNetwork {
             run,
         };
         bundle.verify_contents(ShardId(destination)).unwrap();
-        Item::Bundle(Box::new(bundle))
+        Item::for_bundle(Box::new(bundle), &self.network)
     }
 
     /// Returns a bundle if `destination` lacks a segment or an acknowledgement of `source`.
     pub fn build_missing_bundle(&mut self, source: u16, destination: u16) -> Option<Item> {
+        (usize::from(source) < self.get_executor(destination).get_network().shard_count()).then_some(())?;
         let sender = self.get_executor(source).get_channel_progress(ShardId(destination));
         let receiver = self.get_executor(destination).get_channel_progress(ShardId(source));
         (receiver.next_missing < sender.sent_count || receiver.acknowledged_count < sender.received_count)

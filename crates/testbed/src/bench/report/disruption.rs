@@ -48,7 +48,7 @@ impl<'a> Disruptions<'a> {
                 faulted[shard.index()].push(start..end);
             }
         }
-        let initial_ownership = Ownership::for_genesis(network.shard_count());
+        let initial_ownership = network.build_genesis_ownership();
         Self { network, recording, initial_ownership, cuts, faulted, moved_buckets }
     }
 

@@ -44,6 +44,7 @@ pub struct Report {
     pub directory: Option<PathBuf>,
     pub faults: Vec<FaultReport>,
     pub gateway_faults: Vec<GatewayFaultRecord>,
+    pub reconfigurations: Vec<crate::bench::reconfigurations::ReconfigurationReport>,
     /// Verdicts by result: `accepted` or a rejection code.
     pub plans: BTreeMap<String, u64>,
     /// Moves that were aborted or did not finish. They are not in `moves`.

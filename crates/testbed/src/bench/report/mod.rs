@@ -82,6 +82,7 @@ impl Report {
             directory: None,
             faults: list_faults(recording),
             gateway_faults: recording.gateway_faults.clone(),
+            reconfigurations: recording.reconfigurations.clone(),
             plans,
             incomplete_move_count: recording.chain.list_moves().count() - moves.len(),
             moves,
@@ -266,10 +267,9 @@ fn list_shards(network: &Network, recording: &Recording, gaps_ms: &[u32]) -> Vec
         shard,
         blocks: chain.get_height().0,
         entries: chain.count_entries(0, Micros::MAX),
-        cpu_s: recording
-            .usage
-            .as_ref()
-            .map(|usage| round_to_thousandths(usage.shard_cpu[shard.index()].get_total_s())),
+        cpu_s: recording.usage.as_ref().map(|usage| {
+            round_to_thousandths(usage.shard_cpu.get(shard.index()).map_or(0.0, |cpu| cpu.get_total_s()))
+        }),
         max_commit_gap_ms: gaps_ms[shard.index()],
     };
     network.shards().zip(&recording.chain.shards).map(describe_shard).collect()

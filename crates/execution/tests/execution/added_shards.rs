@@ -1,0 +1,132 @@
+//! Adding a shard, and draining one.
+
+use std::sync::Arc;
+
+use mojave_types::testing::{build_genesis, certify_header};
+use mojave_types::*;
+
+use crate::harness::*;
+use crate::proposals::assert_refused;
+
+impl TestNetwork {
+    /// Returns the approved proposal of the next shard, after `edit`.
+    pub fn build_addition(&mut self, edit: impl FnOnce(&mut ShardAddition)) -> SignedProposal {
+        let start = self.get_governance_view().next_shard;
+        let mut members = build_genesis(start.shard.0 + 1, 4).committees[start.shard.index()].to_members();
+        members.iter_mut().for_each(|member| member.address = "host:1".to_owned());
+        let names = Vec::from_iter((0..4).map(|index| format!("validator {}-{index}", start.shard)));
+        let mut addition = ShardAddition { members, start };
+        edit(&mut addition);
+        let names = Vec::from_iter(names.iter().map(String::as_str).chain(["operator"]));
+        self.build_proposal(Change::AddShard(addition), &names, 3)
+    }
+
+    /// Adds a shard on the control shard, and starts its replicas. No other shard has heard of it yet.
+    pub fn add_shard(&mut self) -> u16 {
+        let signed = self.build_addition(|_| {});
+        self.decide_proposal(&signed).unwrap();
+        let governance = Governance::clone(self.get_executor(0).get_governance());
+        self.start_added_shard(Arc::new(self.network.with_governance(governance)))
+    }
+}
+
+#[test]
+fn added_shard_takes_buckets_and_serves_requests() {
+    let mut test = TestNetwork::new(2);
+    let [alice, bob] = test.get_wallets();
+    test.move_bucket(alice.bucket(), 1);
+    test.wait_for_snapshots();
+    let (first, second) = (test.add_shard(), test.add_shard());
+    test.drain();
+    test.move_bucket(alice.bucket(), first);
+    test.move_bucket(bob.bucket(), second);
+    for shard in 0..4 {
+        test.restart_secondary(shard);
+    }
+    assert_eq!(test.run(alice, Operation::Transfer { to: bob, amount: 7 }), Status::Settled);
+    test.wait_for_snapshots();
+    for shard in 0..4 {
+        test.sync_secondary(shard);
+    }
+    test.buy_ticket(alice, 3);
+    test.move_bucket(alice.bucket(), 0);
+    test.verify_history();
+}
+
+#[test]
+fn added_shard_takes_no_bucket_before_every_shard_has_introduced_it() {
+    let mut test = TestNetwork::new(3);
+    let (event, holder) = (test.get_genesis_event(), test.get_wallet(2));
+    let ticket = test.buy_ticket(holder, 0);
+    let added = test.add_shard();
+    // Shard 1 has the issuer, and announces the cancellation before it has heard of the new shard.
+    let cancellation = test.sign(event.issuer, Operation::CancelEvent { event_number: event.number });
+    test.submit(&cancellation).unwrap();
+    test.start_move(holder.bucket(), added);
+    test.drain_shards(&[0, 2, added]);
+    assert_eq!(test.find_active_shard(holder.bucket()), Some(2));
+    test.drain_shards(&[0, 1, 2]);
+    assert_eq!(test.get_final_entry(cancellation.request.key).status, Status::Settled);
+    test.drain();
+    assert_eq!(test.find_active_shard(holder.bucket()), Some(added));
+    let listing = Operation::ListTicket { ticket, price: 1 };
+    assert_eq!(test.run(holder, listing), Status::Rejected(RejectCode::EventCancelled));
+    test.verify_history();
+}
+
+#[test]
+fn bundle_of_an_added_shard_is_valid_whether_or_not_a_validator_knows_the_shard() {
+    let mut test = TestNetwork::new(1);
+    let unaware = test.network.clone();
+    let added = test.add_shard();
+    test.relay(0, added);
+    let item = test.build_missing_bundle(added, 0).unwrap();
+    let bare = Item::Bundle(Box::new(item.get_bundle().unwrap().clone()));
+    let mut rng = <rand_chacha::ChaCha20Rng as rand::SeedableRng>::seed_from_u64(0);
+    for network in [&unaware, &test.network] {
+        let verifier = ItemVerifier { network, shard: CONTROL_SHARD };
+        let results = verifier.verify_each(vec![item.clone(), bare.clone()], &mut rng);
+        assert_eq!(Vec::from_iter(results.map(|result| result.is_ok())), [true, false]);
+    }
+    let certificate = certify_header(&test.network, test.shards[1].blocks[0].header.clone());
+    assert_eq!(certificate.verify(&unaware, &mut rng), Err(ProofError::UnknownShard(ShardId(1))));
+}
+
+#[test]
+fn invalid_additions_and_drains_are_refused() {
+    let mut test = TestNetwork::new(2);
+    type Edit = fn(&mut ShardAddition);
+    let edits: [(Edit, &str); 6] = [
+        (|addition| _ = addition.members.pop(), "must have 4 validators for a quorum, got 3"),
+        (|addition| addition.members[1] = addition.members[0].clone(), "repeated"),
+        (
+            |addition| addition.members[1].public_key = testing::derive_key("validator 1-1").public_key(),
+            "is or was",
+        ),
+        (
+            |addition| addition.members[1].public_key = testing::derive_key("absent").public_key(),
+            "the keys that it names",
+        ),
+        (|addition| addition.members[1].address.clear(), "host:port"),
+        (|addition| addition.start.generation = 1, "create it again"),
+    ];
+    for (edit, reason) in edits {
+        let signed = test.build_addition(edit);
+        assert_refused(test.decide_proposal(&signed), reason);
+    }
+    for shard in [0, 2] {
+        assert_refused(
+            test.propose_change(Change::RetireShard(ShardId(shard)), &["operator"], 3),
+            "must be above 0",
+        );
+    }
+    assert_refused(
+        test.propose_change(Change::RetireShard(ShardId(1)), &["operator"], 2),
+        "validators of shard 0",
+    );
+    test.propose_change(Change::RetireShard(ShardId(1)), &["operator"], 3).unwrap();
+    let route = BucketMove { bucket: BucketId(0), source: ShardId(0), destination: ShardId(1) };
+    assert_eq!(test.decide_plan(PlanAction::Move(vec![route])), Some(PlanRejection::Malformed));
+    test.move_bucket(BucketId(1), 0);
+    test.verify_history();
+}

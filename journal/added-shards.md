@@ -1,0 +1,28 @@
+# Adding and draining shards
+
+## Problem
+
+The number of shards was fixed by genesis, so no capacity could be added for a tour. About 270 places read it, and stored ownership is a difference from
+`bucket % shard_count`.
+
+## The model
+
+`move-model/src/shard_set.rs` adds one shard and retires another while a cancellation spreads, the bucket moves and two credits follow it. Each of five rules, left out, gives a counterexample.
+The first version always started the bucket on the issuer's shard or with the issuer on the control shard, and then the wait for all introductions looked unnecessary. It is needed
+once the issuer's shard is neither the source nor the control shard.
+
+## Options
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| The new shard's first state | Empty, at epoch 0. Every shard's first message to it has the ownership, the configuration and the governance. | State in the proposal: buckets move between its approval and its submission. Only the control shard sends it: another shard's marker may arrive first, and channels cannot wait for each other. |
+| A cancellation that overlaps the addition | Each shard sends all that it knows, and the new shard stages no bucket before it has heard from all | All cancellations through the control shard's log: two more hops for each, and none settles while that shard is down. Adding the new shard to each pending cancellation: it works too, but draws and order rates would each need the same. |
+| The validity of its bundles | They always carry their committee record, and a bundle without one is invalid | Looking the committee up: validators learn of the shard at different times, and would disagree on a batch |
+| Its first view of other committees | The proposal names their current records | Following the chain from genesis: until it has, retired keys could send it money, or another chain |
+| The shard count in a process | Fixed in each `Network` value. The relay and the client core swap theirs, and services start again. | A count that grows inside a shared value: every vector by shard would be one unchecked index from a panic |
+| Filling | The planner evens out bucket counts, after load and sales | The load rule alone: on a quiet network no shard is hot, so capacity would arrive only during the peak |
+
+## What failed
+
+- The new shard stalled in the simulator after an earlier handover: handovers are announced only to the validators that exist then. A validator now starts an exchange with each new peer.
+- The planner took the empty shard for one that is down, since it reports no load.
