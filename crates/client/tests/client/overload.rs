@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use mojave_client::{CallId, ClientConfig, ClientError, ClientEvent};
-use mojave_types::{AccountId, BucketId, Micros, Refusal};
+use mojave_types::{AccountId, BucketId, EventId, Micros, Operation, Refusal, SeatChoice};
 
 use crate::world::{World, build_account};
 
@@ -198,4 +198,29 @@ fn stall_beside_a_yielding_backlog_delays_only_its_own_calls() {
     let samples = load.collect_samples(&mut world);
     let max_latencies = [15..23, 23..33].map(|seconds| find_max_latency(&samples, seconds));
     assert!(max_latencies[0] < 6 * SECOND && max_latencies[1] < SECOND, "{max_latencies:?} us");
+}
+
+#[test]
+fn refused_confirmation_does_not_wait_behind_queued_orders() {
+    let mut world = create_world(60 * SECOND);
+    let submit_purchase = |world: &mut World, number: u128, seats| {
+        let (seller, buyer) =
+            (build_account(2, 2), AccountId((number << 64).to_be_bytes()).with_bucket(BucketId(0)));
+        let event = EventId { issuer: seller, number: 1 };
+        let request = world.sign(buyer, Operation::Purchase { seller, event, seats, max_total: 1 });
+        world.core.submit(request, world.now).unwrap()
+    };
+    world.ledgers[0].block_capacity = 0;
+    (0..10_000).for_each(|number| _ = submit_purchase(&mut world, number, SeatChoice::Any(1)));
+    world.run_for(SECOND / 2);
+    let confirmation = submit_purchase(&mut world, 10_000, SeatChoice::Held(vec![1]));
+    world.run_for(SECOND / 10);
+    world.ledgers[0].block_capacity = 10_000;
+    world.run_until_idle();
+    let mut finished_calls = world.events.iter().filter_map(|(_, event)| match event {
+        ClientEvent::Finished { call, result: Ok(_) } => Some(*call),
+        _ => None,
+    });
+    let index = finished_calls.position(|call| call == confirmation).unwrap();
+    assert!(index < 5000, "{index} orders ended first");
 }

@@ -9,6 +9,9 @@ use crate::protocol::context::Context;
 use crate::protocol::timers::Timer;
 use crate::{ClientError, Outcome};
 
+/// A validator that lags refuses a real confirmation too, and its hold could end while it waits behind a backlog of orders.
+const MAX_UNQUEUED_CONFIRMATION_REFUSALS: u8 = 12;
+
 /// Returns whether `refusal` ends a submission once f+1 validators have sent it.
 fn is_permanent(refusal: Refusal) -> bool {
     matches!(refusal, Refusal::UnknownKey | Refusal::IdInFuture | Refusal::OutcomeUnknown | Refusal::Expired)
@@ -84,6 +87,7 @@ impl Submission {
         let queues = &mut context.shards[from.shard.index()].send_queues;
         if matches!(refusal, Refusal::Overloaded { .. })
             && self.is_submit(role)
+            && (earlier_count >= MAX_UNQUEUED_CONFIRMATION_REFUSALS || !self.claims_hold())
             && queues.record_refusal(self.class, from.index, weak_quorum, context.now)
         {
             self.enqueue(from.shard, context);

@@ -100,18 +100,22 @@ impl Submission {
         let rank = context.sender_ranks.record_request((), (), &request);
         submission.class = SendClass::new(rank, submission.is_round_trip, is_hot)
             .with_destination(submission.get_counterparty_shard(context));
-        let order = body.operation.get_primary_order();
-        submission.defers_watch = is_hot && order.is_some();
-        // Only validators can tell a real confirmation, which they never refuse, from a forged one.
-        let claims_hold = order.is_some_and(|order| order.get_held_seats().is_some());
+        submission.defers_watch = is_hot && body.operation.get_primary_order().is_some();
         submission.request = Some(request);
-        if claims_hold || context.shards[shard.index()].send_queues.try_bypass(submission.class, context.now)
+        if submission.claims_hold()
+            || context.shards[shard.index()].send_queues.try_bypass(submission.class, context.now)
         {
             submission.send_submit(context);
         } else {
             submission.enqueue(shard, context);
         }
         submission
+    }
+
+    /// Only validators can tell a real confirmation, which their windows never refuse, from a forged one.
+    pub(super) fn claims_hold(&self) -> bool {
+        let order = self.request.as_ref().and_then(|signed| signed.request.operation.get_primary_order());
+        order.is_some_and(|order| order.get_held_seats().is_some())
     }
 
     /// Sends the `Submit`, and the watch that must reach another shard before the receipt does.
