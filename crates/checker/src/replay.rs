@@ -283,6 +283,7 @@ impl Replay<'_, '_> {
         }
         if operation.has_primary_order(|order| self.context.system.limited_events.contains(&order.event))
             && is_permitted != Some(false)
+            && self.bucket.check_restrictions(entry.account, operation).is_ok()
             && self.bucket.claims.check_reference(entry.account, entry.reference, operation).is_ok()
             && let orders = self.apply_hop(position, |bucket, conditions| {
                 bucket.list_rated_orders(entry.account, operation, conditions)

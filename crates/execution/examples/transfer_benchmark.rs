@@ -44,6 +44,7 @@ impl StateReader for WalletStore {
             recovery_key: None,
             is_frozen: false,
             has_reserves: false,
+            control_flags: Default::default(),
         };
         let value = encode(&account);
         for id in self.0.list_accounts(BucketId(u16::from_be_bytes([start[2], start[3]]))) {

@@ -59,6 +59,7 @@ fn list_contents(network: &Network, shard: ShardId) -> BTreeMap<BucketId, Bucket
             recovery_key: account.recovery_key,
             is_frozen: false,
             has_reserves: false,
+            control_flags: Default::default(),
         };
         buckets.entry(account.id.bucket()).or_default().listed_accounts.insert(account.id, row);
     }
@@ -140,7 +141,14 @@ impl Span {
                 let balance = population.initial_balance;
                 visit_account(
                     id,
-                    &Account { balance, key, recovery_key: None, is_frozen: false, has_reserves: false },
+                    &Account {
+                        balance,
+                        key,
+                        recovery_key: None,
+                        is_frozen: false,
+                        has_reserves: false,
+                        control_flags: Default::default(),
+                    },
                 );
             }
         }

@@ -62,8 +62,8 @@ fn get_page_size(limit: u16) -> usize {
     limit.min(MAX_PAGE_SIZE).into()
 }
 
-fn hide_reserves_flag(account: Account) -> Account {
-    Account { has_reserves: false, ..account }
+fn hide_stored_flags(account: Account) -> Account {
+    Account { has_reserves: false, control_flags: Default::default(), ..account }
 }
 
 /// Returns the work of `answer` that the `RowStore` does not count, in rows.
@@ -101,6 +101,7 @@ fn count_other_rows(answer: &Answer) -> usize {
         | Answer::PayoutBatch { .. }
         | Answer::Sale(_)
         | Answer::ReferenceClaim(_)
+        | Answer::AccountControls(_)
         | Answer::OrderLimits(_)
         | Answer::Draw { .. }
         | Answer::Buyer(_)
@@ -285,7 +286,7 @@ impl VersionHistory {
                 None => Answer::Refused(Refusal::WrongShard { owner: CONTROL_SHARD }),
             },
             Query::Account(id) => Answer::Account(
-                state.accounts.get_at(&state.buckets, &mut state.journal, height, id).map(hide_reserves_flag),
+                state.accounts.get_at(&state.buckets, &mut state.journal, height, id).map(hide_stored_flags),
             ),
             Query::Record { key, account } => {
                 let bucket = account.bucket();
@@ -325,6 +326,13 @@ impl VersionHistory {
                 let draw = state.rows.get_at(&mut state.journal, height, RowKey::for_draw(event));
                 Answer::Draw { draw, opened_at_ms }
             }
+            Query::AccountControls(id) => {
+                let State { accounts, buckets, journal, .. } = reader.state;
+                let account = accounts.get_at(buckets, journal, height, id);
+                Answer::AccountControls(
+                    account.and_then(|account| mojave_ledger::read_controls(reader, id, &account)),
+                )
+            }
             Query::OrderLimits(event) => Answer::OrderLimits(read_order_limits(reader, event)),
             Query::Buyer { event, account } => {
                 let time_ms = get_time_ms(reader, event.issuer);
@@ -353,7 +361,7 @@ impl VersionHistory {
                 Answer::Accounts {
                     accounts: page
                         .into_iter()
-                        .map(|(id, account)| (id, hide_reserves_flag(account)))
+                        .map(|(id, account)| (id, hide_stored_flags(account)))
                         .collect(),
                     bucket_total: buckets.get_held_at(journal, height, bucket),
                 }

@@ -73,7 +73,7 @@ impl IndexedEntry {
         if let DerivedFacts::Sale(amounts) = self.facts? { Some(amounts) } else { None }
     }
 
-    /// Returns the amount that a transfer, a payout, a hold of funds or a capture names, also if it was rejected. For a
+    /// Returns the amount that a transfer, a payout, a hold of funds, a capture or a debit names, also if it was rejected. For a
     /// leg's offer or payment, it is what the buyer pays.
     pub fn get_requested_amount(&self) -> Option<Amount> {
         if let Some(CartReceipt::LegOffer { offer } | CartReceipt::LegPayment { offer }) =
@@ -88,12 +88,15 @@ impl IndexedEntry {
                     Transfer { amount, .. }
                     | Payout { amount, .. }
                     | HoldFunds { amount, .. }
+                    | DebitAccount { amount, .. }
                     | CaptureFunds { amount, .. },
                 ..
             }
-            | Step::Receipt(ReceiptBody::Credit { amount } | ReceiptBody::Capture { amount, .. }) => {
-                Some(amount)
-            }
+            | Step::Receipt(
+                ReceiptBody::Credit { amount }
+                | ReceiptBody::Debit { amount, .. }
+                | ReceiptBody::Capture { amount, .. },
+            ) => Some(amount),
             _ => None,
         }
     }
@@ -144,6 +147,10 @@ pub(crate) fn find_event(entry: &Entry) -> Option<EventId> {
                 Some(EventId { issuer: entry.account, number: *event_number })
             }
             FreezeAccount
+            | OpenControlledAccount { .. }
+            | AcceptController
+            | DebitAccount { .. }
+            | ControlAccount { .. }
             | UnfreezeAccount
             | OpenAccount { .. }
             | Transfer { .. }
@@ -176,6 +183,10 @@ pub(crate) fn find_event(entry: &Entry) -> Option<EventId> {
             | Return { .. }
             | Royalty { .. }
             | Fee { .. }
+            | OpenControlled { .. }
+            | Debit { .. }
+            | Control { .. }
+            | Debited { .. }
             | Capture { .. }
             | Captured { .. } => None,
         },

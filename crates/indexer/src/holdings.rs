@@ -96,6 +96,10 @@ fn find_new_state(entry: &Entry) -> Option<HoldingState> {
             | HoldSeats { .. }
             | ReleaseSeats { .. }
             | HoldFunds { .. }
+            | OpenControlledAccount { .. }
+            | AcceptController
+            | DebitAccount { .. }
+            | ControlAccount { .. }
             | CaptureFunds { .. }
             | RecallTicket { .. }
             | ReleaseEscrow { .. }
@@ -126,6 +130,10 @@ fn find_new_state(entry: &Entry) -> Option<HoldingState> {
             | SeatGrant { .. }
             | ReceiptBody::Cart(_)
             | Capture { .. }
+            | OpenControlled { .. }
+            | Debit { .. }
+            | Debited { .. }
+            | Control { .. }
             | Captured { .. }
             | RecallReturn { .. } => None,
         },
@@ -260,10 +268,15 @@ pub(crate) fn record_freezes(
     entries: &[IndexedEntry],
 ) -> Result<(), IndexError> {
     let states = BTreeMap::from_iter(entries.iter().filter_map(|IndexedEntry { entry, .. }| {
-        let Step::Request { operation, .. } = &entry.step else { return None };
-        let is_change = matches!(operation, Operation::FreezeAccount | Operation::UnfreezeAccount);
-        (is_change && entry.status == Status::Settled)
-            .then(|| (entry.account, *operation == Operation::FreezeAccount))
+        use mojave_types::AccountAction::{Close, Freeze, Unfreeze};
+        let is_frozen = match entry.step {
+            Step::Request { operation: Operation::FreezeAccount, .. }
+            | Step::Receipt(ReceiptBody::Control { action: Freeze | Close }) => true,
+            Step::Request { operation: Operation::UnfreezeAccount, .. }
+            | Step::Receipt(ReceiptBody::Control { action: Unfreeze }) => false,
+            _ => return None,
+        };
+        (entry.status == Status::Settled).then_some((entry.account, is_frozen))
     }));
     let accounts: Vec<_> = states.keys().map(|account| account.0.to_vec()).collect();
     connection.delete_rows("frozen_accounts", "account", &accounts)?;

@@ -35,6 +35,9 @@ pub(crate) fn get_hop_index(step: &Step) -> Option<u8> {
             | Scan { .. }
             | SeatHold { .. }
             | SeatRelease { .. }
+            | OpenControlled { .. }
+            | Debit { .. }
+            | Control { .. }
             | Capture { .. }
             | Recall { .. }
             | Cart(_),
@@ -44,6 +47,7 @@ pub(crate) fn get_hop_index(step: &Step) -> Option<u8> {
             | Refund { .. }
             | Return { .. }
             | ReturnTicket { .. }
+            | Debited { .. }
             | Captured { .. }
             | Recalled { .. }
             | RecallReturn { .. },

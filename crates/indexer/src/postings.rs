@@ -127,6 +127,10 @@ pub fn list_entry_tickets(entry: &Entry) -> Vec<TicketId> {
                 | Operation::CancelEvent { .. }
                 | Operation::RotateKey { .. }
                 | Operation::FreezeAccount
+                | Operation::OpenControlledAccount { .. }
+                | Operation::AcceptController
+                | Operation::DebitAccount { .. }
+                | Operation::ControlAccount { .. }
                 | Operation::UnfreezeAccount
                 | Operation::ScanTicket { .. }
                 | Operation::SetSaleRules { .. }

@@ -26,6 +26,7 @@ pub(crate) fn has_emitted_return(entry: &Entry) -> Option<bool> {
         Order { .. } | Recall { .. } => Some(entry.seats.is_empty()),
         RefundClaim { .. } if !entry.seats.is_empty() => Some(true),
         RefundClaim { seat, .. } => (seat.terms.face_price > 0).then_some(entry.balance_change == 0),
+        Debit { .. } => Some(entry.balance_change == 0),
         Capture { amount, .. } => (*amount > 0).then_some(entry.balance_change == 0),
         Open { .. }
         | Delivery { .. }
@@ -40,6 +41,9 @@ pub(crate) fn has_emitted_return(entry: &Entry) -> Option<bool> {
         | SeatRelease { .. }
         | SeatGrant { .. }
         | Cart(_)
+        | OpenControlled { .. }
+        | Control { .. }
+        | Debited { .. }
         | Captured { .. }
         | Recalled { .. }
         | RecallReturn { .. } => Some(false),

@@ -7,6 +7,7 @@
 
 mod availability;
 mod carts;
+mod controls;
 mod draws;
 mod events;
 mod managed_sale;
@@ -33,6 +34,7 @@ mod tickets;
 
 pub use availability::read_availability;
 pub use carts::{is_cart_undecided, list_leg_receipts};
+pub use controls::read_controls;
 pub use draws::{check_admission, load_opening_time_ms, load_scheduled_draw};
 pub use managed_sale::load_buyer;
 pub use operations::{RequestEffects, apply_request};

@@ -7,6 +7,7 @@ use mojave_types::{
 };
 
 use crate::carts::start_cart;
+use crate::controls::{accept_controller, update_and_lock};
 use crate::events::{cancel_event, issue_tickets};
 use crate::managed_sale::ManagedSale;
 use crate::payouts::claim_slot;
@@ -106,6 +107,28 @@ fn apply_operation<S: LedgerState>(
             require(sender.id == environment.settings.registrar, RejectCode::NotAuthorized)?;
             check_keys(&key, recovery_key.as_ref())?;
             return emit_receipt(account, ReceiptBody::Open { key, recovery_key });
+        }
+        Operation::OpenControlledAccount { account, key, controller, restrictions, ref recovery_key } => {
+            require(sender.id == environment.settings.registrar, RejectCode::NotAuthorized)?;
+            check_keys(&key, recovery_key.as_deref())?;
+            require(controller != account, RejectCode::InvalidArgument)?;
+            return emit_receipt(
+                account,
+                ReceiptBody::OpenControlled {
+                    key,
+                    controller,
+                    restrictions,
+                    recovery_key: recovery_key.clone(),
+                },
+            );
+        }
+        Operation::AcceptController => accept_controller(state, environment, sender)?,
+        Operation::DebitAccount { account, amount, allows_partial } => {
+            require(amount > 0, RejectCode::InvalidArgument)?;
+            return emit_receipt(account, ReceiptBody::Debit { amount, allows_partial });
+        }
+        Operation::ControlAccount { account, action } => {
+            return emit_receipt(account, ReceiptBody::Control { action });
         }
         Operation::TransferTicket { ticket, to } => {
             let seat = take_held_ticket(state, sender.id, ticket)?;
@@ -213,10 +236,11 @@ fn apply_operation<S: LedgerState>(
             state.update_account(sender.handle, &Account { key, recovery_key, ..sender.account });
         }
         Operation::FreezeAccount => {
-            state.update_account(sender.handle, &Account { is_frozen: true, ..sender.account });
+            update_and_lock(state, environment, sender, Account { is_frozen: true, ..sender.account });
         }
         Operation::UnfreezeAccount => {
-            require(!sender.is_restricted(), RejectCode::NotAuthorized)?;
+            let is_locked = sender.account.control_flags.is_freeze_locked();
+            require(!sender.is_restricted() && !is_locked, RejectCode::NotAuthorized)?;
             state.update_account(sender.handle, &Account { is_frozen: false, ..sender.account });
         }
     }

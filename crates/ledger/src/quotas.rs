@@ -57,7 +57,11 @@ fn count_state_units(
         Operation::Payout { amount: 0, slot, .. } => {
             u64::from(!(environment.protocol.charges_payout_pages && is_page_stored(state, account, slot)))
         }
-        Operation::RotateKey { .. }
+        Operation::OpenControlledAccount { .. }
+        | Operation::AcceptController
+        | Operation::DebitAccount { .. }
+        | Operation::ControlAccount { .. }
+        | Operation::RotateKey { .. }
         | Operation::FreezeAccount
         | Operation::UnfreezeAccount
         | Operation::OpenAccount { .. }

@@ -3,6 +3,7 @@
 use mojave_types::{Account, AccountId, EventId, Receipt, ReceiptBody, RejectCode, Status, TicketState};
 
 use crate::carts::apply_cart_receipt;
+use crate::controls::{ControlledAccount, check_recipient, create_controls};
 use crate::draws::record_opening;
 use crate::managed_sale::{ManagedSale, list_numbers};
 use crate::orders::{Order, Sale, check_seller, fill_order};
@@ -73,11 +74,12 @@ fn apply_body<S: LedgerState>(
 ) -> ReceiptEffects {
     let (account, sender) = (receipt.account, receipt.key.account);
     match receipt.body {
-        ReceiptBody::Credit { amount } if handle.is_none() => {
-            ReceiptEffects::reply(sender, ReceiptBody::Return { amount, code: RejectCode::UnknownRecipient })
-        }
-        ReceiptBody::Credit { amount }
-        | ReceiptBody::Refund { amount }
+        ReceiptBody::Credit { amount } => match check_recipient(state, handle) {
+            Ok(_) => ReceiptEffects::new(Status::Settled, amount),
+            Err(code) => ReceiptEffects::reply(sender, ReceiptBody::Return { amount, code }),
+        },
+        ReceiptBody::Refund { amount }
+        | ReceiptBody::Debited { amount }
         | ReceiptBody::Captured { amount } => ReceiptEffects::new(Status::Settled, amount),
         ReceiptBody::Royalty { amount } | ReceiptBody::Fee { amount } => {
             ReceiptEffects::new(Status::Saved, amount)
@@ -90,7 +92,7 @@ fn apply_body<S: LedgerState>(
             }
             ReceiptEffects::new(Status::Rejected(code), amount)
         }
-        ReceiptBody::Open { .. } if handle.is_some() => {
+        ReceiptBody::Open { .. } | ReceiptBody::OpenControlled { .. } if handle.is_some() => {
             ReceiptEffects::new(Status::Rejected(RejectCode::AccountExists), 0)
         }
         ReceiptBody::Open { key, recovery_key } => {
@@ -98,9 +100,33 @@ fn apply_body<S: LedgerState>(
             record_opening(state, environment, account);
             ReceiptEffects::new(Status::Settled, 0)
         }
+        ReceiptBody::OpenControlled { key, controller, restrictions, ref recovery_key } => {
+            let control_flags = create_controls(state, account, controller, restrictions);
+            state.create_account(
+                account,
+                &Account { control_flags, ..Account::new(0, key, recovery_key.as_deref().copied()) },
+            );
+            record_opening(state, environment, account);
+            ReceiptEffects::new(Status::Settled, 0)
+        }
+        ReceiptBody::Debit { amount, allows_partial } => {
+            let debit = ControlledAccount::authorize(state, (account, handle), sender)
+                .and_then(|controlled| controlled.compute_debit(state, environment, amount, allows_partial));
+            match debit {
+                Ok(amount) => ReceiptEffects {
+                    balance_change: -to_change(amount),
+                    ..ReceiptEffects::reply(sender, ReceiptBody::Debited { amount })
+                },
+                Err(code) => ReceiptEffects::reply(sender, ReceiptBody::Return { amount: 0, code }),
+            }
+        }
+        ReceiptBody::Control { action } => ReceiptEffects::finish(
+            ControlledAccount::authorize(state, (account, handle), sender)
+                .and_then(|controlled| controlled.apply_action(state, environment, action))
+                .map(|()| Vec::new()),
+        ),
         ReceiptBody::Ticket { event, seat } => {
-            let balance =
-                handle.map(|handle| state.get_account(handle).balance).ok_or(RejectCode::UnknownRecipient);
+            let balance = check_recipient(state, handle).map(|handle| state.get_account(handle).balance);
             if let Err(code) =
                 balance.and_then(|balance| charge_received_ticket(state, environment, (account, balance)))
             {

@@ -2,6 +2,7 @@
 
 use mojave_types::{Account, AccountId, Amount, Operation, Refusal, RejectCode, SignedRequest};
 
+use crate::controls::check_restrictions;
 use crate::references::check_reference;
 use crate::reserves::load_available_funds;
 use crate::state::LedgerState;
@@ -53,8 +54,14 @@ pub fn authenticate_sender<S: LedgerState>(
 #[inline]
 fn is_key_operation(operation: &Operation) -> bool {
     match operation {
-        Operation::RotateKey { .. } | Operation::FreezeAccount | Operation::UnfreezeAccount => true,
-        Operation::OpenAccount { .. }
+        Operation::RotateKey { .. }
+        | Operation::FreezeAccount
+        | Operation::UnfreezeAccount
+        | Operation::AcceptController => true,
+        Operation::OpenControlledAccount { .. }
+        | Operation::DebitAccount { .. }
+        | Operation::ControlAccount { .. }
+        | Operation::OpenAccount { .. }
         | Operation::Transfer { .. }
         | Operation::Payout { .. }
         | Operation::IssueTickets { .. }
@@ -125,6 +132,7 @@ impl<Handle> Sender<Handle> {
         signed: &SignedRequest,
     ) -> Result<(), RejectCode> {
         self.check_permission(signed)?;
+        check_restrictions(self.account.control_flags, &signed.request.operation)?;
         check_reference(state, &signed.request)
     }
 
@@ -132,6 +140,8 @@ impl<Handle> Sender<Handle> {
     pub(crate) fn check_permission(&self, signed: &SignedRequest) -> Result<(), RejectCode> {
         if self.is_expired {
             Err(RejectCode::Expired)
+        } else if self.account.control_flags.is_closed() {
+            Err(RejectCode::AccountClosed)
         } else if is_key_operation(&signed.request.operation) {
             Ok(())
         } else if self.account.is_frozen {

@@ -17,7 +17,7 @@ pub fn load_reserves(state: &mut impl EventReader, id: AccountId, time_ms: u64) 
     reserves
 }
 
-fn write_reserves<S: LedgerState>(
+pub(crate) fn write_reserves<S: LedgerState>(
     state: &mut S,
     id: AccountId,
     handle: S::AccountHandle,
@@ -102,7 +102,10 @@ pub fn capture_funds<S: LedgerState>(
     let index = reserves.holds.iter().position(|hold| hold.id == hold_id && hold.to == payee);
     let hold = reserves.holds.remove(index.ok_or(RejectCode::HoldNotFound)?);
     require(amount <= hold.amount, RejectCode::InvalidArgument)?;
-    let is_blocked = state.get_account(handle).is_frozen && !environment.protocol.captures_from_frozen_payers;
+    let Account { is_frozen, control_flags, .. } = state.get_account(handle);
+    // Without a controller to decide, a freeze would let a payer withdraw from a hold.
+    let is_blocked =
+        is_frozen && (control_flags.is_controlled() || !environment.protocol.captures_from_frozen_payers);
     require(amount == 0 || !is_blocked, RejectCode::AccountFrozen)?;
     write_reserves(state, payer, handle, &reserves);
     Ok(())

@@ -148,6 +148,7 @@ pub enum SaleKey {
     DrawSchedule(EventId),
     /// The account time at which the account was opened.
     OpenedAt(AccountId),
+    Controller(AccountId),
 }
 
 impl SaleKey {
@@ -155,6 +156,7 @@ impl SaleKey {
     pub fn get_owner(self) -> AccountId {
         match self {
             Self::Reserves(account)
+            | Self::Controller(account)
             | Self::DailyUsage(account)
             | Self::OpenedAt(account)
             | Self::RecalledSeat(account, _)

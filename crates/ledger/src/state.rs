@@ -23,6 +23,7 @@ pub trait LedgerState: EventReader {
     type AccountHandle: Copy;
 
     fn get_account(&self, handle: Self::AccountHandle) -> Account;
+    fn get_control_flags(&self, handle: Self::AccountHandle) -> mojave_types::ControlFlags;
     /// Replaces the keys and the flags. The balance in `account` is the current one.
     fn update_account(&mut self, handle: Self::AccountHandle, account: &Account);
     /// Creates the absent account `id`. The balance in `account` is 0.

@@ -24,12 +24,21 @@ from ._codec import build_hex_codec, build_tagged_option_codec
 from .operations import *"#;
 
 /// The fields that a constructor may omit besides options, and their defaults.
-const FIELD_DEFAULTS: [(&str, &str); 2] = [("opens_at_ms", "0"), ("premium", "0")];
+const FIELD_DEFAULTS: [(&str, &str); 7] = [
+    ("allows_partial", "False"),
+    ("blocks_transfers", "False"),
+    ("blocks_purchases", "False"),
+    ("blocks_listings", "False"),
+    ("blocks_issuing", "False"),
+    ("opens_at_ms", "0"),
+    ("premium", "0"),
+];
 
 fn build_class_name(union_name: &str, variant_name: &str) -> String {
     match union_name {
         "Operation" => variant_name.to_owned(),
         "CartLeg" => format!("{variant_name}Leg"),
+        "AccountAction" => format!("{variant_name}Action"),
         "SeatChoice" => format!("{variant_name}Seats"),
         _ => format!("{variant_name}{union_name}"),
     }

@@ -13,6 +13,7 @@ mod batch_shadowing;
 mod chains;
 mod client_host;
 mod cluster;
+mod control_traffic;
 mod cpu;
 mod disturbances;
 mod ending;

@@ -13,6 +13,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha20Rng;
 
+use crate::control_traffic::draw_control_request;
 use crate::setup::{ACCOUNT_COUNT, get_account_id, get_key_name, get_recovery_key_name};
 
 /// The first accounts issue one event each.
@@ -98,6 +99,10 @@ impl Traffic {
             | Operation::CancelEvent { .. }
             | Operation::RefundTicket { .. }
             | Operation::FreezeAccount
+            | Operation::OpenControlledAccount { .. }
+            | Operation::AcceptController
+            | Operation::DebitAccount { .. }
+            | Operation::ControlAccount { .. }
             | Operation::UnfreezeAccount
             | Operation::ScanTicket { .. }
             | Operation::RepriceListing { .. }
@@ -287,6 +292,9 @@ impl Traffic {
                     Operation::OpenAccount { account, key: secret_key.public_key(), recovery_key: None };
                 (key.account, secret_key) = (network.genesis.registrar, derive_key("registrar"));
             }
+            88..100 if network.genesis.protocol_version >= ProtocolVersion::V5 => {
+                (key.account, secret_key, operation) = draw_control_request(network, &mut self.rng);
+            }
             35..43 if self.dates_ids_freely => {
                 let parameters = &network.genesis.parameters;
                 let oldest_ms = now / 1000 - 2 * parameters.record_retention_ms;
@@ -329,6 +337,9 @@ impl Traffic {
             3 if network.genesis.protocol_version >= ProtocolVersion::V5 => {
                 let (id, code) = (ReferenceId([holder as u8 % 2; 16]), ticket.seat as u16 % 2);
                 Query::ReferenceClaim { sender: self.draw_recipient(), id, code }
+            }
+            4 if network.genesis.protocol_version >= ProtocolVersion::V5 => {
+                Query::AccountControls(self.draw_recipient())
             }
             _ => Query::Account(self.draw_recipient()),
         }

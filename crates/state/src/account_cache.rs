@@ -7,7 +7,7 @@ use std::hash::BuildHasher;
 use foldhash::fast::RandomState;
 use hashbrown::HashMap;
 use mojave_crypto::PublicKey;
-use mojave_types::{Account, AccountId, Amount, BUCKET_COUNT, BucketId, Height};
+use mojave_types::{Account, AccountId, Amount, BUCKET_COUNT, BucketId, ControlFlags, Height};
 
 use crate::cpu_cache::prefetch_value;
 use crate::row_index::RowIndex;
@@ -25,7 +25,9 @@ const HAS_RECOVERY_KEY: u64 = 4;
 /// Written since the last eviction pass over the table.
 const IS_RECENT: u64 = 8;
 const HAS_RESERVES: u64 = 16;
-const FLAG_BITS: u32 = 5;
+const CONTROL_FLAGS_SHIFT: u32 = 5;
+const CONTROL_FLAGS: u64 = 0xff << CONTROL_FLAGS_SHIFT;
+const FLAG_BITS: u32 = 13;
 
 /// A row without `EXISTS` remembers that the store has no such account.
 #[derive(Clone, Copy)]
@@ -41,6 +43,11 @@ pub struct AccountRow {
 impl AccountRow {
     pub fn exists(&self) -> bool {
         self.stamp & EXISTS != 0
+    }
+
+    #[inline]
+    pub fn get_control_flags(&self) -> ControlFlags {
+        ControlFlags((self.stamp >> CONTROL_FLAGS_SHIFT) as u8)
     }
 
     pub fn get_written_height(&self) -> Height {
@@ -154,6 +161,7 @@ impl AccountCache {
             recovery_key: (row.stamp & HAS_RECOVERY_KEY != 0).then(|| self.recovery_keys[&row.id]),
             is_frozen: row.stamp & IS_FROZEN != 0,
             has_reserves: row.stamp & HAS_RESERVES != 0,
+            control_flags: row.get_control_flags(),
         }
     }
 
@@ -162,7 +170,8 @@ impl AccountCache {
         let row = &mut self.tables[slot.bucket.index()].rows[slot.index as usize];
         row.balance = account.balance;
         row.key = account.key;
-        row.stamp = row.stamp & !(IS_FROZEN | HAS_RESERVES | HAS_RECOVERY_KEY) | EXISTS;
+        row.stamp = row.stamp & !(IS_FROZEN | HAS_RESERVES | HAS_RECOVERY_KEY | CONTROL_FLAGS) | EXISTS;
+        row.stamp |= u64::from(account.control_flags.0) << CONTROL_FLAGS_SHIFT;
         if account.has_reserves {
             row.stamp |= HAS_RESERVES;
         }

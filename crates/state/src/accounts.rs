@@ -157,6 +157,11 @@ impl AccountStore {
         self.cache.get_row(slot).balance
     }
 
+    #[inline]
+    pub fn get_control_flags(&self, slot: AccountSlot) -> mojave_types::ControlFlags {
+        self.cache.get_row(slot).get_control_flags()
+    }
+
     /// Marks the row as written, and saves its balance if this is the block's first write.
     #[inline]
     fn prepare_write(&mut self, journal: &mut Journal, slot: AccountSlot) {

@@ -105,6 +105,10 @@ pub enum RejectCode {
     LegTimedOut,
     #[error("the event has a draw, and the account's admission time has not come")]
     BeforeAdmission,
+    #[error("the account is closed")]
+    AccountClosed,
+    #[error("the account's controller has restricted this operation")]
+    AccountRestricted,
 }
 
 /// The state of a request after one hop.
@@ -250,6 +254,19 @@ pub enum ReceiptBody {
     SeatGrant { event: EventId, seats: Vec<Seat>, until_ms: u64 },
     /// A hop of a cart. Except for the decision, it is outside the route.
     Cart(CartReceipt),
+    /// Creates the account, with a controller.
+    OpenControlled {
+        key: PublicKey,
+        controller: AccountId,
+        restrictions: crate::Restrictions,
+        recovery_key: Option<Box<PublicKey>>,
+    },
+    /// Asks a controlled account for money. Never final: it emits `Debited` or `Return`.
+    Debit { amount: Amount, allows_partial: bool },
+    /// Completes a debit.
+    Debited { amount: Amount },
+    /// Applies a controller's action.
+    Control { action: crate::AccountAction },
 }
 
 #[deny(clippy::wildcard_enum_match_arm)]
@@ -265,6 +282,7 @@ impl ReceiptBody {
             | Self::Return { amount, .. }
             | Self::Royalty { amount }
             | Self::Fee { amount }
+            | Self::Debited { amount }
             | Self::Captured { amount }
             | Self::RecallReturn { amount, .. } => *amount,
             Self::Recall { refund, premium, .. } => refund.wrapping_add(*premium),
@@ -276,6 +294,9 @@ impl ReceiptBody {
             | Self::Scan { .. }
             | Self::SeatHold { .. }
             | Self::SeatRelease { .. }
+            | Self::OpenControlled { .. }
+            | Self::Debit { .. }
+            | Self::Control { .. }
             | Self::Capture { .. }
             | Self::SeatGrant { .. }
             | Self::Recalled { .. } => 0,
@@ -301,6 +322,10 @@ impl ReceiptBody {
             | Self::Scan { .. }
             | Self::SeatHold { .. }
             | Self::SeatRelease { .. }
+            | Self::OpenControlled { .. }
+            | Self::Debit { .. }
+            | Self::Control { .. }
+            | Self::Debited { .. }
             | Self::Capture { .. }
             | Self::Captured { .. }
             | Self::Recall { .. }
@@ -328,6 +353,10 @@ impl ReceiptBody {
             | Self::Scan { .. }
             | Self::SeatHold { .. }
             | Self::SeatRelease { .. }
+            | Self::OpenControlled { .. }
+            | Self::Debit { .. }
+            | Self::Control { .. }
+            | Self::Debited { .. }
             | Self::Capture { .. }
             | Self::Captured { .. }
             | Self::Recall { .. }
@@ -357,6 +386,10 @@ impl ReceiptBody {
             | Self::Scan { .. }
             | Self::SeatHold { .. }
             | Self::SeatRelease { .. }
+            | Self::OpenControlled { .. }
+            | Self::Debit { .. }
+            | Self::Control { .. }
+            | Self::Debited { .. }
             | Self::Capture { .. }
             | Self::Captured { .. }
             | Self::Recall { .. }

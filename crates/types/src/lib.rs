@@ -2,6 +2,7 @@
 
 #![deny(clippy::disallowed_methods)]
 
+mod account_controls;
 mod added_shards;
 pub mod archive;
 mod availability;
@@ -57,6 +58,7 @@ mod version;
 pub mod volume;
 mod wire;
 
+pub use account_controls::*;
 pub use added_shards::*;
 pub use availability::*;
 pub use block::*;

@@ -55,8 +55,12 @@ impl Operation {
             | Self::CaptureFunds { .. }
             | Self::RecallTicket { .. }
             | Self::ReleaseEscrow { .. } => ProtocolVersion::V3,
-            Self::SetOrderLimits { .. }
-            | Self::ScheduleDraw { .. }
+            Self::ScheduleDraw { .. }
+            | Self::OpenControlledAccount { .. }
+            | Self::AcceptController
+            | Self::DebitAccount { .. }
+            | Self::ControlAccount { .. }
+            | Self::SetOrderLimits { .. }
             | Self::Cart { .. }
             | Self::ListTicketForBuyer { .. } => ProtocolVersion::V5,
             Self::OpenAccount { .. }
@@ -79,7 +83,10 @@ impl Operation {
     pub fn get_counterparty(&self) -> Option<AccountId> {
         match self {
             Self::Cart { legs } => legs.first().map(CartLeg::get_account),
-            Self::OpenAccount { account, .. } => Some(*account),
+            Self::OpenControlledAccount { account, .. }
+            | Self::DebitAccount { account, .. }
+            | Self::ControlAccount { account, .. }
+            | Self::OpenAccount { account, .. } => Some(*account),
             Self::Transfer { to, .. } | Self::Payout { to, .. } | Self::TransferTicket { to, .. } => {
                 Some(*to)
             }
@@ -95,6 +102,7 @@ impl Operation {
             | Self::RedeemTicket { .. }
             | Self::CancelEvent { .. }
             | Self::RotateKey { .. }
+            | Self::AcceptController
             | Self::FreezeAccount
             | Self::UnfreezeAccount
             | Self::RepriceListing { .. }
@@ -117,6 +125,7 @@ impl Operation {
             | Self::Cart { .. }
             | Self::RefundTicket { .. }
             | Self::CancelEvent { .. }
+            | Self::DebitAccount { .. }
             | Self::CaptureFunds { .. }
             | Self::RecallTicket { .. } => true,
             Self::OpenAccount { .. }
@@ -128,6 +137,9 @@ impl Operation {
             | Self::TransferTicket { .. }
             | Self::RedeemTicket { .. }
             | Self::RotateKey { .. }
+            | Self::OpenControlledAccount { .. }
+            | Self::AcceptController
+            | Self::ControlAccount { .. }
             | Self::FreezeAccount
             | Self::UnfreezeAccount
             | Self::ScanTicket { .. }
@@ -185,6 +197,10 @@ impl Operation {
                 check_length(row_lengths.len(), MAX_ROWS_PER_UPDATE, "row_lengths must have 1 to 256 items")
             }
             Self::FreezeAccount
+            | Self::OpenControlledAccount { .. }
+            | Self::AcceptController
+            | Self::DebitAccount { .. }
+            | Self::ControlAccount { .. }
             | Self::UnfreezeAccount
             | Self::OpenAccount { .. }
             | Self::Transfer { .. }

@@ -7,8 +7,8 @@ use mojave_crypto::{Digest, PublicKey};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, Amount, Availability, BlockHeader, BucketId, Buyer, Certificate, ControlView, DemandView,
-    EventId, FlagPair, Height, Ownership, PayoutBatch, PayoutBatchId, PayoutPage, Refusal, RequestKey,
+    AccountId, Amount, Availability, BlockHeader, BucketId, Buyer, Certificate, ControlFlags, ControlView,
+    DemandView, EventId, Height, Ownership, PayoutBatch, PayoutBatchId, PayoutPage, Refusal, RequestKey,
     Reserves, Sale, SeatRange, SeatStatus, ShardId, Status, TicketId, TicketTerms, Value,
 };
 
@@ -102,6 +102,8 @@ pub enum Query {
         event: EventId,
         account: AccountId,
     },
+    /// Send it only from protocol 5.
+    AccountControls(AccountId),
 }
 
 impl Query {
@@ -124,6 +126,7 @@ impl Query {
         const LARGE_QUERY_WEIGHT: usize = 32;
         match self {
             Self::Account(_)
+            | Self::AccountControls(_)
             | Self::Record { .. }
             | Self::Ticket { .. }
             | Self::Header
@@ -152,6 +155,7 @@ impl Query {
     pub fn get_bucket(&self) -> Option<BucketId> {
         match self {
             Self::Account(account)
+            | Self::AccountControls(account)
             | Self::Reserves(account)
             | Self::Draw { account, .. }
             | Self::Record { account, .. }
@@ -182,7 +186,7 @@ impl Query {
     }
 }
 
-/// Its two flags are encoded in one byte.
+/// Its flags are encoded in one byte, and `control_flags` in another unless they are the default.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Account {
     pub balance: Amount,
@@ -193,28 +197,58 @@ pub struct Account {
     /// which older clients can thus decode.
     #[serde(skip)]
     pub has_reserves: bool,
+    /// They are the default in every answer too.
+    #[serde(skip)]
+    pub control_flags: ControlFlags,
 }
+
+const IS_FROZEN: u8 = 1;
+const HAS_RESERVES: u8 = 2;
+const HAS_CONTROL_FLAGS: u8 = 4;
 
 impl Account {
     pub fn new(balance: Amount, key: PublicKey, recovery_key: Option<PublicKey>) -> Self {
-        Self { balance, key, recovery_key, is_frozen: false, has_reserves: false }
+        Self {
+            balance,
+            key,
+            recovery_key,
+            is_frozen: false,
+            has_reserves: false,
+            control_flags: ControlFlags::default(),
+        }
     }
 }
 
 impl BorshSerialize for Account {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let flags = FlagPair(self.is_frozen, self.has_reserves);
-        BorshSerialize::serialize(&(self.balance, &self.key, &self.recovery_key, flags), writer)
+        let is_controlled = self.control_flags.is_controlled();
+        let flags = (u8::from(self.is_frozen) * IS_FROZEN)
+            | (u8::from(self.has_reserves) * HAS_RESERVES)
+            | (u8::from(is_controlled) * HAS_CONTROL_FLAGS);
+        BorshSerialize::serialize(&(self.balance, &self.key, &self.recovery_key, flags), writer)?;
+        if is_controlled { writer.write_all(&[self.control_flags.0]) } else { Ok(()) }
     }
 }
 
 impl BorshDeserialize for Account {
     #[inline]
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let (balance, key, recovery_key, FlagPair(is_frozen, has_reserves)) =
+        let (balance, key, recovery_key, flags): (_, _, _, u8) =
             BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { balance, key, recovery_key, is_frozen, has_reserves })
+        let create_error = |name, value| {
+            io::Error::new(io::ErrorKind::InvalidData, format!("an account has the invalid {name} {value}"))
+        };
+        if flags > IS_FROZEN | HAS_RESERVES | HAS_CONTROL_FLAGS {
+            return Err(create_error("flags", flags));
+        }
+        let [is_frozen, has_reserves, is_controlled] =
+            [IS_FROZEN, HAS_RESERVES, HAS_CONTROL_FLAGS].map(|mask| flags & mask != 0);
+        let control_flags = ControlFlags(if is_controlled { u8::deserialize_reader(reader)? } else { 0 });
+        if control_flags.is_controlled() != is_controlled {
+            return Err(create_error("control_flags", control_flags.0));
+        }
+        Ok(Self { balance, key, recovery_key, is_frozen, has_reserves, control_flags })
     }
 }
 
@@ -328,6 +362,7 @@ pub enum Answer {
         /// 0 for an account that does not exist, or is from genesis or from before protocol 5.
         opened_at_ms: u64,
     },
+    AccountControls(Option<crate::AccountControls>),
 }
 
 /// The progress of a shard's two channels with one peer.

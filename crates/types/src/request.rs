@@ -204,6 +204,27 @@ pub enum Operation {
         event_number: u32,
         schedule: DrawSchedule,
     },
+    /// Like `OpenAccount`, for an account that `controller` may debit, restrict, freeze and close.
+    OpenControlledAccount {
+        account: AccountId,
+        key: PublicKey,
+        controller: AccountId,
+        restrictions: crate::Restrictions,
+        recovery_key: Option<Box<PublicKey>>,
+    },
+    /// Makes the registrar the sender's controller, for good.
+    AcceptController,
+    /// The controller of `account` takes `amount` from it, or with `allows_partial` as much of that as is available.
+    DebitAccount {
+        account: AccountId,
+        amount: Amount,
+        allows_partial: bool,
+    },
+    /// The sender is the controller of `account`.
+    ControlAccount {
+        account: AccountId,
+        action: crate::AccountAction,
+    },
 }
 
 /// The body of a request.

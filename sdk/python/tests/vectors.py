@@ -41,6 +41,13 @@ OPERATIONS = [
     mojave.HoldFunds(OTHER, 2**53 + 1, 1_800_000_060_000),
     mojave.CaptureFunds(OTHER, "c3" * 16, 2**53 + 1),
     mojave.RecallTicket(TICKET, OTHER, 5000, 1),
+    mojave.OpenControlledAccount(
+        OTHER, VECTORS["public_key"], SIGNER.account, mojave.Restrictions(blocks_listings=True), VECTORS["public_key"]
+    ),
+    mojave.AcceptController(),
+    mojave.DebitAccount(OTHER, 2**53 + 1, allows_partial=True),
+    mojave.ControlAccount(OTHER, mojave.VoidHoldsAction()),
+    mojave.ControlAccount(OTHER, mojave.CloseAction()),
     mojave.ReleaseEscrow(7),
     mojave.SetOrderLimits(7, mojave.OrderLimits(orders_per_s=2000)),
     mojave.Cart([mojave.PurchaseLeg(OTHER, EVENT, mojave.NamedSeats([3, 17]), 9), mojave.PaymentLeg(OTHER, 2**53 + 1)]),

@@ -32,6 +32,7 @@ import { type Query, Transport } from "./transport.js";
 import { describeMalformedOperation, describeUnusableId } from "./validity.js";
 import type {
   Account,
+  AccountControls,
   BalanceRow,
   Buyer,
   ChangePage,
@@ -324,6 +325,11 @@ export class Ledger {
       nextIndex = Infinity;
     }
     return groups.flat();
+  }
+
+  /** Null means that the account has no controller, or does not exist. */
+  getControls(account: AccountId): Promise<AccountControls | null> {
+    return this.#getOptional(["accounts", account, "controls"]);
   }
 
   /** Null does not mean that the request will never be executed. */

@@ -155,6 +155,32 @@ export interface DrawSchedule {
   ends_at_ms: number;
 }
 
+/** What a controlled account may not do. */
+export interface Restrictions {
+  /** Transfers of money and tickets, payouts and holds of money. */
+  blocks_transfers: boolean;
+  /** Purchases and holds of seats. */
+  blocks_purchases: boolean;
+  /** New and repriced listings. */
+  blocks_listings: boolean;
+  blocks_issuing: boolean;
+}
+
+export type AccountAction =
+  /** Ends one hold of money, or without `hold` all of them. */
+  | { type: "void_holds"; hold?: RequestId | null }
+  /** Replaces all restrictions. */
+  | { type: "restrict"; restrictions: Restrictions }
+  /** Only the controller can undo it. */
+  | { type: "freeze" }
+  | { type: "unfreeze" }
+  /** Freezes the account, voids its holds and makes transfers to it return. Its balance stays. */
+  | { type: "close" }
+  /** Undoes a closure, but not its freeze. */
+  | { type: "reopen" }
+  /** Passes all rights of the controller to another account. */
+  | { type: "set_controller"; controller: AccountId };
+
 export type Operation =
   /** Only the registrar may send it. */
   | { type: "open_account"; account: AccountId; key: PublicKey; recovery_key?: PublicKey | null }
@@ -206,7 +232,15 @@ export type Operation =
   /** Lists a held or listed ticket that only `buyer` can purchase. */
   | { type: "list_ticket_for_buyer"; ticket: TicketId; price: Amount; buyer: AccountId }
   /** Orders the buyers of the sender's event by a draw, or changes the times of that draw. */
-  | { type: "schedule_draw"; event_number: number; schedule: DrawSchedule };
+  | { type: "schedule_draw"; event_number: number; schedule: DrawSchedule }
+  /** Like `OpenAccount`, for an account that `controller` may debit, restrict, freeze and close. */
+  | { type: "open_controlled_account"; account: AccountId; key: PublicKey; controller: AccountId; restrictions: Restrictions; recovery_key?: PublicKey | null }
+  /** Makes the registrar the sender's controller, for good. */
+  | { type: "accept_controller" }
+  /** The controller of `account` takes `amount` from it, or with `allows_partial` as much of that as is available. */
+  | { type: "debit_account"; account: AccountId; amount: Amount; allows_partial: boolean }
+  /** The sender is the controller of `account`. */
+  | { type: "control_account"; account: AccountId; action: AccountAction };
 
 /** The body of a request. */
 export interface Request {

@@ -8,6 +8,7 @@ import type {
   PublicKey,
   Reference,
   RequestId,
+  Restrictions,
   SaleRules,
   SeatRange,
   TicketId,
@@ -41,6 +42,14 @@ export interface Account {
   key: PublicKey;
   recovery_key: PublicKey | null;
   is_frozen: boolean;
+}
+
+export interface AccountControls {
+  controller: AccountId;
+  restrictions: Restrictions;
+  /** Whether the account is frozen, and only the controller can unfreeze it. */
+  is_freeze_locked: boolean;
+  is_closed: boolean;
 }
 
 export interface RequestRecord {

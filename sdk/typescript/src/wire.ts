@@ -109,6 +109,23 @@ export const drawSchedule: codec.Codec<operations.DrawSchedule> = codec.defineSt
   ends_at_ms: codec.milliseconds,
 });
 
+export const restrictions: codec.Codec<operations.Restrictions> = codec.defineStruct({
+  blocks_transfers: codec.flag,
+  blocks_purchases: codec.flag,
+  blocks_listings: codec.flag,
+  blocks_issuing: codec.flag,
+});
+
+export const accountAction: codec.Codec<operations.AccountAction> = codec.defineUnion({
+  void_holds: { hold: codec.defineOption(requestId) },
+  restrict: { restrictions: restrictions },
+  freeze: {},
+  unfreeze: {},
+  close: {},
+  reopen: {},
+  set_controller: { controller: accountId },
+});
+
 export const operation: codec.Codec<operations.Operation> = codec.defineUnion({
   open_account: { account: accountId, key: publicKey, recovery_key: codec.defineOption(publicKey) },
   transfer: { to: accountId, amount: amount },
@@ -140,6 +157,10 @@ export const operation: codec.Codec<operations.Operation> = codec.defineUnion({
   cart: { legs: codec.defineList(cartLeg) },
   list_ticket_for_buyer: { ticket: ticketId, price: amount, buyer: accountId },
   schedule_draw: { event_number: codec.u32, schedule: drawSchedule },
+  open_controlled_account: { account: accountId, key: publicKey, controller: accountId, restrictions: restrictions, recovery_key: codec.defineOption(publicKey) },
+  accept_controller: {},
+  debit_account: { account: accountId, amount: amount, allows_partial: codec.flag },
+  control_account: { account: accountId, action: accountAction },
 });
 
 export const request: codec.Codec<operations.Request> = codec.defineStruct({
@@ -323,6 +344,8 @@ export const rejectCode = codec.defineEnum([
   "reference_conflict",
   "leg_timed_out",
   "before_admission",
+  "account_closed",
+  "account_restricted",
 ]);
 export type RejectCode = codec.Decoded<typeof rejectCode>;
 
@@ -392,6 +415,10 @@ export const receiptBody = codec.defineUnion({
   recall_return: { event: eventId, amount: amount, escrowed: amount, code: rejectCode },
   seat_grant: { event: eventId, seats: codec.defineList(seat), until_ms: codec.u64 },
   cart: { value: cartReceipt },
+  open_controlled: { key: publicKey, controller: accountId, restrictions: restrictions, recovery_key: codec.defineOption(publicKey) },
+  debit: { amount: amount, allows_partial: codec.flag },
+  debited: { amount: amount },
+  control: { action: accountAction },
 });
 export type ReceiptBody = codec.Decoded<typeof receiptBody>;
 

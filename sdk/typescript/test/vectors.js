@@ -68,6 +68,18 @@ export const operations = [
   { type: "hold_funds", to: other, amount: 2n ** 53n + 1n, until_ms: 1_800_000_060_000 },
   { type: "capture_funds", payer: other, hold: "c3".repeat(16), amount: 2n ** 53n + 1n },
   { type: "recall_ticket", ticket, holder: other, refund: 5000n, premium: 1n },
+  {
+    type: "open_controlled_account",
+    account: other,
+    key: vectors.public_key,
+    controller: signer.account,
+    restrictions: { blocks_transfers: false, blocks_purchases: false, blocks_listings: true, blocks_issuing: false },
+    recovery_key: vectors.public_key,
+  },
+  { type: "accept_controller" },
+  { type: "debit_account", account: other, amount: 2n ** 53n + 1n, allows_partial: true },
+  { type: "control_account", account: other, action: { type: "void_holds", hold: null } },
+  { type: "control_account", account: other, action: { type: "close" } },
   { type: "release_escrow", event_number: 7 },
   { type: "set_order_limits", event_number: 7, limits: { orders_per_s: 2000, max_holds_per_account: null } },
   {

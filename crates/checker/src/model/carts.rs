@@ -134,6 +134,7 @@ impl Bucket<'_> {
         let answer =
             require(self.find_account(account).is_some(), RejectCode::UnknownRecipient).and_then(|()| {
                 let CartLeg::Purchase { seller, event, ref seats, max_total } = *leg else {
+                    require(!self.is_closed(account), RejectCode::AccountClosed)?;
                     return Ok((leg.get_max_total(), None));
                 };
                 self.offer_seats(

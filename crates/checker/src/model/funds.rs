@@ -69,7 +69,7 @@ impl Bucket<'_> {
         let hold =
             holds.iter().find(|hold| (hold.id, hold.to) == (id, payee)).ok_or(RejectCode::HoldNotFound)?;
         require(amount <= hold.amount, RejectCode::InvalidArgument)?;
-        if !conditions.protocol.captures_from_frozen_payers {
+        if !conditions.protocol.captures_from_frozen_payers || self.controls.contains_key(&payer) {
             require(amount == 0 || !self.is_frozen(payer), RejectCode::AccountFrozen)?;
         }
         self.funds_holds.entry(payer).or_default().retain(|hold| hold.id != id);

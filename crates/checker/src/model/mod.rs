@@ -3,6 +3,7 @@
 //! Sums wrap instead of overflowing, because a faulty log may create any amount of money.
 
 mod carts;
+mod controls;
 mod draws;
 mod events;
 mod funds;
@@ -115,6 +116,7 @@ pub struct Bucket<'a> {
     /// Those of the accounts that were opened under a protocol with draws.
     opening_times_ms: HashMap<AccountId, u64>,
     payouts: Payouts,
+    controls: BTreeMap<AccountId, mojave_types::AccountControls>,
     pub claims: references::Claims,
     total: Value,
 }
@@ -139,6 +141,7 @@ impl<'a> Bucket<'a> {
             draw_schedules: BTreeMap::new(),
             opening_times_ms: HashMap::new(),
             payouts: Payouts::default(),
+            controls: BTreeMap::new(),
             claims: references::Claims::default(),
             total: genesis.compute_bucket_total(id),
         };

@@ -11,8 +11,14 @@ use super::{AccountState, Bucket, Conditions, Effect, require};
 
 fn is_key_operation(operation: &Operation) -> bool {
     match operation {
-        Operation::RotateKey { .. } | Operation::FreezeAccount | Operation::UnfreezeAccount => true,
-        Operation::OpenAccount { .. }
+        Operation::RotateKey { .. }
+        | Operation::FreezeAccount
+        | Operation::UnfreezeAccount
+        | Operation::AcceptController => true,
+        Operation::OpenControlledAccount { .. }
+        | Operation::DebitAccount { .. }
+        | Operation::ControlAccount { .. }
+        | Operation::OpenAccount { .. }
         | Operation::Transfer { .. }
         | Operation::Payout { .. }
         | Operation::IssueTickets { .. }
@@ -61,11 +67,14 @@ impl Bucket<'_> {
         }
         let is_restricted = account.recovery_key.is_some() && !is_recovery_key;
         Some(match operation {
-            Operation::UnfreezeAccount => !is_restricted,
+            Operation::UnfreezeAccount | Operation::AcceptController => !is_restricted,
             Operation::RotateKey { recovery_key, .. } => {
                 !is_restricted || (!account.is_frozen && recovery_key.is_none())
             }
             Operation::FreezeAccount
+            | Operation::OpenControlledAccount { .. }
+            | Operation::DebitAccount { .. }
+            | Operation::ControlAccount { .. }
             | Operation::OpenAccount { .. }
             | Operation::Transfer { .. }
             | Operation::Payout { .. }
@@ -115,9 +124,14 @@ impl Bucket<'_> {
         is_permitted: bool,
         conditions: &Conditions,
     ) -> Effect {
-        require(is_key_operation(operation) || !self.is_frozen(key.account), RejectCode::AccountFrozen)
+        require(!self.is_closed(key.account), RejectCode::AccountClosed)
+            .and(require(
+                is_key_operation(operation) || !self.is_frozen(key.account),
+                RejectCode::AccountFrozen,
+            ))
             .and(require(is_permitted, RejectCode::NotAuthorized))
             .and_then(|()| {
+                self.check_restrictions(key.account, operation)?;
                 self.claims.check_reference(key.account, reference, operation)?;
                 let is_unique = reference.is_some_and(|reference| reference.is_unique);
                 let usage = self.check_quota(key.account, operation, is_unique, conditions)?;
@@ -141,6 +155,24 @@ impl Bucket<'_> {
                 require(sender == conditions.settings.registrar, RejectCode::NotAuthorized)?;
                 require_registrable(&key, &recovery_key)?;
                 Ok(Effect::emit(account, ReceiptBody::Open { key, recovery_key }))
+            }
+            Operation::OpenControlledAccount { account, key, controller, restrictions, ref recovery_key } => {
+                require(sender == conditions.settings.registrar, RejectCode::NotAuthorized)?;
+                require_registrable(&key, &recovery_key.as_deref().copied())?;
+                require(controller != account, RejectCode::InvalidArgument)?;
+                let recovery_key = recovery_key.clone();
+                Ok(Effect::emit(
+                    account,
+                    ReceiptBody::OpenControlled { key, controller, restrictions, recovery_key },
+                ))
+            }
+            Operation::AcceptController => self.accept_controller(sender, conditions),
+            Operation::DebitAccount { amount: 0, .. } => Err(RejectCode::InvalidArgument),
+            Operation::DebitAccount { account, amount, allows_partial } => {
+                Ok(Effect::emit(account, ReceiptBody::Debit { amount, allows_partial }))
+            }
+            Operation::ControlAccount { account, action } => {
+                Ok(Effect::emit(account, ReceiptBody::Control { action }))
             }
             Operation::Transfer { to, amount } => {
                 self.debit(sender, amount, conditions)?;
@@ -297,8 +329,12 @@ impl Bucket<'_> {
                     account.recovery_key = recovery_key.or(account.recovery_key);
                 }))
             }
-            Operation::FreezeAccount => Ok(self.update_account(sender, |account| account.is_frozen = true)),
+            Operation::FreezeAccount => {
+                self.update_account(sender, |account| account.is_frozen = true);
+                Ok(self.lock_disputed_freeze(sender, conditions))
+            }
             Operation::UnfreezeAccount => {
+                require(!self.is_freeze_locked(sender), RejectCode::NotAuthorized)?;
                 Ok(self.update_account(sender, |account| account.is_frozen = false))
             }
         }
@@ -319,7 +355,7 @@ impl Bucket<'_> {
         Ok(Effect::emit(id.issuer, ReceiptBody::Cancellation { event: id }))
     }
 
-    fn update_account(&mut self, id: AccountId, update: impl FnOnce(&mut AccountState)) -> Effect {
+    pub(super) fn update_account(&mut self, id: AccountId, update: impl FnOnce(&mut AccountState)) -> Effect {
         self.find_account(id).map(update);
         Effect::settle()
     }

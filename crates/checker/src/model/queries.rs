@@ -55,6 +55,7 @@ pub fn answer_query(bucket: &mut Bucket, query: &Query, account_time_ms: u64) ->
         Query::ReferenceClaim { sender, id, code } => {
             Answer::ReferenceClaim(bucket.claims.find_request(sender, id, code))
         }
+        Query::AccountControls(id) => Answer::AccountControls(bucket.controls.get(&id).copied()),
         Query::OrderLimits(event) => {
             Answer::OrderLimits(bucket.find_sale(event, account_time_ms).ok().map(|(_, sale)| sale.limits))
         }

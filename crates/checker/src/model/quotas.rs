@@ -19,7 +19,11 @@ fn count_units(operation: &Operation) -> u64 {
         Operation::CancelEvent { .. } | Operation::SetOrderLimits { .. } => 8,
         Operation::ScheduleDraw { .. } => 256,
         Operation::Payout { amount, .. } => usize::from(*amount == 0),
-        Operation::RotateKey { .. }
+        Operation::OpenControlledAccount { .. }
+        | Operation::AcceptController
+        | Operation::DebitAccount { .. }
+        | Operation::ControlAccount { .. }
+        | Operation::RotateKey { .. }
         | Operation::FreezeAccount
         | Operation::UnfreezeAccount
         | Operation::OpenAccount { .. }

@@ -41,7 +41,9 @@ impl Bucket<'_> {
         let return_ticket =
             |event, seat, code| Effect::emit(sender, ReceiptBody::ReturnTicket { event, seat, code });
         match *body {
-            ReceiptBody::Open { .. } if exists => Effect::reject(RejectCode::AccountExists),
+            ReceiptBody::Open { .. } | ReceiptBody::OpenControlled { .. } if exists => {
+                Effect::reject(RejectCode::AccountExists)
+            }
             ReceiptBody::Open { key, recovery_key } => {
                 self.create_account(account, key, recovery_key, 0);
                 if conditions.protocol.has_draws {
@@ -55,7 +57,26 @@ impl Bucket<'_> {
             ReceiptBody::Ticket { event, seat } if !exists => {
                 return_ticket(event, seat, RejectCode::UnknownRecipient)
             }
+            ReceiptBody::Credit { amount } if self.is_closed(account) => {
+                return_money(amount, RejectCode::AccountClosed)
+            }
+            ReceiptBody::Ticket { event, seat } if self.is_closed(account) => {
+                return_ticket(event, seat, RejectCode::AccountClosed)
+            }
+            ReceiptBody::OpenControlled { key, controller, restrictions, ref recovery_key } => {
+                self.create_account(account, key, recovery_key.as_deref().copied(), 0);
+                self.opening_times_ms.insert(account, conditions.account_time_ms);
+                self.insert_controls(account, controller, restrictions);
+                Effect::settle()
+            }
+            ReceiptBody::Debit { amount, allows_partial } => self
+                .debit_for_controller((account, sender), amount, allows_partial, conditions)
+                .unwrap_or_else(|code| return_money(0, code)),
+            ReceiptBody::Control { action } => self
+                .apply_account_action((account, sender), action, conditions)
+                .unwrap_or_else(Effect::reject),
             ReceiptBody::Credit { amount }
+            | ReceiptBody::Debited { amount }
             | ReceiptBody::Refund { amount }
             | ReceiptBody::Captured { amount } => {
                 self.credit(account, amount);

@@ -30,9 +30,14 @@ fn is_one_way(step: &Step) -> bool {
     use ReceiptBody::*;
     let Step::Receipt(body) = step else { return false };
     match body {
-        Open { .. } | Credit { .. } | Ticket { .. } | Scan { .. } | SeatHold { .. } | SeatRelease { .. } => {
-            true
-        }
+        Open { .. }
+        | OpenControlled { .. }
+        | Control { .. }
+        | Credit { .. }
+        | Ticket { .. }
+        | Scan { .. }
+        | SeatHold { .. }
+        | SeatRelease { .. } => true,
         Order { .. }
         | Delivery { .. }
         | RefundClaim { .. }
@@ -44,6 +49,8 @@ fn is_one_way(step: &Step) -> bool {
         | SeatGrant { .. }
         | Cart(_)
         | Cancellation { .. }
+        | Debit { .. }
+        | Debited { .. }
         | Capture { .. }
         | Captured { .. }
         | Recall { .. }

@@ -25,6 +25,8 @@ impl Claims {
         let is_unsupported = matches!(
             operation,
             Operation::OpenAccount { .. }
+                | Operation::OpenControlledAccount { .. }
+                | Operation::ControlAccount { .. }
                 | Operation::HoldSeats { .. }
                 | Operation::ReleaseSeats { .. }
                 | Operation::ScanTicket { .. }

@@ -329,7 +329,14 @@ impl Script {
 
 pub fn create_account(id: AccountId, balance: Amount) -> Account {
     let key = create_population().derive_secret_key(id).public_key();
-    Account { balance, key, recovery_key: None, is_frozen: false, has_reserves: false }
+    Account {
+        balance,
+        key,
+        recovery_key: None,
+        is_frozen: false,
+        has_reserves: false,
+        control_flags: Default::default(),
+    }
 }
 
 /// Books `change` as taken from a channel. Flows wrap around, so a negative one stands for value that was sent.

@@ -6,6 +6,7 @@ use mojave_node::deployment::refuse_derived_keys;
 use mojave_types::{AccountId, Answer, Operation, Query};
 use serde_json::json;
 
+use super::control::{Blocked, build_restrictions, resolve_controller};
 use crate::session::{NetworkArguments, Session, SignerArguments};
 
 /// Open, show, freeze and unfreeze accounts, and rotate their keys
@@ -30,6 +31,12 @@ enum Command {
         /// Also create this recovery key, which can replace a lost or stolen key
         #[arg(long, value_name = "KEY")]
         recovery_key: Option<String>,
+        /// The account that may debit, restrict, freeze and close it with `mojave control`
+        #[arg(long, value_name = "ACCOUNT")]
+        controller: Option<String>,
+        /// What it may not do until its controller allows it
+        #[arg(long, value_name = "LIST", value_delimiter = ',', requires = "controller")]
+        block: Vec<Blocked>,
         /// The registrar's key
         #[arg(long, value_name = "KEY", default_value = "registrar")]
         from: String,
@@ -53,13 +60,15 @@ enum Command {
         signer: SignerArguments,
     },
     /// Stop the account from paying and selling; it still receives
-    Freeze(FreezeArguments),
+    Freeze(OwnerArguments),
     /// Undo a freeze; this needs the recovery key if the account has one
-    Unfreeze(FreezeArguments),
+    Unfreeze(OwnerArguments),
+    /// Let the registrar debit, restrict, freeze and close the account, for good; this needs the recovery key if the account has one
+    AcceptController(OwnerArguments),
 }
 
 #[derive(clap::Args)]
-struct FreezeArguments {
+struct OwnerArguments {
     /// The account's key or recovery key
     #[arg(long, value_name = "KEY")]
     from: String,
@@ -107,7 +116,9 @@ fn show_account(session: &Session, text: &str) -> Result<()> {
 pub fn run(arguments: Arguments) -> Result<()> {
     let session = arguments.network.connect()?;
     match arguments.command {
-        Command::Open { name, recovery_key, from, signer } => {
+        Command::Open { name, recovery_key, controller, block, from, signer } => {
+            let restrictions = build_restrictions(&block)?;
+            let controller = controller.map(|text| resolve_controller(&session, &text)).transpose()?;
             session.names.load_signer(&from)?;
             let is_resumed = session.names.get_key_path(&name).exists();
             let account =
@@ -117,7 +128,17 @@ pub fn run(arguments: Arguments) -> Result<()> {
                 "key {name:?} already belongs to account {account}; choose another name"
             );
             let (key, recovery_key) = create_keys(&session, account, &name, recovery_key.as_deref())?;
-            signer.execute(&session, &from, Operation::OpenAccount { account, key, recovery_key })
+            let operation = match controller {
+                None => Operation::OpenAccount { account, key, recovery_key },
+                Some(controller) => Operation::OpenControlledAccount {
+                    account,
+                    key,
+                    controller,
+                    restrictions,
+                    recovery_key: recovery_key.map(Box::new),
+                },
+            };
+            signer.execute(&session, &from, operation)
         }
         Command::Show { account } => show_account(&session, &account),
         Command::RotateKey { new_key, recovery_key, from, signer } => {
@@ -135,6 +156,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
             signer.execute(&session, &from, Operation::RotateKey { key, recovery_key })
         }
         Command::Freeze(freeze) => freeze.signer.execute(&session, &freeze.from, Operation::FreezeAccount),
+        Command::AcceptController(own) => {
+            own.signer.execute(&session, &own.from, Operation::AcceptController)
+        }
         Command::Unfreeze(freeze) => {
             freeze.signer.execute(&session, &freeze.from, Operation::UnfreezeAccount)
         }

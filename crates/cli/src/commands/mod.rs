@@ -30,6 +30,7 @@ mod account;
 mod audit;
 mod balances;
 mod cart;
+mod control;
 mod funds;
 mod gateway;
 mod index_wait;
@@ -75,6 +76,7 @@ define_commands! {
     Account => account,
     Transfer => transfer,
     Funds => funds,
+    Control => control,
     Ticket => ticket,
     Cart => cart,
     Request => request,

@@ -86,7 +86,9 @@ impl SignerArguments {
             ),
         })?;
         let (mut text, mut json) = describe_entry(outcome.entry(), outcome.header())?;
-        if let Operation::OpenAccount { account, .. } = request.operation {
+        if let Operation::OpenAccount { account, .. } | Operation::OpenControlledAccount { account, .. } =
+            request.operation
+        {
             text += &format!("account   {account}\n");
             json["account"] = serde_json::json!(account);
         }

@@ -394,6 +394,7 @@ impl World {
                     recovery_key: None,
                     is_frozen: false,
                     has_reserves: false,
+                    control_flags: Default::default(),
                 }))
             }
         }

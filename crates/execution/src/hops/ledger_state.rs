@@ -135,6 +135,11 @@ impl LedgerState for ShardLedger<'_> {
         self.state.accounts.get(slot)
     }
 
+    #[inline]
+    fn get_control_flags(&self, slot: AccountSlot) -> mojave_types::ControlFlags {
+        self.state.accounts.get_control_flags(slot)
+    }
+
     fn update_account(&mut self, slot: AccountSlot, account: &Account) {
         self.state.accounts.update(&mut self.state.buckets, &mut self.state.journal, slot, account);
     }

@@ -27,6 +27,8 @@ impl RecordRole {
         match body {
             ReceiptBody::Cart(receipt) => receipt.is_decision().then_some(Self::Sender),
             ReceiptBody::Open { .. }
+            | ReceiptBody::OpenControlled { .. }
+            | ReceiptBody::Control { .. }
             | ReceiptBody::Credit { .. }
             | ReceiptBody::Ticket { .. }
             | ReceiptBody::Scan { .. }
@@ -38,6 +40,7 @@ impl RecordRole {
             | ReceiptBody::ReturnTicket { .. }
             | ReceiptBody::Cancellation { .. }
             | ReceiptBody::Captured { .. }
+            | ReceiptBody::Debited { .. }
             | ReceiptBody::Recalled { .. }
             | ReceiptBody::RecallReturn { .. } => Some(Self::Sender),
             ReceiptBody::Order { .. }
@@ -46,6 +49,7 @@ impl RecordRole {
             | ReceiptBody::Fee { .. }
             | ReceiptBody::SeatGrant { .. }
             | ReceiptBody::Capture { .. }
+            | ReceiptBody::Debit { .. }
             | ReceiptBody::Recall { .. } => None,
         }
     }

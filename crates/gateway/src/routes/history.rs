@@ -57,6 +57,10 @@ enum EntryKind {
     ReleaseEscrow,
     SetOrderLimits,
     ScheduleDraw,
+    OpenControlledAccount,
+    AcceptController,
+    DebitAccount,
+    ControlAccount,
     Cart,
     ListTicketForBuyer,
     Open,
@@ -79,6 +83,10 @@ enum EntryKind {
     Recall,
     Recalled,
     RecallReturn,
+    OpenControlled,
+    Debit,
+    Debited,
+    Control,
     Leg,
     LegOffer,
     LegRefusal,
@@ -99,6 +107,7 @@ impl EntryKind {
         }
         match step {
             Step::Request { operation, .. } => Some(map_variants!(operation, Operation:
+                OpenControlledAccount AcceptController DebitAccount ControlAccount
                 OpenAccount Transfer IssueTickets ListTicket CancelListing Purchase TransferTicket RedeemTicket
                 CancelEvent RefundTicket RotateKey FreezeAccount UnfreezeAccount Payout ScanTicket RepriceListing
                 SetSaleRules AdmitAccounts UpdateSeats SetRows HoldSeats ReleaseSeats HoldFunds CaptureFunds
@@ -114,6 +123,7 @@ impl EntryKind {
                 CartReceipt::LegReturn { .. } => Self::LegReturn,
             }),
             Step::Receipt(body) => Some(map_variants!(body, ReceiptBody:
+                OpenControlled Debit Debited Control
                 Open Credit Ticket Order Delivery RefundClaim Refund Return ReturnTicket Royalty Fee Cancellation
                 Scan SeatHold SeatRelease Capture Captured Recall Recalled RecallReturn, except SeatGrant Cart)),
             Step::Replay => None,

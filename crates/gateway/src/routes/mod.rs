@@ -4,6 +4,7 @@ mod accounts;
 mod availability;
 pub(crate) mod balance_sheet;
 mod books;
+mod controls;
 mod draws;
 mod history;
 mod holdings;
@@ -54,6 +55,7 @@ pub fn build_router(services: Arc<Services>, monitor_routes: Router) -> Router {
         routes!(references::list_request_entries),
         routes!(references::list_reference_entries),
         routes!(references::get_reference_claim),
+        routes!(controls::get_controls),
         routes!(tickets::list_tickets),
         routes!(tickets::get_ticket),
         routes!(tickets::get_event),

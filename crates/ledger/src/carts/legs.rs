@@ -8,6 +8,7 @@ use mojave_types::{
 };
 
 use super::address_receipt;
+use crate::controls::check_recipient;
 use crate::managed_sale::{ManagedSale, load_buyer};
 use crate::orders::{Order, check_seller, fill_order};
 use crate::receipts::ReceiptEffects;
@@ -28,7 +29,7 @@ pub(super) fn answer_leg<S: LedgerState>(
 ) -> ReceiptEffects {
     let (account, mut grant) = (leg.get_account(), None);
     let answer = match *leg {
-        CartLeg::Payment { amount, .. } => handle.map(|_| (amount, None)).ok_or(RejectCode::UnknownRecipient),
+        CartLeg::Payment { amount, .. } => check_recipient(state, handle).map(|_| (amount, None)),
         CartLeg::Purchase { event, ref seats, max_total, .. } => {
             let order = Order { buyer, event, choice: seats, payment: max_total, is_leg: true };
             offer_seats(state, environment, account, handle, &order)

@@ -224,6 +224,8 @@ RejectCode = Literal[
     "reference_conflict",
     "leg_timed_out",
     "before_admission",
+    "account_closed",
+    "account_restricted",
 ]
 """Why a request was finally rejected. Every rejection is recorded and moves no value."""
 
@@ -507,6 +509,34 @@ class CartReceiptBody:
     value: CartReceipt
 
 
+@dataclass(frozen=True, slots=True)
+class OpenControlledReceiptBody:
+    """Creates the account, with a controller."""
+    key: PublicKey
+    controller: AccountId
+    restrictions: Restrictions
+    recovery_key: PublicKey | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class DebitReceiptBody:
+    """Asks a controlled account for money. Never final: it emits `Debited` or `Return`."""
+    amount: Amount
+    allows_partial: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class DebitedReceiptBody:
+    """Completes a debit."""
+    amount: Amount
+
+
+@dataclass(frozen=True, slots=True)
+class ControlReceiptBody:
+    """Applies a controller's action."""
+    action: AccountAction
+
+
 ReceiptBody = (
     OpenReceiptBody
     | CreditReceiptBody
@@ -530,6 +560,10 @@ ReceiptBody = (
     | RecallReturnReceiptBody
     | SeatGrantReceiptBody
     | CartReceiptBody
+    | OpenControlledReceiptBody
+    | DebitReceiptBody
+    | DebitedReceiptBody
+    | ControlReceiptBody
 )
 """What a receipt carries. The hop that applies it is final unless it is marked otherwise."""
 

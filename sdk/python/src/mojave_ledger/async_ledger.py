@@ -30,6 +30,7 @@ from .references import create_reference
 from .signing import SignedRequest, Signer
 from .views import (
     Account,
+    AccountControls,
     BalanceRow,
     Buyer,
     ChangePage,
@@ -275,6 +276,10 @@ class AsyncLedger(BaseLedger):
             for task in tasks:
                 task.cancel()
         return results
+
+    async def get_controls(self, account: AccountId) -> AccountControls | None:
+        """None means that the account has no controller, or does not exist."""
+        return await self._get_optional(AccountControls, "accounts", account, "controls")
 
     async def get_request(self, sender: AccountId, request_id: RequestId) -> RequestRecord | None:
         """None does not mean that the request will never be executed."""

@@ -19,6 +19,7 @@ from .operations import AccountId, Amount, Digest, EventId, OrderLimits, Request
 from .signing import SignedRequest, Signer
 from .views import (
     Account,
+    AccountControls,
     BalanceRow,
     Buyer,
     ChangePage,
@@ -94,6 +95,9 @@ class Ledger(BaseLedger):
 
     def get_accounts(self, accounts: Sequence[AccountId]) -> list[Account | None]:
         return run_coroutine(self._client.get_accounts(accounts))
+
+    def get_controls(self, account: AccountId) -> AccountControls | None:
+        return run_coroutine(self._client.get_controls(account))
 
     def get_request(self, sender: AccountId, request_id: RequestId) -> RequestRecord | None:
         return run_coroutine(self._client.get_request(sender, request_id))

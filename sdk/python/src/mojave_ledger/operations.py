@@ -224,6 +224,67 @@ class DrawSchedule:
 
 
 @dataclass(frozen=True, slots=True)
+class Restrictions:
+    """What a controlled account may not do."""
+    blocks_transfers: bool = False
+    """Transfers of money and tickets, payouts and holds of money."""
+    blocks_purchases: bool = False
+    """Purchases and holds of seats."""
+    blocks_listings: bool = False
+    """New and repriced listings."""
+    blocks_issuing: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class VoidHoldsAction:
+    """Ends one hold of money, or without `hold` all of them."""
+    hold: RequestId | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class RestrictAction:
+    """Replaces all restrictions."""
+    restrictions: Restrictions
+
+
+@dataclass(frozen=True, slots=True)
+class FreezeAction:
+    """Only the controller can undo it."""
+
+
+@dataclass(frozen=True, slots=True)
+class UnfreezeAction:
+    pass
+
+
+@dataclass(frozen=True, slots=True)
+class CloseAction:
+    """Freezes the account, voids its holds and makes transfers to it return. Its balance stays."""
+
+
+@dataclass(frozen=True, slots=True)
+class ReopenAction:
+    """Undoes a closure, but not its freeze."""
+
+
+@dataclass(frozen=True, slots=True)
+class SetControllerAction:
+    """Passes all rights of the controller to another account."""
+    controller: AccountId
+
+
+AccountAction = (
+    VoidHoldsAction
+    | RestrictAction
+    | FreezeAction
+    | UnfreezeAction
+    | CloseAction
+    | ReopenAction
+    | SetControllerAction
+)
+
+
+@dataclass(frozen=True, slots=True)
 class OpenAccount:
     """Only the registrar may send it."""
     account: AccountId
@@ -431,6 +492,36 @@ class ScheduleDraw:
     schedule: DrawSchedule
 
 
+@dataclass(frozen=True, slots=True)
+class OpenControlledAccount:
+    """Like `OpenAccount`, for an account that `controller` may debit, restrict, freeze and close."""
+    account: AccountId
+    key: PublicKey
+    controller: AccountId
+    restrictions: Restrictions
+    recovery_key: PublicKey | None = None
+
+
+@dataclass(frozen=True, slots=True)
+class AcceptController:
+    """Makes the registrar the sender's controller, for good."""
+
+
+@dataclass(frozen=True, slots=True)
+class DebitAccount:
+    """The controller of `account` takes `amount` from it, or with `allows_partial` as much of that as is available."""
+    account: AccountId
+    amount: Amount
+    allows_partial: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class ControlAccount:
+    """The sender is the controller of `account`."""
+    account: AccountId
+    action: AccountAction
+
+
 Operation = (
     OpenAccount
     | Transfer
@@ -462,6 +553,10 @@ Operation = (
     | Cart
     | ListTicketForBuyer
     | ScheduleDraw
+    | OpenControlledAccount
+    | AcceptController
+    | DebitAccount
+    | ControlAccount
 )
 
 

@@ -12,6 +12,7 @@ from .operations import (
     PublicKey,
     Reference,
     RequestId,
+    Restrictions,
     SaleRules,
     SeatRange,
     TicketId,
@@ -49,6 +50,16 @@ class Account:
     key: PublicKey
     recovery_key: PublicKey | None
     is_frozen: bool
+
+
+@dataclass(frozen=True, slots=True)
+class AccountControls:
+    """`is_freeze_locked` says that the account is frozen, and only the controller can unfreeze it."""
+
+    controller: AccountId
+    restrictions: Restrictions
+    is_freeze_locked: bool
+    is_closed: bool
 
 
 @dataclass(frozen=True, slots=True)

@@ -154,6 +154,7 @@ impl Batch {
             (Query::Sale(_), _) => matches!(answer, Answer::Sale(_)),
             (Query::ReferenceClaim { .. }, _) => matches!(answer, Answer::ReferenceClaim(_)),
             (Query::Draw { .. }, _) => matches!(answer, Answer::Draw { .. }),
+            (Query::AccountControls(_), _) => matches!(answer, Answer::AccountControls(_)),
             (Query::OrderLimits(_), _) => matches!(answer, Answer::OrderLimits(_)),
             (Query::Buyer { .. }, _) => matches!(answer, Answer::Buyer(_)),
             (Query::SeatMap { .. }, _) => matches!(answer, Answer::SeatMap(_)),

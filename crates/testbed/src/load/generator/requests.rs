@@ -209,6 +209,10 @@ impl Generator<'_> {
             | Operation::SetRows { .. }
             | Operation::ReleaseSeats { .. }
             | Operation::HoldFunds { .. }
+            | Operation::OpenControlledAccount { .. }
+            | Operation::AcceptController
+            | Operation::DebitAccount { .. }
+            | Operation::ControlAccount { .. }
             | Operation::CaptureFunds { .. }
             | Operation::RecallTicket { .. }
             | Operation::ReleaseEscrow { .. }
