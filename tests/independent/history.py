@@ -95,6 +95,7 @@ class History:
     tickets: dict[str, list[mojave.Ticket]] = field(default_factory=dict)
     unsold_seats: dict[mojave.EventId, list[int]] = field(default_factory=dict)
     seat_ranges: dict[mojave.EventId, list[mojave.SeatRange]] = field(default_factory=dict)
+    draws: dict[mojave.EventId, mojave.Draw] = field(default_factory=dict)
     statements: dict[str, list[mojave.Entry]] = field(default_factory=dict)
     rebuilt_statements: dict[str, list[mojave.Entry]] = field(default_factory=dict)
     request_entries: dict[RequestKey, list[mojave.Entry]] = field(default_factory=dict)

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field, replace
 import mojave_ledger as mojave
 
 from cluster import SHARD_COUNT
+from draw_model import Draws
 from history import History, RequestKey, Submission, ViolationError, get_key, is_failed_hop, require_equal
 from reference_model import ReferenceClaims
 from sale_model import OrderRates, RejectionError, SaleState, reject_if
@@ -121,6 +122,7 @@ class Model:
             if isinstance(operation := item.body.operation, mojave.SetOrderLimits)
         }
         self._order_rates = OrderRates(rates, SHARD_COUNT)
+        self._draws = Draws(history.draws)
         # None marks a finished request.
         self._next_receipts: dict[RequestKey, Receipt | None] = {}
         # A royalty or a fee may precede its sale in the feed, so these are matched at the end.
@@ -223,14 +225,14 @@ class Model:
             case mojave.Transfer(to=account, amount=amount) | mojave.Purchase(seller=account, max_total=amount):
                 reject_if(state.balance < amount, "insufficient_funds")
                 if isinstance(operation, mojave.Purchase) and account == operation.event.issuer:
-                    self._order_rates.check_order(operation.event, isinstance(operation.seats, mojave.HeldSeats), entry)
+                    self._check_order(operation.event, isinstance(operation.seats, mojave.HeldSeats), entry)
                 self._update_account(sender, -amount)
                 return Receipt("credit" if isinstance(operation, mojave.Transfer) else "order", account, amount)
             case mojave.Payout():
                 return self._apply_payout(sender, operation)
             case mojave.HoldSeats(event=event_id, max_total=max_total):
                 reject_if(state.balance < max_total, "insufficient_funds")
-                self._order_rates.check_order(event_id, False, entry)
+                self._check_order(event_id, False, entry)
                 return Receipt("seat_hold", event_id.issuer)
             case mojave.ReleaseSeats(event=event_id):
                 return Receipt("seat_release", event_id.issuer)
@@ -238,6 +240,9 @@ class Model:
                 return self._start_recall(operation, entry)
             case mojave.SetSaleRules(number, rules):
                 self._get_sale(sender, number).allows_holds = rules.hold_ms is not None
+            case mojave.ScheduleDraw(number, schedule):
+                self._get_sale(sender, number)
+                self._draws.schedule_draw(mojave.EventId(sender, number), schedule, entry.shard)
             case mojave.SetOrderLimits(number, limits):
                 self._get_sale(sender, number).max_hold_count = limits.max_holds_per_account
             case mojave.UpdateSeats(number, span, opens_at_ms=int(opens_at_ms)):
@@ -269,6 +274,10 @@ class Model:
                 assert isinstance(operation, TicketOperation), f"the workload sends no {operation}"
                 return self._apply_ticket_operation(sender, operation, entry)
         return None
+
+    def _check_order(self, event: mojave.EventId, is_confirmation: bool, entry: mojave.Entry) -> None:
+        self._draws.check_order(event, is_confirmation, entry)
+        self._order_rates.check_order(event, is_confirmation, entry)
 
     def _apply_payout(self, sender: str, payout: mojave.Payout) -> Receipt:
         slot, batch = payout.slot, self._payout_batches[sender, payout.slot.batch]
@@ -371,6 +380,7 @@ class Model:
         if isinstance(operation, mojave.OpenAccount):
             reject_if(receipt.account in self.accounts, "account_exists")
             self.accounts[receipt.account] = AccountState(0, operation.key, operation.recovery_key)
+            self._draws.open_account(entry)
             return None
         if isinstance(operation, mojave.RecallTicket):
             return self._continue_recall(receipt, operation.ticket)

@@ -269,6 +269,8 @@ class Recorder:
             if view := ledger.get_event(event):
                 history.seat_ranges[event] = view.ranges
                 history.unsold_seats[event] = list(ledger.list_unsold_seats(event))
+            if draw := ledger.get_draw(event):
+                history.draws[event] = draw
 
     def rebuild_index(self) -> None:
         """Reads all statements from a new index, after the validators have deleted the archived blocks."""

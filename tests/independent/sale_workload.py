@@ -1,6 +1,7 @@
-"""Holds, order rates, seat updates and recalls, on a series of small events that are cancelled in turn."""
+"""Holds, order rates, draws, seat updates and recalls, on a series of small events that are cancelled in turn."""
 
 import random
+import time
 from collections import deque
 
 import mojave_ledger as mojave
@@ -11,6 +12,8 @@ SEATS_PER_RANGE = 40
 FACE_PRICE = 150
 ORDERS_PER_S = 3
 HOLD_MS = 3_600_000
+# By event in turn. The long one rejects orders however slow the machine is.
+ADMISSION_DURATIONS_MS = (None, 3_600_000, None, 6000, None, 3000, None, 6000)
 
 
 class SaleWorkload:
@@ -20,6 +23,7 @@ class SaleWorkload:
         self._issuer = issuer
         self._random = generator
         self._operation_count = 0
+        self._schedules: dict[int, mojave.DrawSchedule] = {}
         self._holds: deque[tuple[mojave.Signer, mojave.EventId, list[int]]] = deque(maxlen=6)
         self._holdings: deque[tuple[str, mojave.TicketId]] = deque(maxlen=12)
 
@@ -38,6 +42,11 @@ class SaleWorkload:
             return mojave.IssueTickets(number, mojave.SeatRange(first_seat, SEATS_PER_RANGE, terms, 0))
         if draw < 0.65:
             return mojave.SetSaleRules(number, mojave.SaleRules(hold_ms=HOLD_MS))
+        duration_ms = ADMISSION_DURATIONS_MS[(number - FIRST_EVENT_NUMBER) % len(ADMISSION_DURATIONS_MS)]
+        if draw < 0.75 and duration_ms:
+            now_ms = time.time_ns() // 1_000_000
+            schedule = self._schedules.setdefault(number, mojave.DrawSchedule(now_ms, now_ms, now_ms + duration_ms))
+            return mojave.ScheduleDraw(number, schedule)
         if draw < 0.9:
             return mojave.SetOrderLimits(number, mojave.OrderLimits(ORDERS_PER_S, self._random.choice([None, 1, 1])))
         return mojave.CancelEvent(number - 1)

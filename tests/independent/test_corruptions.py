@@ -140,6 +140,18 @@ def exceed_an_order_rate(history: History) -> None:
     history.feed = [replace(e, ledger_time_ms=1) if e.kind == "hold_seats" else e for e in history.feed]
 
 
+def reject_an_admitted_buyer(history: History) -> None:
+    index = next(index for index, entry in enumerate(history.feed) if entry.rejection == "before_admission")
+    history.feed[index] = replace(history.feed[index], ledger_time_ms=2**53)
+
+
+def admit_a_buyer_early(history: History) -> None:
+    """The first rejection shows that the shard has the schedule."""
+    indexes = [index for index, entry in enumerate(history.feed) if entry.rejection == "before_admission"]
+    for index in indexes[len(indexes) // 2 :]:
+        history.feed[index] = replace(history.feed[index], status="saved", rejection=None)
+
+
 def leave_a_range_split(history: History) -> None:
     event, ranges = max(history.seat_ranges.items(), key=lambda item: item[0].number)
     parts = [replace(ranges[0], seat_count=1), replace(ranges[0], first_seat=ranges[0].first_seat + 1)]
@@ -169,6 +181,8 @@ def omit_a_hop_from_a_lookup(history: History) -> None:
         (repeat_a_credit, checks.check_execution),
         (lose_a_fee, checks.check_execution),
         (exceed_an_order_rate, checks.check_execution),
+        (reject_an_admitted_buyer, checks.check_execution),
+        (admit_a_buyer_early, checks.check_execution),
         (leave_a_range_split, checks.check_execution),
         (reject_before_the_cancellation_is_signed, checks.check_execution),
         (mint_one_unit, checks.check_conservation),

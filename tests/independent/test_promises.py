@@ -52,6 +52,7 @@ def test_history_has_the_hard_cases(history: History) -> None:
     expected |= {"id_conflict", "timeout", "outcome_unknown", "seat_unavailable", "ticket_not_held"}
     expected |= {"payout", "returned_payout", "already_paid", "batch_changed", "payout_row", "segment"}
     expected |= {"seat_hold", "oversubscribed", "hold_limit_exceeded", "recalled", "range_merge"}
+    expected |= {"schedule_draw", "before_admission"}
     expected |= {"duplicate_reference", "reference_conflict"}
     assert expected - set(+counts) == set()
 
