@@ -1,7 +1,7 @@
 //! The end of every run: heals the network, demands that everything resolves, and checks the history.
 
 use mojave_checker::{CheckOptions, check_history};
-use mojave_types::{BucketId, Height, Query, ShardId};
+use mojave_types::{BucketId, CartReceipt, Height, Query, ReceiptBody, ShardId, Step};
 
 use crate::client_host::ClientHost;
 use crate::cluster::CLIENT_COUNT;
@@ -63,6 +63,19 @@ impl World {
             check_client_heap(measure_retained_bytes(client.core), block_count)?;
         }
         let mut summary = self.cluster.records.summary;
+        for block in self.chains.blocks.iter().flatten() {
+            for entry in &block.entries {
+                match entry.step {
+                    Step::Receipt(ReceiptBody::Cart(CartReceipt::Settlement { .. })) => {
+                        summary.add(Counter::SettledCarts, 1)
+                    }
+                    Step::Receipt(ReceiptBody::Cart(CartReceipt::LegReturn { .. })) => {
+                        summary.add(Counter::ReturnedLegs, 1)
+                    }
+                    _ => {}
+                }
+            }
+        }
         summary.add(Counter::Events, self.cluster.agenda.scheduled_count);
         summary.add(Counter::Requests, report.requests_checked);
         summary.add(Counter::Reads, report.reads_checked);

@@ -39,6 +39,9 @@ define_counters! {
     UnknownKeys,
     PrunedIds,
     FutureIds,
+    SettledCarts,
+    /// Legs whose seats went back to their seller.
+    ReturnedLegs,
     MutatedClientFrames,
     FaultyClientMessages,
     /// Messages that members of a coalition have composed or dropped.

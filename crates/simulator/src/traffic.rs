@@ -7,7 +7,7 @@ use mojave_types::testing::{SaleScene, SaleTraffic, derive_key};
 use mojave_types::{
     AccountId, Entry, EventId, Micros, Network, Operation, PayoutBatchId, PayoutSlot, ProtocolVersion, Query,
     Reference, ReferenceId, Request, RequestId, RequestKey, SeatChoice, SeatRange, SignedRequest, Status,
-    TicketId, TicketTerms,
+    TicketId, TicketTerms, list_cart_tickets,
 };
 use rand::RngExt;
 use rand::seq::IndexedRandom;
@@ -88,7 +88,12 @@ impl Traffic {
             Operation::TransferTicket { ticket, to } => {
                 self.holders.extend(find_account_index(to).map(|index| (ticket, index)))
             }
-            Operation::ListTicket { ticket, .. } => self.listed.push((ticket, sender)),
+            Operation::Cart { ref legs } => self
+                .holders
+                .extend(list_cart_tickets(legs, &entry.seats).into_iter().map(|ticket| (ticket, sender))),
+            Operation::ListTicket { ticket, .. } | Operation::ListTicketForBuyer { ticket, .. } => {
+                self.listed.push((ticket, sender))
+            }
             Operation::RotateKey { .. } => self.key_generations[sender] = 1,
             Operation::OpenAccount { .. }
             | Operation::Transfer { .. }
@@ -106,8 +111,6 @@ impl Traffic {
             | Operation::UnfreezeAccount
             | Operation::ScanTicket { .. }
             | Operation::RepriceListing { .. }
-            | Operation::ListTicketForBuyer { .. }
-            | Operation::Cart { .. }
             | Operation::SetSaleRules { .. }
             | Operation::AdmitAccounts { .. }
             | Operation::UpdateSeats { .. }

@@ -87,3 +87,8 @@ fn log_pruned_behind_an_uncertified_snapshot_reproduces_no_signed_block() {
     let is_match = |scenario: &Scenario| scenario.has_small_limits && scenario.committee_size == 4;
     expect_violation_in_matching_seeds(Types(LogPrunedBehindSnapshot), is_match, "durable replay:");
 }
+
+#[test]
+fn late_offer_that_is_not_returned_loses_its_seats() {
+    expect_violation(Types(LateOfferDropped), Focus::Moves, 4, "LostReceipt");
+}

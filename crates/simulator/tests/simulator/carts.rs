@@ -1,0 +1,74 @@
+//! A cart as its client sees it: one certified outcome after three hops, also while a shard is down.
+
+use mojave_simulator::{Fault, INITIAL_BALANCE, get_account_id};
+use mojave_types::{
+    Answer, CART_TIMEOUT_MS, CartLeg, EventId, Micros, Operation, Query, RejectCode, SeatChoice, SeatRange,
+    ShardId, Status, TicketTerms,
+};
+
+use crate::support::{MILLISECOND, SECOND, Script, TestResult};
+
+/// Returns a leg for the only seat of a new event of the account `issuer`.
+fn issue_seat(script: &mut Script, issuer: usize) -> Result<CartLeg, String> {
+    let terms = TicketTerms { face_price: 100, royalty_bps: 0, resale_cap: 100 };
+    let range = SeatRange { first_seat: 0, seat_count: 1, terms, opens_at_ms: 0 };
+    script.settle(&script.sign(issuer, Operation::IssueTickets { event_number: 0, range }))?;
+    let event = EventId { issuer: get_account_id(issuer), number: 0 };
+    Ok(CartLeg::Purchase { seller: event.issuer, event, seats: SeatChoice::Any(1), max_total: 100 })
+}
+
+fn count_unsold_seats(script: &mut Script, leg: &CartLeg) -> Result<u64, String> {
+    match script.read(Query::Event(leg.get_event().unwrap()))?.answer {
+        Answer::Event(Some(event)) => Ok(event.unsold_count),
+        answer => Err(format!("the answer is {answer:?}")),
+    }
+}
+
+#[test]
+fn stopped_shard_locks_no_seat_of_another_shard_beyond_the_timeout() -> TestResult {
+    let mut script = Script::start_quiet(3)?;
+    let legs = vec![issue_seat(&mut script, 1)?, issue_seat(&mut script, 2)?];
+    let stopped_nodes = script.list_nodes(ShardId(2));
+    stopped_nodes.iter().try_for_each(|node| script.inject_fault(Fault::SetIsolated(*node, true)))?;
+    let cart = script.sign(0, Operation::Cart { legs: legs.clone() });
+    script.submit(cart.clone());
+    script.run_for(CART_TIMEOUT_MS * MILLISECOND - 2 * SECOND)?;
+    assert_eq!(script.get_result(cart.request.key), None);
+    assert_eq!(count_unsold_seats(&mut script, &legs[0])?, 0);
+
+    // Nothing else makes the buyer's shard commit.
+    script.run_for(4 * SECOND)?;
+    let outcome = script.get_result(cart.request.key).cloned().unwrap().unwrap();
+    assert_eq!(outcome.status(), Status::Rejected(RejectCode::LegTimedOut));
+    assert_eq!(outcome.entry().get_rejected_leg_index(), Some(1));
+    assert_eq!(count_unsold_seats(&mut script, &legs[0])?, 1);
+
+    stopped_nodes.iter().try_for_each(|node| script.inject_fault(Fault::SetIsolated(*node, false)))?;
+    script.run_until("the late leg", |world| world.is_settled())?;
+    assert_eq!(script.read_balance(0)?, INITIAL_BALANCE);
+    assert_eq!(script.settle(&script.sign(0, Operation::Cart { legs }))?.entry().seats, [0, 0]);
+    script.finish()
+}
+
+#[test]
+fn cart_over_three_shards_takes_as_many_hops_as_a_purchase() -> TestResult {
+    let mut script = Script::start_quiet(4)?;
+    let legs = (1..4).map(|issuer| issue_seat(&mut script, issuer)).collect::<Result<_, _>>()?;
+    let CartLeg::Purchase { seller, event, seats, max_total } = issue_seat(&mut script, 5)? else {
+        unreachable!()
+    };
+    let mut measure_latency = |operation| -> Result<Micros, String> {
+        script.run_for(5 * SECOND)?;
+        let request = script.sign(0, operation);
+        script.settle(&request)?;
+        Ok(script.get_result_times(request.request.key).map(|(start, end)| end - start).unwrap())
+    };
+    let purchase_latency = measure_latency(Operation::Purchase { seller, event, seats, max_total })?;
+    let cart_latency = measure_latency(Operation::Cart { legs })?;
+    // These are simulated times. A fourth hop would add a third.
+    assert!(
+        cart_latency * 4 <= purchase_latency * 5,
+        "{cart_latency} us, and {purchase_latency} us for a purchase"
+    );
+    script.finish()
+}
