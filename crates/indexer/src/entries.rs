@@ -1,8 +1,9 @@
 //! Table `entries`.
 
+use crate::returns::find_refusal_code;
 use std::ops::Range;
 
-use mojave_types::{Entry, Height, RejectCode, ShardId, Status, Step, decode, encode_into};
+use mojave_types::{Entry, Height, ReceiptBody, RejectCode, ShardId, Status, Step, decode, encode_into};
 use serde_variant::to_variant_name;
 
 use crate::IndexError;
@@ -17,19 +18,21 @@ pub struct IndexedEntry {
     pub height: Height,
     pub ledger_time_ms: u64,
     pub entry: Entry,
-    /// Why this hop returned its receipt to the sender, once that return is indexed. No feed has it.
+    /// Why this hop returned its receipt to the sender, once that return is indexed. No feed has it, except that of a
+    /// refused leg.
     pub return_code: Option<RejectCode>,
     pub(crate) facts: Option<DerivedFacts>,
 }
 
 fn convert_row(row: Row<'_>) -> Result<IndexedEntry, IndexError> {
+    let entry = decode(row.get_bytes(4)?)?;
     Ok(IndexedEntry {
         sequence: row.get_unsigned(0)?,
         shard: ShardId(row.get_unsigned(1)? as u16),
         height: Height(row.get_unsigned(2)?),
         ledger_time_ms: row.get_unsigned(3)?,
-        entry: decode(row.get_bytes(4)?)?,
-        return_code: None,
+        return_code: find_refusal_code(&entry),
+        entry,
         facts: None,
     })
 }
@@ -39,6 +42,7 @@ impl IndexedEntry {
     pub fn get_kind(&self) -> Option<&'static str> {
         match &self.entry.step {
             Step::Request { operation, .. } => to_variant_name(operation).ok(),
+            Step::Receipt(ReceiptBody::Cart(receipt)) => to_variant_name(receipt).ok(),
             Step::Receipt(body) => to_variant_name(body).ok(),
             Step::Replay => None,
         }

@@ -50,6 +50,14 @@ pub(crate) fn has_emitted_return(entry: &Entry) -> Option<bool> {
     }
 }
 
+/// Returns the code of a refused leg, which its own entry has.
+pub(crate) fn find_refusal_code(entry: &Entry) -> Option<RejectCode> {
+    let Step::Receipt(ReceiptBody::Cart(CartReceipt::LegRefusal { code, .. })) = entry.step else {
+        return None;
+    };
+    Some(code)
+}
+
 impl IndexedEntry {
     /// Returns whether this hop is known to have failed and returned its receipt to the sender.
     pub fn is_returned(&self) -> bool {
@@ -103,13 +111,7 @@ pub(crate) fn attach_return_codes(
     entries: &mut [IndexedEntry],
 ) -> Result<(), IndexError> {
     let candidates = entries.iter_mut().filter(|indexed| has_emitted_return(&indexed.entry) != Some(false));
-    set_return_codes(connection, progress, candidates.collect())?;
-    for indexed in entries {
-        if let Some(&CartReceipt::LegRefusal { code, .. }) = indexed.get_cart_receipt() {
-            indexed.return_code = Some(code);
-        }
-    }
-    Ok(())
+    set_return_codes(connection, progress, candidates.collect())
 }
 
 /// Removes the first hop of each recall that has returned. It is `Saved`, and only the return shows the rejection.

@@ -134,7 +134,7 @@ impl IndexWriter {
             for entry in block.entries {
                 let sequence = first_sequence + entries.len() as u64;
                 postings.extend(list_posting_keys(&entry).map(|key| key.build_posting(sequence)));
-                let (return_code, facts) = (None, None);
+                let (return_code, facts) = (crate::returns::find_refusal_code(&entry), None);
                 entries.push(IndexedEntry {
                     sequence,
                     shard,

@@ -18,7 +18,7 @@ fn issue_seat(script: &mut Script, issuer: usize) -> Result<CartLeg, String> {
 }
 
 fn count_unsold_seats(script: &mut Script, leg: &CartLeg) -> Result<u64, String> {
-    match script.read(Query::Event(leg.get_event().unwrap()))?.answer {
+    match script.read(Query::Event(leg.get_event().ok_or("the leg is a payment")?))?.answer {
         Answer::Event(Some(event)) => Ok(event.unsold_count),
         answer => Err(format!("the answer is {answer:?}")),
     }
@@ -54,14 +54,14 @@ fn stopped_shard_locks_no_seat_of_another_shard_beyond_the_timeout() -> TestResu
 fn cart_over_three_shards_takes_as_many_hops_as_a_purchase() -> TestResult {
     let mut script = Script::start_quiet(4)?;
     let legs = (1..4).map(|issuer| issue_seat(&mut script, issuer)).collect::<Result<_, _>>()?;
-    let CartLeg::Purchase { seller, event, seats, max_total } = issue_seat(&mut script, 5)? else {
+    let CartLeg::Purchase { seller, event, seats, max_total } = issue_seat(&mut script, 6)? else {
         unreachable!()
     };
     let mut measure_latency = |operation| -> Result<Micros, String> {
         script.run_for(5 * SECOND)?;
-        let request = script.sign(0, operation);
+        let (request, started_at) = (script.sign(0, operation), script.get_time());
         script.settle(&request)?;
-        Ok(script.get_result_times(request.request.key).map(|(start, end)| end - start).unwrap())
+        Ok(script.get_time() - started_at)
     };
     let purchase_latency = measure_latency(Operation::Purchase { seller, event, seats, max_total })?;
     let cart_latency = measure_latency(Operation::Cart { legs })?;

@@ -74,6 +74,12 @@ fn index_orders_the_hops_of_carts_and_follows_their_tickets_across_restarts() {
             let amount = amounts_in_transit.entry(indexed.entry.key).or_default();
             *amount -= indexed.entry.balance_change;
             assert!(*amount >= 0, "{indexed:?} precedes its debit");
+            if let Some(&CartReceipt::LegRefusal { code, .. }) = indexed.get_cart_receipt() {
+                assert_eq!(
+                    (indexed.get_kind(), indexed.get_status()),
+                    (Some("leg_refusal"), ("rejected", Some(code)))
+                );
+            }
             settlement_count +=
                 u32::from(matches!(indexed.get_cart_receipt(), Some(CartReceipt::Settlement { .. })));
         }
