@@ -165,7 +165,9 @@ impl AccessPolicy {
     pub fn check_origin(&self, headers: &HeaderMap) -> Result<(), ApiError> {
         let host = get_header(headers, "host").unwrap_or_default();
         // A browser always sends the header, and a load balancer's check may not.
-        if headers.contains_key("host") && !self.is_host_allowed(host) {
+        // A page that has rebound its name has no token.
+        let has_token = || matches!(self.find_token(headers), Ok(Some(_)));
+        if headers.contains_key("host") && !self.is_host_allowed(host) && !has_token() {
             let message = format!("the Host header is {host:?}; pass --allowed-host to accept that name");
             return Err(ApiError::new(Code::ForbiddenOrigin, message));
         }

@@ -2,7 +2,7 @@
 
 use std::fs::{File, Permissions};
 use std::io::{Read, Write};
-use std::os::unix::fs::PermissionsExt;
+use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Access {
     Public,
-    /// Mode 0600. Reading fails if the group or others have any access.
+    /// Mode 0600. Reading fails if others have any access, or the group has. The group may read a file of root, which
+    /// is how Kubernetes gives a secret to a pod.
     Private,
 }
 
@@ -53,12 +54,16 @@ pub(crate) fn write_json(path: &Path, value: &impl Serialize, access: Access) ->
     write().with_context(|| format!("cannot write {}", path.display()))
 }
 
+fn is_private(mode: u32, owner_id: u32) -> bool {
+    mode & if owner_id == 0 { 0o037 } else { 0o077 } == 0
+}
+
 pub(crate) fn read_json<T: DeserializeOwned>(path: &Path, access: Access) -> Result<T> {
     let read = || -> Result<T> {
         let mut file = File::open(path)?;
-        let mode = file.metadata()?.permissions().mode() & 0o777;
+        let (mode, owner_id) = file.metadata().map(|metadata| (metadata.mode() & 0o777, metadata.uid()))?;
         ensure!(
-            access == Access::Public || mode & 0o077 == 0,
+            access == Access::Public || is_private(mode, owner_id),
             "its mode is {mode:03o}, which gives other users access to a secret; run chmod 600 on it"
         );
         let mut bytes = Vec::new();
@@ -77,4 +82,10 @@ pub fn load_network(path: impl AsRef<Path>) -> Result<Arc<Network>> {
     let path = path.as_ref();
     let network = Network::new(read_json(path, Access::Public)?);
     Ok(Arc::new(network.with_context(|| format!("cannot use {}", path.display()))?))
+}
+
+#[test]
+fn group_may_read_only_a_secret_of_root() {
+    let cases = [(0o440, 0), (0o600, 1), (0o440, 1), (0o460, 0), (0o444, 0)];
+    assert_eq!(cases.map(|(mode, owner_id)| is_private(mode, owner_id)), [true, true, false, false, false]);
 }

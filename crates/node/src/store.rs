@@ -97,20 +97,21 @@ pub fn initialize_data_directory(
         .with_context(|| format!("cannot initialize validator {id}"))
 }
 
-/// Initializes `data_directory` unless it exists. An interrupted call leaves nothing at that path.
+/// Initializes `data_directory`, which may be a mount point, unless that is done. It resumes an interrupted call.
 pub fn initialize_missing_data_directory(
     network: &Network,
     id: ValidatorId,
     data_directory: &Path,
     genesis_store: &Path,
 ) -> Result<()> {
-    if is_present(data_directory)? {
-        return Ok(());
+    match initialize_data_directory(network, id, data_directory, genesis_store) {
+        Err(error)
+            if matches!(error.downcast_ref(), Some(mojave_storage::StorageError::AlreadyInitialized(_))) =>
+        {
+            Ok(())
+        }
+        result => result,
     }
-    let partial_path = data_directory.with_added_extension("partial");
-    remove_directory(&partial_path)?;
-    initialize_data_directory(network, id, &partial_path, genesis_store)?;
-    rename_directory(&partial_path, data_directory)
 }
 
 /// Deletes `path` if it exists.

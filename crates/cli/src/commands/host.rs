@@ -1,7 +1,7 @@
 //! `mojave host`.
 
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
@@ -76,6 +76,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     Ok(())
 }
 
+/// A new volume has only the `lost+found` of its file system.
+fn has_data(path: &Path) -> Result<bool> {
+    Ok(path.try_exists()?
+        && path.read_dir()?.any(|entry| !entry.is_ok_and(|entry| entry.file_name() == "lost+found")))
+}
+
 /// Resumes an interrupted run. No validator of the host starts before the end, so none has voted.
 fn initialize_validators(
     network: &Arc<Network>,
@@ -86,8 +92,8 @@ fn initialize_validators(
     let marker = Marker::for_initialization(&directory.0);
     for path in validators.iter().map(|id| directory.get_data_directory(*id)) {
         ensure!(
-            marker.exists()? || !path.try_exists()?,
-            "{} exists; --initialize is for a first start only",
+            marker.exists()? || !has_data(&path)?,
+            "{} is not empty; --initialize is for a first start only",
             path.display()
         );
     }

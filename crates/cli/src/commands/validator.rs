@@ -105,7 +105,7 @@ pub struct Settings {
     /// Sends everything over TCP, which is much slower under packet loss. Validators fall back to TCP by themselves
     /// where UDP is blocked, so use it only if a network forbids UDP or treats it badly.
     // See journal/packet-loss.md.
-    #[arg(long, env = "MOJAVE_NO_DATAGRAMS")]
+    #[arg(long, env = "MOJAVE_NO_DATAGRAMS", value_parser = clap::builder::BoolishValueParser::new())]
     no_datagrams: bool,
     /// Acts as a release that supports no higher protocol version, to rehearse an upgrade. Test networks only.
     #[arg(long, value_name = "VERSION", value_parser = clap::value_parser!(u16).range(1..=i64::from(ProtocolVersion::LATEST.0)))]

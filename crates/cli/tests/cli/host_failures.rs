@@ -48,13 +48,18 @@ fn interrupted_initialization_is_resumed() {
     let directory = tempfile::tempdir().unwrap();
     let shell = Shell(directory.path());
     create_host(&shell, 1);
-    let obstacle = "mojave-network/validators/0-2/data.partial";
-    shell.write(obstacle, "");
+    let get_path =
+        |index: u8, name: &str| shell.0.join(format!("mojave-network/validators/0-{index}/{name}"));
+    // One validator has a new volume, and another a link to one that is not mounted yet.
+    fs::create_dir_all(get_path(0, "data/lost+found")).unwrap();
+    std::os::unix::fs::symlink("volume", get_path(2, "data")).unwrap();
     expect_failure(shell.0, &INITIALIZE, "initialized validator 0-1");
     expect_failure(shell.0, &INITIALIZE[..3], "run it again with --initialize");
-    fs::remove_file(shell.0.join(obstacle)).unwrap();
-    fs::create_dir_all(shell.0.join(obstacle).join("log")).unwrap();
+    fs::create_dir(get_path(2, "volume")).unwrap();
+    // This is the state before the last step of an initialization.
+    fs::rename(get_path(1, "data/identity"), get_path(1, "data/identity-pending")).unwrap();
     expect_success(shell.0, &INITIALIZE);
+    assert!((0..4).all(|index| get_path(index, "data/identity").exists()));
     expect_failure(shell.0, &INITIALIZE, "first start only");
 }
 

@@ -34,6 +34,9 @@ fn every_route_but_the_dashboard_files_needs_a_current_token() {
     ];
     let list_statuses = || headers.map(|header| send_call("/v1/network", header).status);
     assert_eq!(list_statuses(), [200, 200, 401, 401, 401]);
+    let scrape_by_name =
+        |header| fixture.send_call("GET /metrics", &["host: pod-1.gateway", header], "").status;
+    assert_eq!(headers.map(scrape_by_name), [200, 200, 403, 403, 403]);
     for path in send_call("/openapi.json", headers[0]).body["paths"].as_object().unwrap().keys() {
         assert_eq!(fixture.get_path(path).get_error(), (401, "unauthorized", true), "{path}");
     }

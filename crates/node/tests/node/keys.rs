@@ -34,6 +34,6 @@ fn test_keys_are_private_and_work_on_their_own_test_network_only() {
         "test keys",
     );
 
-    std::fs::set_permissions(&path, Permissions::from_mode(0o640)).unwrap();
+    std::fs::set_permissions(&path, Permissions::from_mode(0o660)).unwrap();
     assert_error_contains(ValidatorKeys::load_for_network(&path, &network), "chmod 600");
 }

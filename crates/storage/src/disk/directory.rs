@@ -61,7 +61,9 @@ pub fn initialize(
 ) -> Result<()> {
     let path = data_directory.as_ref();
     let _lock = lock_directory(path)?;
-    if files::is_present(&path.join(IDENTITY_NAME))? || files::is_present(&path.join(LOG_NAME))? {
+    let has_file = |name| files::is_present(&path.join(name));
+    // The log of an interrupted call is empty.
+    if has_file(IDENTITY_NAME)? || (has_file(LOG_NAME)? && !has_file(PENDING_IDENTITY_NAME)?) {
         return Err(StorageError::AlreadyInitialized(path.to_owned()));
     }
     let genesis_tables = GenesisStore::open(genesis_store.as_ref(), network_id, id.shard)?.list_tables();
