@@ -1,10 +1,14 @@
 """Keys outside the program: an asynchronous signer, and WebCrypto in a browser."""
 
 import asyncio
+import json
 import os
+import subprocess
+import sys
 import tarfile
 
 import pytest
+from support import EXECUTABLE
 
 import mojave_ledger as mojave
 
@@ -99,3 +103,46 @@ def test_browser_buys_with_a_stored_key_that_it_cannot_export(localnet, page):
     assert (result["outcome"], result["balance"]) == (["settled", [1]], "3")
     assert result["exportError"] == "InvalidAccessError" and "no Ed25519 signature" in result["signError"]
     assert ledger.scan_ticket(seller, mojave.EventId(seller.account, 1), result["token"], 1).status == "settled"
+
+
+SIGNER_PROGRAM = """
+import pathlib, sys
+import mojave_ledger as mojave
+
+key, limit = mojave.SecretKey(bytes.fromhex(sys.argv[1])), pathlib.Path(sys.argv[2])
+for line in sys.stdin:
+    remaining_count = int(limit.read_text())
+    if remaining_count == 0:
+        sys.exit(1)
+    limit.write_text(str(remaining_count - 1))
+    print(key.sign_message(bytes.fromhex(line)).hex(), flush=True)
+"""
+
+
+def test_command_pays_with_an_external_key_and_resumes_after_its_failure(localnet, tmp_path):
+    ledger, key, [payer, *payees] = localnet.ledger, mojave.SecretKey(), localnet.open_wallets(11, 100)
+    limit = tmp_path / "limit"
+
+    def write_key_file(name, public_key):
+        options = ["--public-key", public_key, "--account", payer.account]
+        program = [sys.executable, "-c", SIGNER_PROGRAM, key.seed.hex(), limit]
+        subprocess.run([EXECUTABLE, "keygen", "external", tmp_path / name, *options, "--", *program], check=True)
+        return tmp_path / name
+
+    document = {"format_version": 1, "account": payer.account, "public_key": payer.key.public_key}
+    (tmp_path / "old.key").write_text(json.dumps({**document, "secret_key": payer.key.seed.hex()}))
+    external = write_key_file("external.key", key.public_key)
+    localnet.run_command("account", "rotate-key", external, "--from", tmp_path / "old.key")
+    (tmp_path / "pay.csv").write_text("to,amount\n" + "".join(f"{payee.account},3\n" for payee in payees))
+    payout = ["transfer", "--file", tmp_path / "pay.csv", "--batch", "b", "--from"]
+    limit.write_text("99")
+    wrong_key = write_key_file("wrong.key", payer.key.public_key)
+    result = localnet.run_command("transfer", payees[0].account, 1, "--from", wrong_key, check=False)
+    assert result.returncode == 1 and "no Ed25519 signature" in result.stderr
+    limit.write_text("4")
+    result = localnet.run_command(*payout, external, check=False)
+    assert result.returncode == 1 and "has exited" in result.stdout + result.stderr
+    assert ledger.get_account(payer.account).balance == 88
+    limit.write_text("99")
+    localnet.run_command(*payout, external)
+    assert [ledger.get_account(wallet.account).balance for wallet in [payer, *payees]] == [70] + [103] * 10

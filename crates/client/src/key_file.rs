@@ -50,7 +50,8 @@ impl KeyFile {
     }
 }
 
-pub(crate) fn create_secret_file(path: &Path, document: &impl Serialize) -> io::Result<()> {
+/// Durably creates `path` with mode 0600. It never overwrites a file or leaves a partial one.
+pub fn create_secret_file(path: &Path, document: &impl Serialize) -> io::Result<()> {
     let absolute_path = std::path::absolute(path)?;
     let directory = absolute_path.parent().unwrap_or(path);
     // A temporary file has mode 0600.

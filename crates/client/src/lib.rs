@@ -28,7 +28,7 @@ pub use driver::{Driver, report_clock};
 pub use error::ClientError;
 pub use event::{CallId, ClientCounters, ClientEvent, ReadResult, RequestRecord};
 pub use id_clock::{IdClock, LedgerLead};
-pub use key_file::KeyFile;
+pub use key_file::{KeyFile, create_secret_file};
 pub use mojave_network::LinkEmulation;
 pub use outcome::Outcome;
 pub use pending::Pending;

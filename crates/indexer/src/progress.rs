@@ -214,6 +214,10 @@ impl Progress {
                 progress.chain.lost_block = Some((shard, tip.height));
             }
         }
+        for shard in progress.cut.shards.iter_mut().filter(|shard| shard.height == Height(0)) {
+            // A shard makes no block to pass a time before its start.
+            shard.ledger_time_ms = shard.ledger_time_ms.max(network.genesis.created_at_ms);
+        }
         Ok((revision, progress))
     }
 

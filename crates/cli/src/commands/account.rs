@@ -7,7 +7,7 @@ use mojave_types::{AccountId, Answer, Operation, Query};
 use serde_json::json;
 
 use super::control::{Blocked, build_restrictions, resolve_controller};
-use crate::session::{NetworkArguments, Session, SignerArguments};
+use crate::session::{AccountKey, NetworkArguments, Session, SignerArguments};
 
 /// Open, show, freeze and unfreeze accounts, and rotate their keys
 ///
@@ -85,7 +85,7 @@ fn create_keys(
 ) -> Result<(PublicKey, Option<PublicKey>)> {
     ensure!(recovery_name != Some(name), "--recovery-key must differ from the key {name:?}");
     let create_key = |name| {
-        let key = session.names.load_or_create_key(name, account)?.public_key();
+        let key = session.names.load_or_create_key(name, account)?;
         refuse_derived_keys(&session.client.network().genesis, &[(format!("key {name:?}"), key)])
             .map(|()| key)
     };
@@ -146,8 +146,17 @@ pub fn run(arguments: Arguments) -> Result<()> {
             let (account, _) = session.names.load_signer(&from)?;
             // An existing file may hold the very key that is being replaced because it was stolen.
             for path in recovery_key.iter().chain([&new_key]).map(|name| session.names.get_key_path(name)) {
+                let is_unused_external_key = || match AccountKey::load(&path)? {
+                    (_, AccountKey::External(file, _)) => {
+                        let current = session.client.get_account(account).wait()?;
+                        anyhow::Ok(current.is_some_and(|current| {
+                            current.key != file.public_key && current.recovery_key != Some(file.public_key)
+                        }))
+                    }
+                    (_, AccountKey::Secret(_)) => Ok(false),
+                };
                 ensure!(
-                    signer.id.is_some() || !path.exists(),
+                    signer.id.is_some() || !path.exists() || is_unused_external_key()?,
                     "{} exists; name a new key, or pass --id to repeat an earlier rotation",
                     path.display()
                 );

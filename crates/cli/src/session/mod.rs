@@ -1,5 +1,6 @@
 //! What the commands that talk to a running network share: their options, the connection and the output.
 
+mod account_key;
 mod connection;
 mod names;
 mod outcome;
@@ -9,6 +10,7 @@ mod reports;
 mod request_id;
 mod signer;
 
+pub use account_key::{AccountKey, ExternalKeyFile};
 pub use connection::{DEFAULT_TIMEOUT, NetworkArguments, Session, load_network, locate_network};
 pub use names::Names;
 pub use outcome::{describe_entry, describe_status};

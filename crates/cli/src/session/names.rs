@@ -4,9 +4,10 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use mojave_client::KeyFile;
-use mojave_crypto::SecretKey;
+use mojave_crypto::{PublicKey, SecretKey};
 use mojave_types::{AccountId, EventId, TicketId};
 
+use super::AccountKey;
 use crate::logging::print_notice;
 
 /// A key is named by the path of its file, or by NAME for `keys/NAME.key` in the network directory.
@@ -32,18 +33,18 @@ impl Names {
     }
 
     /// Returns the key `name` and the account that it controls.
-    pub fn load_signer(&self, name: &str) -> Result<(AccountId, SecretKey)> {
-        let KeyFile { account, secret_key } = self.load_key(name)?;
-        Ok((account.with_context(|| format!("key {name:?} belongs to no account"))?, secret_key))
+    pub fn load_signer(&self, name: &str) -> Result<(AccountId, AccountKey)> {
+        let (account, key) = AccountKey::load(&self.get_key_path(name))?;
+        Ok((account.with_context(|| format!("key {name:?} belongs to no account"))?, key))
     }
 
     /// Saves a new key for `account` under `name`. It reuses the file of an earlier, interrupted command.
-    pub fn load_or_create_key(&self, name: &str, account: AccountId) -> Result<SecretKey> {
+    pub fn load_or_create_key(&self, name: &str, account: AccountId) -> Result<PublicKey> {
         let path = self.get_key_path(name);
         if path.exists() {
-            let (owner, secret_key) = self.load_signer(name)?;
+            let (owner, key) = self.load_signer(name)?;
             ensure!(owner == account, "{} already holds a key of account {owner}", path.display());
-            return Ok(secret_key);
+            return Ok(key.get_public_key());
         }
         if path.starts_with(&self.key_directory) {
             std::fs::create_dir_all(&self.key_directory)
@@ -52,7 +53,7 @@ impl Names {
         let secret_key = SecretKey::from_seed(&rand::random());
         KeyFile { account: Some(account), secret_key: secret_key.clone() }.save(&path)?;
         print_notice(format_args!("saved a new key in {}", path.display()));
-        Ok(secret_key)
+        Ok(secret_key.public_key())
     }
 
     /// Parses an account id, or the name of one of its keys.

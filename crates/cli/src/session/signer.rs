@@ -59,7 +59,7 @@ impl SignerArguments {
         let code = self.reference_code.unwrap_or(0);
         let reference = self.reference.map(|id| Reference { id, code, is_unique: self.unique_reference });
         operation.check_form().map_err(anyhow::Error::msg)?;
-        let (account, secret_key) = session.names.load_signer(signer)?;
+        let (account, key) = session.names.load_signer(signer)?;
         self.proof.as_deref().map(require_writable).transpose()?;
         let id = self.id.unwrap_or_else(|| {
             session.synchronize_id_clock(account);
@@ -75,7 +75,7 @@ impl SignerArguments {
         // It is printed first, so that it survives an interruption.
         writeln!(std::io::stderr(), "sending with --id {id}")
             .context("cannot print the request id, so nothing was sent")?;
-        let signed = request.clone().sign(session.client.network(), &secret_key);
+        let signed = key.sign_request(session.client.network(), request.clone())?;
         let outcome = session.client.submit(signed).wait().map_err(|error| match error {
             ClientError::IdConflict(_) | ClientError::Refused(Refusal::Malformed | Refusal::Expired | Refusal::OutcomeUnknown) | ClientError::InvalidArgument(_) => {
                 anyhow!(explain_error(&error))

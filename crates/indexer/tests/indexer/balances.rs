@@ -83,6 +83,14 @@ fn balances_and_money_in_flight_add_up_to_the_supply_at_any_time() {
 }
 
 #[test]
+fn time_before_genesis_needs_no_block() {
+    let mut harness = Harness::new(2);
+    harness.network = Network::new(Genesis { created_at_ms: 9, ..harness.network.genesis.clone() }).unwrap();
+    harness.index_until(&[0, 0]);
+    check_sheet(&harness.open_reader(), 8);
+}
+
+#[test]
 fn entry_counts_at_the_time_to_which_a_move_has_set_its_account_back() {
     let harness = Harness::new(2);
     for (shard, number, time_ms) in [(0, 1, 100), (1, 2, 50)] {

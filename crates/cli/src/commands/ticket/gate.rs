@@ -23,7 +23,7 @@ pub struct TokenArguments {
 }
 
 pub fn print_token(session: &Session, arguments: TokenArguments) -> Result<()> {
-    let (holder, secret_key) = session.names.load_signer(&arguments.from)?;
+    let (holder, key) = session.names.load_signer(&arguments.from)?;
     session.synchronize_id_clock(holder);
     let permit = ScanPermit {
         holder,
@@ -32,7 +32,8 @@ pub fn print_token(session: &Session, arguments: TokenArguments) -> Result<()> {
         expires_at_ms: session.client.create_sender_request_id(holder).timestamp_ms()
             + u64::from(arguments.lifetime_ms),
     };
-    let token = hex::encode(encode(&permit.sign(session.client.network(), &secret_key)));
+    let signature = key.sign_digest(session.client.network(), &permit.compute_digest())?;
+    let token = hex::encode(encode(&ScanToken { permit, public_key: key.get_public_key(), signature }));
     session.options.print(token.clone(), json!({ "token": token, "expires_at_ms": permit.expires_at_ms }))
 }
 

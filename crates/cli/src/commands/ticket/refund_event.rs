@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use mojave_client::{ClientError, Outcome, Pending};
-use mojave_crypto::SecretKey;
 use mojave_indexer::{Holding, HoldingState, IndexReader};
 use mojave_types::{
     Amount, Answer, Event, EventId, Operation, Query, RefundPolicy, RejectCode, SignedRequest, Status,
@@ -23,7 +22,7 @@ use super::premiums::{Premiums, list_outstanding_tickets};
 use super::sale::read_sale;
 use crate::commands::index_wait::{wait_for_answer, wait_for_block};
 use crate::commands::indexer::DatabaseArgument;
-use crate::session::{NetworkArguments, Session};
+use crate::session::{AccountKey, NetworkArguments, Session};
 
 const MAX_RECALLS_IN_FLIGHT: usize = 8192;
 /// The time that the index gets to follow tickets that moved.
@@ -48,7 +47,7 @@ type StartedRecall = (u32, SignedRequest, Pending<Outcome>);
 struct Refund<'a> {
     session: &'a Session,
     event: EventId,
-    secret_key: SecretKey,
+    key: AccountKey,
     /// `None` unless the policy is `resale_price`.
     premiums: Option<Premiums>,
     refunded_count: u64,
@@ -73,14 +72,14 @@ impl Refund<'_> {
         Ok(count_unpaid_tickets(&self.session.client, self.event, &self.read_cancelled_event()?)?)
     }
 
-    fn start_recall(&mut self, holding: &Holding, premium: Amount) -> StartedRecall {
+    fn start_recall(&mut self, holding: &Holding, premium: Amount) -> Result<StartedRecall> {
         let Holding { seat, holder, face_price: refund, .. } = *holding;
         let operation =
             Operation::RecallTicket { ticket: TicketId { event: self.event, seat }, holder, refund, premium };
         let client = &self.session.client;
         let request = (self.timed_out_recalls.remove(&seat))
-            .unwrap_or_else(|| client.sign(self.event.issuer, &self.secret_key, operation));
-        (seat, request.clone(), client.submit(request))
+            .map_or_else(|| self.key.sign_operation(client, self.event.issuer, operation), Ok)?;
+        Ok((seat, request.clone(), client.submit(request)))
     }
 
     fn finish_recall(&mut self, (seat, request, recall): StartedRecall) -> Result<()> {
@@ -114,7 +113,7 @@ impl Refund<'_> {
                 && let Some(premium) =
                     self.premiums.as_ref().map_or(Some(0), |premiums| premiums.find_premium(&holding))
             {
-                recalls.push_back(self.start_recall(&holding, premium));
+                recalls.push_back(self.start_recall(&holding, premium)?);
             }
             let excess_count = recalls.len().saturating_sub(MAX_RECALLS_IN_FLIGHT);
             recalls.drain(..excess_count).try_for_each(|recall| self.finish_recall(recall))?;
@@ -137,7 +136,7 @@ impl Refund<'_> {
 pub fn refund_event(network: NetworkArguments, arguments: RefundArguments) -> Result<()> {
     let location = arguments.database.locate_database(&network.network)?;
     let session = &network.connect_with_governance()?;
-    let (issuer, secret_key) = session.names.load_signer(&arguments.from)?;
+    let (issuer, key) = session.names.load_signer(&arguments.from)?;
     let event = EventId { issuer, number: arguments.event.event_number };
     let index =
         IndexReader::open(location, session.client.network()).context("the holders come from the index")?;
@@ -145,7 +144,7 @@ pub fn refund_event(network: NetworkArguments, arguments: RefundArguments) -> Re
     let mut refund = Refund {
         session,
         event,
-        secret_key,
+        key,
         premiums: None,
         refunded_count: 0,
         recalled_seats: BTreeSet::new(),

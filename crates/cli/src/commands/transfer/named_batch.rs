@@ -173,16 +173,16 @@ impl NamedBatch<'_> {
 
     pub fn print_preview(&self) -> Result<()> {
         let Session { client, names, options } = self.session;
-        let records = RecordReader { client, payer: names.resolve_account(self.signer)?, secret_key: None };
+        let records = RecordReader { client, payer: names.resolve_account(self.signer)?, key: None };
         print_preview(self.rows, &self.build_plan(&records)?.schedule.actions, options)
     }
 
     pub fn pay_rows(&self) -> Result<()> {
         let Session { client, names, options } = self.session;
-        let (payer, ref secret_key) = names.load_signer(self.signer)?;
+        let (payer, ref key) = names.load_signer(self.signer)?;
         self.session.synchronize_id_clock(payer);
         let RunPlan { batch, import, schedule, journal_hash, has_new_holds, check_slots } =
-            self.build_plan(&RecordReader { client, payer, secret_key: Some(secret_key) })?;
+            self.build_plan(&RecordReader { client, payer, key: Some(key) })?;
         if schedule.list_rows(RowAction::Pay).count() == self.rows.len() {
             self.check_funds(payer)?;
         }
@@ -196,15 +196,8 @@ impl NamedBatch<'_> {
         }
         let (batch_id, base_checksum) = (derive_batch_id(self.name), batch.totals.checksum);
         let mut summary = Summary::default();
-        let sender = Sender {
-            client,
-            payer,
-            secret_key,
-            batch_id,
-            base_checksum,
-            rows: self.rows,
-            schedule: &schedule,
-        };
+        let sender =
+            Sender { client, payer, key, batch_id, base_checksum, rows: self.rows, schedule: &schedule };
         if let Some(journal_hash) = journal_hash {
             sender.import_journal(&import, journal_hash)?;
         } else if has_new_holds {

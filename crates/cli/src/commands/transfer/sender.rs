@@ -6,7 +6,6 @@ use std::time::Instant;
 use anyhow::{Context, Result, anyhow};
 use indicatif::ProgressBar;
 use mojave_client::{Client, ClientError, Outcome, Pending};
-use mojave_crypto::SecretKey;
 use mojave_types::{
     Account, AccountId, Operation, PayoutBatchId, PayoutSlot, RejectCode, Request, RequestId, RequestKey,
     Status,
@@ -19,7 +18,7 @@ use super::payout_file::{Payment, PayoutRow};
 use super::report::Summary;
 use super::schedule::{RowAction, Schedule};
 use super::window::{MIN_WINDOW_SIZE, Window};
-use crate::session::explain_error;
+use crate::session::{AccountKey, explain_error};
 
 /// The most recipients of skipped rows that are read at once.
 const MAX_RECIPIENT_READS: usize = 4096;
@@ -27,7 +26,7 @@ const MAX_RECIPIENT_READS: usize = 4096;
 pub struct Sender<'a> {
     pub client: &'a Client,
     pub payer: AccountId,
-    pub secret_key: &'a SecretKey,
+    pub key: &'a AccountKey,
     pub batch_id: PayoutBatchId,
     /// The checksum of the batch from which the schedule was made.
     pub base_checksum: u64,
@@ -116,7 +115,7 @@ impl Sender<'_> {
 
     pub fn send_marker(&self, slot: PayoutSlot) -> Result<()> {
         let operation = Operation::Payout { to: self.payer, amount: 0, slot };
-        let outcome = self.client.submit(self.client.sign(self.payer, self.secret_key, operation));
+        let outcome = self.client.submit(self.key.sign_operation(self.client, self.payer, operation)?);
         check_outcome(outcome.wait()).map(drop).map_err(|failure| anyhow!(failure.reason))
     }
 
@@ -178,7 +177,7 @@ impl Sender<'_> {
         if moves_money { self.rows[row_index].payment } else { Payment { to: self.payer, amount: 0 } }
     }
 
-    fn submit_payment(&self, &Attempt { row_index, id, .. }: &Attempt) -> Pending<Outcome> {
+    fn submit_payment(&self, &Attempt { row_index, id, .. }: &Attempt) -> Result<Pending<Outcome>> {
         let Payment { to, amount } = self.get_transfer(row_index);
         let slot = PayoutSlot {
             batch: self.batch_id,
@@ -194,7 +193,7 @@ impl Sender<'_> {
             reference: self.rows[row_index].reference,
             operation: Operation::Payout { to, amount, slot },
         };
-        self.client.submit(request.sign(self.client.network(), self.secret_key))
+        Ok(self.client.submit(self.key.sign_request(self.client.network(), request)?))
     }
 
     /// Each recipient is read first, because under protocol 3 an index stays paid even if its money returns.
@@ -244,7 +243,14 @@ impl Sender<'_> {
                 );
             }
             let Some((sent_at, payment, mut attempt)) = payments.pop_front() else { break };
-            let result = payment.wait();
+            let result = match payment {
+                Ok(payment) => payment.wait(),
+                Err(error) => {
+                    summary.add_failure(self.rows[attempt.row_index].line, &format!("{error:#}"));
+                    is_stopped = true;
+                    continue;
+                }
+            };
             window.record_latency(sent_at.elapsed());
             if attempt.last_timeout.should_retry(&result, outcome_count) {
                 timed_out.push_back(attempt);

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use mojave_client::{Client, ClientError};
-use mojave_crypto::{Digest, SecretKey};
+use mojave_crypto::Digest;
 use mojave_types::{AccountId, Operation, Query, Refusal, Request, RequestKey, Status};
 
 use super::super::payout_file::{Payment, PayoutRow};
 use super::batch::{JournaledPayment, OldBatch, PaymentKey, PaymentStatus};
+use crate::session::AccountKey;
 
 /// The most payments that an older release had in flight. Payments that are further apart executed in order.
 const OLD_WINDOW_SIZE: usize = 4096;
@@ -35,7 +36,7 @@ pub struct RecordReader<'a> {
     pub client: &'a Client,
     pub payer: AccountId,
     /// Without it nothing is sent, and a request that is still in flight counts as not paid.
-    pub secret_key: Option<&'a SecretKey>,
+    pub key: Option<&'a AccountKey>,
 }
 
 fn classify_record(request: &Request, digest: Digest, status: Status) -> Evidence {
@@ -93,16 +94,12 @@ impl RecordReader<'_> {
     }
 
     /// Ends `requests`, which may be in flight, by sending an expired request under each id, and reads their records.
-    fn cancel_requests(
-        &self,
-        requests: &[&Request],
-        secret_key: &SecretKey,
-    ) -> Result<Vec<Option<Evidence>>> {
+    fn cancel_requests(&self, requests: &[&Request], key: &AccountKey) -> Result<Vec<Option<Evidence>>> {
         let submit_expired = |request: &&Request| {
             let expired = Request { expires_at_ms: Some(0), ..Request::clone(request) };
-            self.client.submit(expired.sign(self.client.network(), secret_key))
+            Ok(self.client.submit(key.sign_request(self.client.network(), expired)?))
         };
-        for submission in requests.iter().map(submit_expired).collect::<Vec<_>>() {
+        for submission in requests.iter().map(submit_expired).collect::<Result<Vec<_>>>()? {
             match submission.wait() {
                 Ok(_) | Err(ClientError::IdConflict(_) | ClientError::Refused(Refusal::OutcomeUnknown)) => {}
                 // The payer is at its quota of frozen ids, which stops the original request too.
@@ -136,10 +133,10 @@ impl RecordReader<'_> {
         }
         let mut records =
             self.look_up_requests(&Vec::from_iter(requests.iter().map(|(_, request)| request)))?;
-        if let Some(secret_key) = self.secret_key.filter(|_| may_be_in_flight) {
+        if let Some(key) = self.key.filter(|_| may_be_in_flight) {
             let absent: Vec<_> = (0..records.len()).filter(|position| records[*position].is_none()).collect();
             let absent_requests = Vec::from_iter(absent.iter().map(|position| &requests[*position].1));
-            for (position, record) in absent.iter().zip(self.cancel_requests(&absent_requests, secret_key)?) {
+            for (position, record) in absent.iter().zip(self.cancel_requests(&absent_requests, key)?) {
                 records[*position] = record;
             }
         }
