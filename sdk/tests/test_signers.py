@@ -137,7 +137,9 @@ def test_command_pays_with_an_external_key_and_resumes_after_its_failure(localne
     payout = ["transfer", "--file", tmp_path / "pay.csv", "--batch", "b", "--from"]
     limit.write_text("99")
     wrong_key = write_key_file("wrong.key", payer.key.public_key)
-    result = localnet.run_command("transfer", payees[0].account, 1, "--from", wrong_key, check=False)
+    result = localnet.run_command(
+        "transfer", "--to", payees[0].account, "--amount", 1, "--from", wrong_key, check=False
+    )
     assert result.returncode == 1 and "no Ed25519 signature" in result.stderr
     limit.write_text("4")
     result = localnet.run_command(*payout, external, check=False)
