@@ -60,6 +60,9 @@ The same example, on a busy Zen 5 machine, built without the library's IFMA back
 | 100 | 2,943 | 1,897 |
 | 1,024 | 25,086 | 19,208 |
 
+Counters on 2 shards of 10 showed that a validator verifies 7 of a round's 16 consensus signatures in groups of fewer than 6, which those CPUs verified one by one. They now use the library's batch from 2 on:
+3 signatures take 111 instead of 176 µs, and 5 take 182 instead of 316. The same counters gave 4.4 verifications per request against the minimum of 4, of which 0.3 followed a verdict's timeout, at a load average of 90.
+
 ## Left
 
 - Per 8 signatures, additions take 11 µs, square roots 6 and scalars 4. Two interleaved roots would save about 2.

@@ -24,7 +24,7 @@ fn measure_microseconds<T>(mut run: impl FnMut() -> T) -> f64 {
 fn main() {
     let (domain, mut rng) = (Domain::new("example:", &Digest([1; 32])), ChaCha20Rng::seed_from_u64(0));
     let keys: Vec<_> = (0..1024).map(|_| SecretKey::from_seed(&rng.random())).collect();
-    for size in [1, 2, 3, 7, 28, 100, 256, 1024] {
+    for size in [1, 2, 3, 5, 7, 28, 100, 256, 1024] {
         print!("{size:4} signatures:");
         for backend in [
             VerificationBackend::Lanes,

@@ -18,9 +18,8 @@ use std::borrow::Cow;
 use crate::lanes::{self, Group, Term};
 use crate::{Digest, Work};
 
-/// Below this many signatures, verifying one by one is faster than a library's batch, and than our own.
+/// From this many signatures, the batch of every backend is faster than verifying one by one.
 const MIN_BATCH_SIZE: usize = 6;
-const MIN_LANE_BATCH_SIZE: usize = 3;
 
 /// What a signature is for, and on which network. A signature is valid in one domain only.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -217,12 +216,21 @@ impl<'a> BatchVerifier<'a> {
 }
 
 impl VerificationBackend {
+    /// Below this many signatures, verifying one by one is faster.
+    fn get_min_batch_size(self) -> usize {
+        match self {
+            Self::Avx2 | Self::Zebra => 2,
+            Self::Lanes => 3,
+            Self::Commonware => MIN_BATCH_SIZE,
+        }
+    }
+
     fn verify_claims(self, claims: &[Claim<'_>], rng: &mut impl CryptoRng) -> bool {
         // The count and the use of `rng` are the same on every CPU, so that a simulation is too.
         let is_small = claims.len() < MIN_BATCH_SIZE;
         if is_small { Work::SingleVerification } else { Work::BatchedVerification }.add_count(claims.len());
         let rng = &mut ChaCha20Rng::from_rng(rng);
-        if is_small && (self != Self::Lanes || claims.len() < MIN_LANE_BATCH_SIZE) {
+        if claims.len() < self.get_min_batch_size() {
             return claims.iter().all(|claim| claim.verify(self));
         }
         match self {
@@ -230,6 +238,7 @@ impl VerificationBackend {
                 Self::verify_with_lanes(claims, rng, |terms| lanes::check_sum(Group::Edwards, terms))
                     .unwrap_or_else(|| Self::verify_with_commonware(claims, rng))
             }
+            Self::Avx2 if is_small => Self::verify_with_zebra(claims, rng),
             Self::Avx2 => Self::verify_with_lanes(claims, rng, lanes::check_sum_with_avx2)
                 .unwrap_or_else(|| Self::verify_with_zebra(claims, rng)),
             Self::Commonware => Self::verify_with_commonware(claims, rng),
