@@ -61,6 +61,8 @@ class Cluster:
         self.directory = directory
         self.archive_directory = directory / "archive"
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
+        # Each validator's host directory, which a replacement changes.
+        self.host_directories = dict.fromkeys(VALIDATORS, directory)
         self._executable = executable
         self._environment = {**os.environ, "MOJAVE_NETWORK": str(directory), "NO_COLOR": "1"}
         for variable in ("MOJAVE_DATABASE", "MOJAVE_ARCHIVE"):
@@ -110,7 +112,7 @@ class Cluster:
         return int(committees[shard]["validators"][index]["address"].rpartition(":")[2])
 
     def get_data_directory(self, name: str) -> Path:
-        return self.directory / "validators" / name / "data"
+        return self.host_directories[name] / "validators" / name / "data"
 
     def _list_arguments(self, name: str) -> list[str]:
         archive_option = ["--archive", str(self.archive_directory)]
@@ -121,8 +123,9 @@ class Cluster:
             return ["indexer", "--listen", address, "--database", f"{name}.sqlite", *archive_option]
         if name in SERVERS:
             return [name, "--listen", address]
-        arguments = ["validator", "--genesis", "genesis.json", "--key", f"validators/{name}/validator.key"]
-        arguments += ["--data-directory", f"validators/{name}/data", "--metrics-listen", address]
+        data_directory = self.get_data_directory(name)
+        arguments = ["validator", "--genesis", "genesis.json", "--key", str(data_directory.with_name("validator.key"))]
+        arguments += ["--data-directory", str(data_directory), "--metrics-listen", address]
         arguments += ["--genesis-store", f"genesis-stores/{name.partition('-')[0]}", "--stop-at-eof"]
         return [*arguments, *archive_option, "--deletion-delay-s", str(DELETION_DELAY_S)]
 

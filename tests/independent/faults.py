@@ -4,9 +4,11 @@ import contextlib
 import json
 import os
 import random
+import re
 import resource
 import shutil
 import signal
+import subprocess
 import time
 from collections.abc import Iterable, Iterator
 
@@ -58,6 +60,7 @@ class FaultInjector:
             self.empty_disks,
             self.damage_volumes,
             self.start_archivers,
+            self.replace_members,
             self.run_byzantine_validators,
             self.split_views,
             self.rotate_faulty_validators,
@@ -288,6 +291,45 @@ class FaultInjector:
             lambda: all(roots <= cluster.list_volumes(name) for name, roots in deleted_roots.items()), "the repairs"
         )
         self._wait_for_progress()
+
+    def replace_members(self) -> None:
+        """Each committee hands over while members that stay are killed. All later faults hit the new committees."""
+        cluster, names = self._cluster, self._pick_one_per_committee()
+
+        def start_party(log_name: str, command: str, *arguments: str) -> subprocess.Popen[bytes]:
+            return cluster.spawn_command(log_name, "member", command, *arguments, "--exchange", "exchange")
+
+        def read_values(log_name: str, label: str, count: int) -> list[str]:
+            path, pattern = cluster.directory / "logs" / f"{log_name}.log", re.compile(rf"^{label} +(\S+)\n", re.M)
+            cluster.wait_until(lambda: len(pattern.findall(path.read_text())) >= count, f"{label} in {path}")
+            return pattern.findall(path.read_text())
+
+        def require_success(party: subprocess.Popen[bytes]) -> None:
+            party.communicate(timeout=HANG_TIMEOUT_S)
+            if party.returncode != 0:
+                raise RuntimeError(f"{party.args!r} exited with {party.returncode}")
+
+        ports = find_free_ports(len(names))
+        addresses = [f"{name}={LOOPBACK}:{port}" for name, port in zip(names, ports, strict=True)]
+        with contextlib.ExitStack() as stack:
+            joining = start_party("join", "join", *addresses, "--directory", "successors")
+            stack.callback(joining.kill)
+            options = ["--key", "operator", "--timeout", str(HANG_TIMEOUT_S)]
+            operator = start_party("replace", "replace", *read_values("join", "candidate", len(names)), *options)
+            stack.callback(operator.kill)
+            digest = read_values("replace", "plan", 1)[0]
+            cluster.require_command("member", "approve", "--directory", ".", "--exchange", "exchange", "--plan", digest)
+            require_success(joining)
+            cluster.kill_processes(names)
+            cluster.host_directories.update(dict.fromkeys(names, cluster.directory / "successors"))
+            cluster.start_processes(names)
+            for _ in range(3):
+                time.sleep(self._random.uniform(0.05, 0.5))
+                peers = self._pick_one_per_committee()
+                cluster.kill_processes(peers)
+                cluster.start_processes(peers)
+            require_success(operator)
+        self._require_in_quorum(names)
 
     def fail_disk_writes(self) -> None:
         """A file size limit of 0 stands for a full disk, which would take privileges to mount."""

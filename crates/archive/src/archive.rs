@@ -36,6 +36,8 @@ pub struct Archive {
     cache: ListingCache,
     /// It is empty without [`Self::with_uncertified_blocks`].
     pub(crate) uncertified_blocks: BTreeMap<(ShardId, Height), CertifiedBlock>,
+    /// The result of `Network::count_handovers` when this process last stored them.
+    pub(crate) stored_handover_counts: Mutex<Vec<u32>>,
     clock: Clock,
     log_limiter: Mutex<RateLimiter>,
 }
@@ -61,6 +63,7 @@ impl Archive {
             location: location.clone(),
             cache: ListingCache::default(),
             uncertified_blocks: BTreeMap::new(),
+            stored_handover_counts: Mutex::default(),
             clock: Clock::new(),
             log_limiter: Mutex::new(RateLimiter::new(MAX_LOG_LINES_PER_S, 1)),
         })
@@ -152,6 +155,7 @@ impl Archive {
             }
             self.objects.list_objects(PROBE_NAME.0, |_, _| None::<()>)?;
             self.require_marker()?;
+            self.load_handovers()?;
             self.require_current_genesis()
         };
         probe().with_context(|| format!("the archive {} is not readable", self.location))

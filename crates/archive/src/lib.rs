@@ -5,6 +5,7 @@ mod archive;
 mod archiver;
 mod confirmation;
 mod directory_listing;
+mod handovers;
 mod header_trees;
 mod inputs;
 mod location;

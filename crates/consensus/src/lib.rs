@@ -51,5 +51,5 @@ pub use log_replay::LogReplay;
 pub use message::{Evidence, Message, Progress};
 pub use position::{GC_DEPTH, decode_position_round, encode_first_position};
 pub use record::log_prepared_certificate;
-pub use term_log::{TermLog, encode_term_prefix, split_term_prefix};
+pub use term_log::{TermLog, encode_term_prefix, find_recovery_round, split_term_prefix};
 pub use vertex::{MAX_BATCHES_PER_VERTEX, Proposal, Signer, Vertex, VertexId, VertexRef, Votes};

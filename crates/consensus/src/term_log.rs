@@ -57,22 +57,27 @@ impl TermLog {
             .is_some_and(|positions| positions.contains_key(&self.term_index))
     }
 
-    /// Returns the newest earlier term with records, and the [`crate::Consensus::get_recovery_round`] that it has logged.
+    /// Returns [`find_recovery_round`] for the terms before the selected one.
     pub fn find_earlier_recovery_round(&self) -> Option<(u32, Round)> {
-        let mut newest = None;
-        self.log.replay(&mut |_, bytes| {
-            let (term_index, record) = split_term_prefix(bytes);
-            let state = match Record::decode(record) {
-                Record::Signing(state) => state,
-                Record::Decision(decision) => decision.signing,
-                _ => return,
-            };
-            if term_index < self.term_index && newest.is_none_or(|(index, _)| index <= term_index) {
-                newest = Some((term_index, state.get_recovery_round()));
-            }
-        });
-        newest
+        find_recovery_round(&*self.log, self.term_index)
     }
+}
+
+/// Returns the newest term before `end_index` with records, and the [`crate::Consensus::get_recovery_round`] that it has logged.
+pub fn find_recovery_round(log: &dyn Log, end_index: u32) -> Option<(u32, Round)> {
+    let mut newest = None;
+    log.replay(&mut |_, bytes| {
+        let (term_index, record) = split_term_prefix(bytes);
+        let state = match Record::decode(record) {
+            Record::Signing(state) => state,
+            Record::Decision(decision) => decision.signing,
+            _ => return,
+        };
+        if term_index < end_index && newest.is_none_or(|(index, _)| index <= term_index) {
+            newest = Some((term_index, state.get_recovery_round()));
+        }
+    });
+    newest
 }
 
 impl Log for TermLog {

@@ -26,7 +26,7 @@ pub use own_process::{
 };
 pub use process::{
     ProcessOptions, StandardInput, StopReason, bind_listener, load_handovers, measure_disk_space,
-    run_validator,
+    pin_own_committee, run_validator,
 };
 pub use store::{
     build_genesis_store, build_missing_genesis_store, initialize_data_directory,

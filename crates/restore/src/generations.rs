@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use mojave_archive::{Archive, ArchiveLocation, ArchivedInputs};
+use mojave_node::deployment::HostDirectory;
 use mojave_recovery::{Generations, can_start_from_genesis, list_checkpoints};
 use mojave_types::{Genesis, Network, Restore};
 use rand::SeedableRng;
@@ -16,8 +17,8 @@ pub enum ArchivedRestores {
     Ignore,
 }
 
-pub fn replace_restores(network: &Network, restores: Vec<Restore>) -> Result<Arc<Network>> {
-    Ok(Arc::new(Network::new(Genesis { restores, ..network.genesis.clone() })?))
+pub(crate) fn replace_restores(network: &Network, restores: Vec<Restore>) -> Result<Arc<Network>> {
+    Ok(Arc::new(Network::new(Genesis { restores, ..network.build_current_genesis() })?))
 }
 
 /// `network` must be the result of [`adopt_restores`], or a part of it.
@@ -44,7 +45,24 @@ pub fn adopt_restores(
         "the archive records restore {recorded_count}, which genesis.json lacks. If this network has run since that restore, use \
          its genesis.json or pass --archived-restores adopt. If it was a drill, pass --archived-restores ignore"
     );
-    replace_restores(own, std::cmp::max_by_key(recorded, own.genesis.restores.clone(), Vec::len))
+    let mut network = own.clone();
+    // The record of each restore covers the last committee before it.
+    for count in own.get_generation()..=recorded_count.max(own.get_generation()) {
+        if count > own.get_generation() {
+            network = replace_restores(&network, recorded[..count].to_vec())?;
+        }
+        open_archive(location, &network)?.load_handovers()?;
+    }
+    Ok(network)
+}
+
+/// Returns the network of a host, with the handovers that its validators have stored.
+pub fn load_host_network(directory: &HostDirectory) -> Result<Arc<Network>> {
+    let network = mojave_node::load_network(directory.get_genesis_path())?;
+    for id in directory.list_validator_directories().unwrap_or_default() {
+        mojave_node::load_handovers(&network, &directory.get_data_directory(id));
+    }
+    Ok(network)
 }
 
 /// Returns the number of the restore that follows `lost`. It skips the generations that have started, but that neither

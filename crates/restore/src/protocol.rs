@@ -82,6 +82,8 @@ pub struct ValidatorSummary {
     pub disk: Option<DiskSummary>,
     /// Of its newest stored block.
     pub certificate: Option<Certificate>,
+    /// Those that its host knows.
+    pub handovers: Vec<mojave_types::Handover>,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

@@ -22,6 +22,7 @@ const INTERNAL_ROOTS: &[&str] = &[
     "Entry",
     "MerklePath",
     "CommitteeRecord",
+    "Handover",
     "ShardManifest",
     "HeaderPath",
 ];

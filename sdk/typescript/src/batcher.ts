@@ -16,6 +16,7 @@ import type { Transport } from "./transport.js";
 export const MAX_BATCH_SIZE = 1000;
 /** The requests of one call, as JSON. The body then stays below 1 MiB, which is a common limit of proxies. */
 const MAX_BATCH_BYTES = 1_040_000;
+const HANDOVER_TIMEOUT_MS = 10_000;
 const INTERVAL_PER_OPEN_CALL_MS = 1;
 /** The further interval while the event loop is never idle, when fewer calls save more time than the wait costs. */
 const BUSY_INTERVAL_MS = 25;
@@ -33,6 +34,15 @@ function markUnresolved(error: unknown, { request }: Submission): UnresolvedErro
       ? error
       : new LedgerError("invalid_response", `the response is not a batch result: ${error}`);
   return new UnresolvedError(cause, request);
+}
+
+/** It never rejects, since the verification that follows reports what is wrong. */
+export async function fetchHandovers(transport: Transport, network: Network): Promise<void> {
+  try {
+    network.addHandovers((await transport.fetchNetwork(HANDOVER_TIMEOUT_MS)).handovers);
+  } catch {
+    // The proof then stays invalid.
+  }
 }
 
 function* splitGroup(group: Submission[]): Generator<Submission[]> {
@@ -110,17 +120,26 @@ export class Batcher {
   #applyResults(unanswered: Map<number, Submission>, document: BatchJson): void {
     const { results, certificates, indexes = [...unanswered.keys()] } = document;
     if (results.length !== indexes.length) throw new RangeError(`expected ${indexes.length} results`);
+    let refresh: Promise<void> | undefined;
     indexes.forEach((index, position) => {
       const submission = unanswered.get(index);
       if (!submission) throw new RangeError(`index ${index} is unknown or repeated`);
       unanswered.delete(index);
-      let result: SubmitResult;
-      try {
-        result = submission.interpretResult(this.#network, results[position] ?? {}, certificates);
-      } catch (error) {
-        result = markUnresolved(error, submission);
+      const interpretResult = (): SubmitResult => {
+        try {
+          return submission.interpretResult(this.#network, results[position] ?? {}, certificates);
+        } catch (error) {
+          return markUnresolved(error, submission);
+        }
+      };
+      const result = interpretResult();
+      if (result instanceof UnresolvedError && result.code === "invalid_proof") {
+        // A committee that the network does not know yet may have signed it.
+        refresh ??= fetchHandovers(this.#transport, this.#network);
+        void refresh.then(() => this.#finishAttempt(submission, interpretResult()));
+      } else {
+        this.#finishAttempt(submission, result);
       }
-      this.#finishAttempt(submission, result);
     });
   }
 

@@ -1,10 +1,14 @@
-/** The committee records that follow from a genesis.json, and the headers that its newest restore has kept. */
+/** The committee records that follow from a genesis.json and from handovers, and the headers that a restore has kept. */
 
-import { decodeValue, defineList, encodeValue, viewBytes } from "./codec.js";
-import { hashChildren, hashTagged } from "./crypto.js";
+import { type Codec, decodeValue, defineList, encodeValue, viewBytes } from "./codec.js";
+import { buildSignedMessage, hashChildren, hashTagged, verifySignature } from "./crypto.js";
 import { LedgerError } from "./errors.js";
 import type { Digest } from "./operations.js";
+import { getGeneration } from "./restores.js";
 import * as wire from "./wire.js";
+
+/** The start of a list whose only event is `CommitteeEnded`. */
+const COMMITTEE_ENDED_PREFIX = Uint8Array.of(1, 0, 0, 0, 12);
 
 export interface TrustedRestore {
   heights: bigint[];
@@ -19,7 +23,7 @@ function computeRoot({ height, header_hash: headerHash, siblings }: wire.HeaderP
   );
 }
 
-export function describeUnknownGeneration(generation: number): string {
+function describeUnknownGeneration(generation: number): string {
   return `the block is from restore ${generation}, whose manifest is not in the pinned genesis.json`;
 }
 
@@ -30,52 +34,176 @@ export function getKeptHash(tree: wire.HeaderTree, height: bigint, path: wire.He
   throw new LedgerError("missing_path", "the block precedes a restore; `Ledger.verifyProof` fetches its path");
 }
 
-export class Committees {
-  readonly #networkId: Digest;
-  readonly #manifest: wire.ShardManifest[] = [];
-  /** Indexed by generation and then by shard. A generation without a manifest has none. */
-  readonly #recordHashes: Digest[][] = [[]];
+export function hashHeader(header: wire.BlockHeader): Digest {
+  return hashTagged("mojave/header:", encodeValue(wire.blockHeader, header));
+}
 
-  /** `restores` must come from the user's genesis.json. A gateway's list could admit the blocks of a drill. */
-  constructor(genesis: wire.Genesis, networkId: Digest, restores: readonly TrustedRestore[] = []) {
-    this.#networkId = networkId;
-    for (const { heights, manifest = [] } of restores) {
-      if (![0, genesis.committees.length].includes(manifest.length)) {
-        throw new RangeError(`the manifest of a restore must have ${genesis.committees.length} shards`);
+/** The round trip gives each integer of a JSON document its declared type. */
+function convertJson<T>(codec: Codec<T>, value: T): T {
+  return decodeValue(codec, viewBytes(encodeValue(codec, value)));
+}
+
+/** One committee of a shard, up to the handover or restore that ends it. */
+interface Term {
+  committee: wire.Committee;
+  signingId: Digest;
+  firstHeight: bigint;
+  /** The ledger time of its predecessor's last block, if that has handed over to it. */
+  handoverTimeMs: bigint;
+}
+
+function createTerm(record: wire.CommitteeRecord, handoverTimeMs = 0n): Term {
+  const signingId = hashTagged("mojave/committee:", encodeValue(wire.committeeRecord, record));
+  return { committee: record.committee, signingId, firstHeight: record.first_height, handoverTimeMs };
+}
+
+function createCommittee(members: readonly wire.Member[]): wire.Committee {
+  return { validators: members.map(({ public_key, coin_key }) => ({ public_key, coin_key })) };
+}
+
+/** Returns whether the signatures are valid. Throws for any other defect. */
+function hasSigned({ committee: { validators }, signingId }: Term, certificate: wire.Certificate): boolean {
+  const { header, descendants, signers, signatures } = certificate;
+  const quorum = 2 * Math.floor((validators.length - 1) / 3) + 1;
+  const members = validators.filter((_, index) => (signers >>> index) & 1);
+  if (members.length !== quorum || signatures.length !== quorum || signers >= 2 ** validators.length) {
+    throw new RangeError(`a certificate needs exactly ${quorum} signatures of distinct committee members`);
+  }
+  let headerHash = hashHeader(header);
+  for (const descendant of descendants) {
+    if (descendant.parent !== headerHash)
+      throw new RangeError("a header does not match the parent hash of its successor");
+    headerHash = hashHeader(descendant);
+  }
+  const message = buildSignedMessage("mojave/block", signingId, headerHash);
+  return members.every(({ public_key }, index) =>
+    verifySignature(public_key, message, Buffer.from(signatures[index] ?? "", "hex")),
+  );
+}
+
+/** What a genesis.json has beyond the network id. */
+export interface TrustedDocument {
+  restores?: readonly TrustedRestore[];
+  handovers?: readonly wire.Handover[];
+}
+
+export class Committees {
+  /** A certificate that was valid before the last one may be invalid now. */
+  handoverCount = 0;
+  readonly #genesisShardCount: number;
+  #manifest: wire.ShardManifest[] = [];
+  /** Indexed by generation, shard, and the number of earlier handovers. */
+  readonly #terms: Term[][][];
+
+  /** `document` must be the user's genesis.json. A gateway's list of restores could admit the blocks of a drill. */
+  constructor(genesis: wire.Genesis, networkId: Digest, document: TrustedDocument = {}) {
+    const { restores = [], handovers = [] } = document;
+    const createFirstTerm = (committee: wire.Committee) => ({
+      committee,
+      signingId: networkId,
+      firstHeight: 1n,
+      handoverTimeMs: 0n,
+    });
+    this.#genesisShardCount = genesis.committees.length;
+    this.#terms = [genesis.committees.map((committee) => [createFirstTerm(committee)])];
+    for (let generation = 0; generation <= restores.length; generation++) {
+      for (const handover of handovers.map((value) => convertJson(wire.handover, value))) {
+        const { header } = handover.certificate;
+        const isKept = restores
+          .slice(generation)
+          .every(({ heights }) => header.height <= (heights[header.shard] ?? 0n));
+        if (getGeneration(header) === generation && isKept) this.addHandover(handover, true);
       }
-      // The round trip gives each integer of the JSON document its declared type.
-      this.#manifest = manifest.map((shard) =>
-        decodeValue(wire.shardManifest, viewBytes(encodeValue(wire.shardManifest, shard))),
-      );
-      const link = hashTagged("mojave/manifest:", encodeValue(defineList(wire.shardManifest), this.#manifest));
-      const hashRecord = (committee: wire.Committee, shard: number): Digest => {
-        const record: wire.CommitteeRecord = {
-          shard,
-          committee,
-          first_height: (heights[shard] ?? 0n) + 1n,
-          previous: this.getSigningId(shard, this.#recordHashes.length - 1),
-          link,
-        };
-        return hashTagged("mojave/committee:", encodeValue(wire.committeeRecord, record));
-      };
-      this.#recordHashes.push(genesis.committees.slice(0, manifest.length).map(hashRecord));
+      const restore = restores[generation];
+      if (restore) this.#addRestore(restore);
     }
   }
 
+  #addRestore({ heights, manifest = [] }: TrustedRestore): void {
+    const lastTerms = (this.#terms.at(-1) ?? []).flatMap((terms) => terms.slice(-1));
+    if (![0, lastTerms.length].includes(manifest.length)) {
+      throw new RangeError(`the manifest of a restore must have ${lastTerms.length} shards`);
+    }
+    this.#manifest = manifest.map((shard) => convertJson(wire.shardManifest, shard));
+    const link = hashTagged("mojave/manifest:", encodeValue(defineList(wire.shardManifest), this.#manifest));
+    const continueTerm = (last: Term, shard: number): Term[] => {
+      const { committee, signingId: previous } = last;
+      const record = { shard, committee, first_height: (heights[shard] ?? 0n) + 1n, previous, link };
+      return [manifest.length > 0 ? createTerm(record) : last];
+    };
+    this.#terms.push(lastTerms.map(continueTerm));
+  }
+
+  /** Ignores a known one. Throws unless the newest known committee has certified it. */
+  addHandover({ certificate, members }: wire.Handover, isTrusted = false): void {
+    const { header, descendants } = certificate;
+    if (getGeneration(header) !== this.#terms.length - 1) return;
+    const terms = this.#getTerms(header.shard, getGeneration(header));
+    const last = terms.at(-1);
+    if (!last || header.height < last.firstHeight) return;
+    const events = Buffer.concat([COMMITTEE_ENDED_PREFIX, encodeValue(defineList(wire.member), members)]);
+    if (
+      descendants.length > 0 ||
+      header.events_hash !== hashTagged("mojave/events:", events) ||
+      members.length !== last.committee.validators.length ||
+      !(isTrusted || hasSigned(last, certificate))
+    ) {
+      throw new RangeError(`the handover at height ${header.height} of shard ${header.shard} is invalid`);
+    }
+    const link = hashTagged("mojave/handover:", Buffer.from(hashHeader(header), "hex"));
+    const record = {
+      shard: header.shard,
+      committee: createCommittee(members),
+      first_height: header.height + 1n,
+      previous: last.signingId,
+      link,
+    };
+    terms.push(createTerm(record, header.ledger_time_ms));
+    this.handoverCount++;
+  }
+
+  /** Returns those with which the shards of genesis have started after the last restore. */
   getNewestRecordHashes(): readonly Digest[] {
-    return this.#recordHashes.at(-1) ?? [];
+    const shards = this.#manifest.length > 0 ? (this.#terms.at(-1) ?? []) : [];
+    return shards.slice(0, this.#genesisShardCount).flatMap((terms) => terms[0]?.signingId ?? []);
   }
 
-  isKnown(generation: number): boolean {
-    return generation < this.#recordHashes.length;
-  }
-
-  /** Returns what the blocks of `generation` are signed under. Only a restore without a manifest may be unknown. */
-  getSigningId(shard: number, generation: number): Digest {
-    if (!this.isKnown(generation) && this.#manifest.length > 0) {
+  /** No unknown restore may follow a manifest or a handover. */
+  #getTerms(shard: number, generation: number): Term[] {
+    const terms = (this.#terms[generation] ?? this.#terms.at(-1))?.[shard];
+    if (!terms) throw new RangeError(`shard ${shard} is not in genesis`);
+    if (generation >= this.#terms.length && (this.#manifest.length > 0 || terms.length > 1)) {
       throw new RangeError(describeUnknownGeneration(generation));
     }
-    return this.#recordHashes[generation]?.[shard] ?? this.#networkId;
+    return terms;
+  }
+
+  /** Returns that of shard 0 at `height`, which may precede a handover or a restore. */
+  getControlCommittee(height: number): wire.Committee | undefined {
+    const terms = this.#terms.flatMap((shards) => shards[0] ?? []);
+    return (terms.filter(({ firstHeight }) => firstHeight <= height).at(-1) ?? terms[0])?.committee;
+  }
+
+  /** Returns whether a handover has ended the committee that signs at `height` since the last restore. */
+  isSuperseded(shard: number, height: bigint): boolean {
+    const laterTerms = this.#getTerms(shard, this.#terms.length - 1).slice(1);
+    return laterTerms.some(({ firstHeight }) => height < firstHeight);
+  }
+
+  /** Throws unless the committee of its height has signed it. */
+  verifyCertificate(certificate: wire.Certificate): void {
+    const { header, descendants } = certificate;
+    const signed = descendants.at(-1) ?? header;
+    const generation = Math.max(getGeneration(header), getGeneration(signed));
+    const terms = this.#getTerms(header.shard, generation);
+    const hasStarted = ({ firstHeight }: Term) => firstHeight <= signed.height || firstHeight <= header.height;
+    const [term, successor] = terms.slice(terms.slice(1).filter(hasStarted).length);
+    if (successor && header.ledger_time_ms > successor.handoverTimeMs) {
+      throw new RangeError("the block is dated after the handover that has retired its signers");
+    }
+    if (term && hasSigned(term, certificate)) return;
+    if (generation >= this.#terms.length) throw new RangeError(describeUnknownGeneration(generation));
+    throw new RangeError("a signature in the certificate is invalid");
   }
 
   /** Returns those of the newest restore, if they include the height of `header`. */

@@ -2,7 +2,7 @@
 
 import type { AsyncSigner } from "./async-keys.js";
 import { type Availability, type AvailabilityJson, convertAvailability, followAvailability } from "./availability.js";
-import { Batcher, MAX_BATCH_SIZE } from "./batcher.js";
+import { Batcher, fetchHandovers, MAX_BATCH_SIZE } from "./batcher.js";
 import { encodeValue, requireKnownKeys } from "./codec.js";
 import { type Admission, computeAdmissionTimeMs, computeRank, type Draw } from "./draws.js";
 import { type HeaderValues, parseEndpoint } from "./endpoint.js";
@@ -149,20 +149,23 @@ export class Ledger {
     }
     const expectedId = network instanceof Network ? network.id : network.toLowerCase();
     const transport = new Transport(parseEndpoint(url, token, headers), expectedId);
-    const { genesis, leads, restores, recordHashes } = await transport.fetchNetwork(timeoutMs);
+    const { genesis, leads, restores, recordHashes, handovers } = await transport.fetchNetwork(timeoutMs);
     const actualId = computeNetworkId(genesis);
     if (actualId !== expectedId) {
       throw new LedgerError("wrong_network", `the gateway serves network ${actualId}, expected ${expectedId}`);
     }
     const pinned = network instanceof Network ? network : new Network(genesis);
     const ledger = new Ledger(transport, pinned.withReportedRestores(restores, recordHashes), timeoutMs);
+    ledger.network.addHandovers(handovers);
     ledger.#idClock.updateLeads(leads);
     return ledger;
   }
 
   async #updateIdClock(): Promise<void> {
     try {
-      this.#idClock.updateLeads((await this.#transport.fetchNetwork(ID_CLOCK_TIMEOUT_MS)).leads);
+      const { leads, handovers } = await this.#transport.fetchNetwork(ID_CLOCK_TIMEOUT_MS);
+      this.network.addHandovers(handovers);
+      this.#idClock.updateLeads(leads);
     } catch {
       // The caller's result matters more, and a later call tries again.
     }
@@ -286,10 +289,15 @@ export class Ledger {
   }
 
   /**
-   * Like `Network.verifyProof`, but fetches the path of a block from before a restore.
+   * Like `Network.verifyProof`, but fetches new handovers, and the path of a block from before a restore.
    * `Outcome.proof` then includes the path, and verifies offline until the next restore.
    */
   async verifyProof(proof: string): Promise<Outcome> {
+    try {
+      return this.network.verifyProof(proof);
+    } catch {
+      await fetchHandovers(this.#transport, this.network);
+    }
     try {
       return this.network.verifyProof(proof);
     } catch (error) {
@@ -371,17 +379,22 @@ export class Ledger {
     return this.#getOptional(["events", event.issuer, event.number, "order-limits"]);
   }
 
-  #verifyDraw(draw: Draw, event: EventId): void {
+  async #verifyDraw(draw: Draw, event: EventId): Promise<void> {
     if (draw.event.issuer !== event.issuer.toLowerCase() || draw.event.number !== event.number) {
       throw new LedgerError("invalid_response", "the gateway returned the draw of another event");
     }
-    this.network.verifyDraw(draw);
+    try {
+      this.network.verifyDraw(draw);
+    } catch {
+      await fetchHandovers(this.#transport, this.network);
+      this.network.verifyDraw(draw);
+    }
   }
 
   /** Returns the draw with a verified seed, or null if the event has no draw. */
   async getDraw(event: EventId): Promise<Draw | null> {
     const draw = await this.#getOptional<Draw>(["events", event.issuer, event.number, "draw"]);
-    if (draw) this.#verifyDraw(draw, event);
+    if (draw) await this.#verifyDraw(draw, event);
     return draw;
   }
 
@@ -390,7 +403,7 @@ export class Ledger {
     const reported = await this.#getOptional<Admission>(["events", event.issuer, event.number, "admissions", account]);
     if (!reported) return null;
     const { draw, opened_at_ms } = reported;
-    this.#verifyDraw(draw, event);
+    await this.#verifyDraw(draw, event);
     const admitted_at_ms = computeAdmissionTimeMs(draw, account, opened_at_ms);
     return { draw, opened_at_ms, rank: computeRank(draw, account), admitted_at_ms };
   }

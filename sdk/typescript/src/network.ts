@@ -1,13 +1,13 @@
 /** A pinned network, and the verification of outcomes against its committees. */
 
 import { decodeValue, encodeValue, Reader, viewBytes } from "./codec.js";
-import { Committees, describeUnknownGeneration, getKeptHash } from "./committees.js";
-import { buildSignedMessage, hashChildren, hashTagged, verifySignature } from "./crypto.js";
+import { Committees, getKeptHash, hashHeader } from "./committees.js";
+import { hashChildren, hashTagged } from "./crypto.js";
 import { computeSeed, type Draw } from "./draws.js";
 import { LedgerError } from "./errors.js";
 import type { AccountId, Digest } from "./operations.js";
 import { readTextFile } from "./platform.js";
-import { getGeneration, parseCuts, type RestoreDocument, Restores } from "./restores.js";
+import { parseCuts, type RestoreDocument, Restores } from "./restores.js";
 import type { Outcome } from "./views.js";
 import * as wire from "./wire.js";
 
@@ -17,10 +17,6 @@ const MAX_MERKLE_DEPTH = 32;
 
 export function computeNetworkId(genesis: Uint8Array): Digest {
   return hashTagged("mojave/genesis:", genesis);
-}
-
-function hashHeader(header: wire.BlockHeader): Digest {
-  return hashTagged("mojave/header:", encodeValue(wire.blockHeader, header));
 }
 
 function computeMerkleRoot(leaf: Uint8Array, { index, siblings }: wire.MerklePath): Digest {
@@ -72,6 +68,8 @@ export class Network {
   #committees: Committees;
   /** By certificate, oldest first. */
   readonly #certifiedHeaders = new Map<string, wire.BlockHeader>();
+  /** That of `#committees`, which copies share, when `#certifiedHeaders` was last used. */
+  #handoverCount = 0;
   /** Each is the JSON of an event and its seed. */
   readonly #verifiedSeeds = new Set<string>();
 
@@ -103,7 +101,7 @@ export class Network {
     if (genesis.format_version !== 1n) throw new RangeError(`format_version must be 1, got ${genesis.format_version}`);
     const network = new Network(encodeValue(wire.genesis, { protocol_version: 1, ...genesis }));
     network.#restores = new Restores([parseCuts(genesis.restores ?? [], genesis.committees.length)]);
-    network.#committees = new Committees(network.#genesis, network.id, genesis.restores);
+    network.#committees = new Committees(network.#genesis, network.id, genesis);
     return network;
   }
 
@@ -130,7 +128,8 @@ export class Network {
   verifyDraw({ event, seed }: Draw): void {
     const cacheKey = JSON.stringify([event, seed]);
     if (seed === null || this.#verifiedSeeds.has(cacheKey)) return;
-    const keys = this.#genesis.committees[0]?.validators.map((validator) => validator.coin_key) ?? [];
+    const keys =
+      this.#committees.getControlCommittee(seed.closing_height)?.validators.map(({ coin_key }) => coin_key) ?? [];
     if (checkProof(() => computeSeed(this.id, event, keys, seed.shares)) !== seed.value) {
       throw new LedgerError("invalid_proof", "the seed is not the one that its shares give");
     }
@@ -138,37 +137,33 @@ export class Network {
     this.#verifiedSeeds.add(cacheKey);
   }
 
+  /** Verifies and adds the `handovers` of a gateway's /v1/network. */
+  addHandovers(handovers: readonly string[]): void {
+    try {
+      for (const text of handovers) this.#committees.addHandover(decodeValue(wire.handover, parseHex(text)));
+    } catch (error) {
+      throw new LedgerError("invalid_response", `the response to /v1/network is invalid: ${error}`);
+    }
+  }
+
+  /** Returns whether a known handover has retired the committee that has signed `outcome`. */
+  isSuperseded({ shard, height }: Outcome): boolean {
+    return this.#committees.isSuperseded(shard, BigInt(height));
+  }
+
   /** Only the signatures are cached, because a restore may become known later. */
   #getCertifiedHeader(certificate: string): wire.BlockHeader {
+    if (this.#handoverCount !== this.#committees.handoverCount) this.#certifiedHeaders.clear();
+    this.#handoverCount = this.#committees.handoverCount;
     const header = this.#certifiedHeaders.get(certificate) ?? this.#verifyCertificate(certificate);
     if (this.#restores.isDiscarded(header)) throw new RangeError("a restore of the network has discarded the block");
     return header;
   }
 
   #verifyCertificate(text: string): wire.BlockHeader {
-    const { header, descendants, signers, signatures } = decodeValue(wire.certificate, parseHex(text));
-    const committee = this.#genesis.committees[header.shard]?.validators;
-    if (!committee) throw new RangeError(`shard ${header.shard} is not in genesis`);
-    const quorum = 2 * Math.floor((committee.length - 1) / 3) + 1;
-    const members = committee.filter((_, index) => (signers >>> index) & 1);
-    if (members.length !== quorum || signatures.length !== quorum || signers >= 2 ** committee.length) {
-      throw new RangeError(`a certificate needs exactly ${quorum} signatures of distinct committee members`);
-    }
-    let headerHash = hashHeader(header);
-    for (const descendant of descendants) {
-      if (descendant.parent !== headerHash)
-        throw new RangeError("a header does not match the parent hash of its successor");
-      headerHash = hashHeader(descendant);
-    }
-    const generation = Math.max(getGeneration(header), getGeneration(descendants.at(-1) ?? header));
-    const signingId = this.#committees.getSigningId(header.shard, generation);
-    const message = buildSignedMessage("mojave/block", signingId, headerHash);
-    if (
-      !members.every((member, index) => verifySignature(member.public_key, message, parseHex(signatures[index] ?? "")))
-    ) {
-      if (!this.#committees.isKnown(generation)) throw new RangeError(describeUnknownGeneration(generation));
-      throw new RangeError("a signature in the certificate is invalid");
-    }
+    const certificate = decodeValue(wire.certificate, parseHex(text));
+    const { header } = certificate;
+    this.#committees.verifyCertificate(certificate);
     this.#restores.addCertifiedHeader(header);
     this.#certifiedHeaders.set(text, header);
     for (const oldest of this.#certifiedHeaders.keys()) {

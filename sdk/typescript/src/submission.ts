@@ -41,6 +41,9 @@ export class Submission {
     if (!result.outcome) throw new LedgerError("invalid_response", "the result is empty");
     const certificate = certificates[result.outcome.certificate_index] ?? "";
     const outcome = network.verifyEntry(certificate, result.outcome.proven_entry);
+    // Retired keys can sign an old height, and a resend gets a proof from the current committee.
+    if (network.isSuperseded(outcome))
+      throw new LedgerError("unavailable", "the proof is from a committee that has ended");
     if (outcome.sender !== request.sender || outcome.request_id !== request.requestId) {
       throw new LedgerError("invalid_proof", "the proof is about another request");
     }

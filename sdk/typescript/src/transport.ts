@@ -187,24 +187,31 @@ export class Transport {
     return document;
   }
 
-  async fetchNetwork(
-    timeoutMs: number,
-  ): Promise<{ genesis: Buffer; leads: LedgerLead[]; restores: RestoreDocument[]; recordHashes: string[] }> {
+  async fetchNetwork(timeoutMs: number): Promise<{
+    genesis: Buffer;
+    leads: LedgerLead[];
+    restores: RestoreDocument[];
+    recordHashes: string[];
+    handovers: string[];
+  }> {
     const timer = new RetryTimer(timeoutMs);
     const {
       genesis,
       ledger_leads: leads = [],
       restores = [],
       committee_records: recordHashes = [],
+      handovers = [],
     } = await repeatCall(timer, TRANSIENT_CODES, () =>
       this.#getDocument<{
         genesis?: unknown;
         ledger_leads?: LedgerLead[];
         restores?: RestoreDocument[];
         committee_records?: string[];
+        handovers?: string[];
       }>("/v1/network", timer.getRemainingMs()),
     );
-    if (typeof genesis === "string") return { genesis: Buffer.from(genesis, "hex"), leads, restores, recordHashes };
+    if (typeof genesis === "string")
+      return { genesis: Buffer.from(genesis, "hex"), leads, restores, recordHashes, handovers };
     throw new LedgerError("invalid_response", "the response to /v1/network has no genesis");
   }
 

@@ -465,6 +465,19 @@ export const committeeRecord = codec.defineStruct({
 });
 export type CommitteeRecord = codec.Decoded<typeof committeeRecord>;
 
+export const member = codec.defineStruct({
+  address: codec.utf8String,
+  public_key: publicKey,
+  coin_key: codec.defineHex(32),
+});
+export type Member = codec.Decoded<typeof member>;
+
+export const handover = codec.defineStruct({
+  certificate: certificate,
+  members: codec.defineList(member),
+});
+export type Handover = codec.Decoded<typeof handover>;
+
 export const headerPath = codec.defineStruct({
   height: height,
   header_hash: digest,

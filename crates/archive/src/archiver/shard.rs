@@ -130,9 +130,10 @@ impl ShardContext {
         self.archive.get_segments(self.shard)
     }
 
-    /// Records the restores of genesis if block `height` follows the last one. It must precede the write of that block.
+    /// Records the handovers, and the restores of genesis if block `height` follows the last one. It must precede the write of that block.
     pub fn record_restores_before(&self, height: Height) -> Result<()> {
         let network = self.get_network();
+        self.archive.record_handovers()?;
         if !self.has_recorded_restores.load(Ordering::Relaxed)
             && network.find_generation(self.shard, height) == network.get_generation()
         {

@@ -4,7 +4,9 @@ use anyhow::{Context, Result, anyhow, ensure};
 use borsh::BorshDeserialize;
 use mojave_crypto::Digest;
 use mojave_types::archive::ConfirmedBlocks;
-use mojave_types::{AuthenticatedClient, BlockHeader, CertifiedBlock, Height, Network, ShardId, decode};
+use mojave_types::{
+    AuthenticatedClient, BlockHeader, CertifiedBlock, Height, Network, ProofError, ShardId, decode,
+};
 
 use super::Segments;
 use super::layout::{Format, SegmentName};
@@ -56,8 +58,14 @@ impl Segments<'_> {
         blocks: &[Vec<u8>],
         certificates: Certificates,
     ) -> Result<Vec<CertifiedBlock>> {
-        verify_blocks(&self.objects.network, self.shard, height, blocks, certificates)
-            .with_context(|| DamagedObject(name.get_path(self.shard)))
+        let verify = || verify_blocks(&self.objects.network, self.shard, height, blocks, certificates);
+        let mut result = verify();
+        // A committee that this process does not know yet may have signed them. Another thread may load it first.
+        if result.as_ref().is_err_and(|error| error.is::<ProofError>()) {
+            self.objects.load_handovers()?;
+            result = verify();
+        }
+        result.with_context(|| DamagedObject(name.get_path(self.shard)))
     }
 
     /// Returns the blocks from `height` in a segment whose archiver `is_accepted`. Verification costs far more than the

@@ -1,18 +1,21 @@
 //! `mojave verify`.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use mojave_archive::{Archive, ArchiveLocation};
 use mojave_types::archive::ArchiveReader;
-use mojave_types::{BlockHeader, HeaderPath, OutcomeProof, ProofError};
+use mojave_types::{BlockHeader, HeaderPath, Network, OutcomeProof, ProofError};
 use serde_json::json;
 
+use crate::logging::print_notice;
 use crate::session::{NetworkArguments, describe_entry, read_proof};
 
 /// Check the proof of an outcome against genesis, offline
 ///
-/// A proof from before a restore also needs the path of its block, which is fetched from the archive or the validators.
+/// A proof from before a restore also needs the path of its block, and one from after a handover needs that
+/// handover. Both are fetched from the archive or the validators.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The JSON file that --proof writes, or a file with the hexadecimal proof from the gateway or an SDK
@@ -27,10 +30,30 @@ pub struct Arguments {
     network: NetworkArguments,
 }
 
-fn fetch_header_path(arguments: &Arguments, header: &BlockHeader) -> Result<Option<HeaderPath>> {
+fn find_archive(arguments: &Arguments) -> Result<Option<ArchiveLocation>> {
     let local_path = std::path::absolute(arguments.network.get_directory().join("archive"))?;
-    match arguments.archive.clone().or(local_path.is_dir().then_some(ArchiveLocation::Directory(local_path)))
-    {
+    Ok(arguments.archive.clone().or(local_path.is_dir().then_some(ArchiveLocation::Directory(local_path))))
+}
+
+/// Adds the handovers of the archive, or else of the validators, to `network`.
+fn fetch_handovers(arguments: &Arguments, network: &Arc<Network>) -> Result<()> {
+    if let Some(location) = find_archive(arguments)? {
+        return Archive::open(&location, network.clone())?
+            .load_handovers()
+            .context("the archive is unreadable");
+    }
+    let client = arguments.network.clone().connect()?.client;
+    // Each validator sends them before its reply. One that does not answer soon counts as down.
+    let calls = Vec::from_iter(network.validators().map(|id| client.get_validator_status(id)));
+    ensure!(calls.into_iter().filter_map(|call| call.wait().ok()).count() > 0, "no validator answers");
+    Ok(client
+        .network()
+        .iter_handovers(&[])
+        .try_for_each(|handover| network.add_handover(handover).map(drop))?)
+}
+
+fn fetch_header_path(arguments: &Arguments, header: &BlockHeader) -> Result<Option<HeaderPath>> {
+    match find_archive(arguments)? {
         Some(location) => {
             let archive =
                 Archive::open(&location, arguments.network.load_network()?)?.without_later_restores();
@@ -52,6 +75,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let verify =
         |path: &Option<HeaderPath>| proof.verify_with_path(&network, path.as_ref(), &mut rand::rng());
     let mut result = verify(&document.header_path);
+    if result == Err(ProofError::BadSignature) {
+        if let Err(error) = fetch_handovers(&arguments, &network) {
+            print_notice(format_args!("warning: genesis.json may lack a handover, and {error:#}"));
+        }
+        result = verify(&document.header_path);
+    }
     if result == Err(ProofError::MissingPath) {
         document.header_path =
             fetch_header_path(&arguments, &proof.certificate.header).with_context(|| {

@@ -22,8 +22,10 @@ pub struct Network {
     ledger_leads: Vec<LedgerLead>,
     /// The restores in the gateway's genesis.json, oldest first. The network id does not cover them.
     restores: Vec<Restore>,
-    /// The hash of the record under which each shard's committee signs. It is empty until a restore with a manifest.
+    /// The hash of the record with which each shard has started after the last restore. It is empty until a restore with a manifest.
     committee_records: Vec<Digest>,
+    /// An encoded `Handover` for each committee that has ended since the last restore, each shard's in order. They verify by themselves.
+    handovers: Vec<Encoded>,
 }
 
 /// The last block that a restore has kept of each shard. Certificates of later blocks of earlier generations are invalid.
@@ -66,6 +68,7 @@ pub async fn get_network(services: State) -> Json<Network> {
         fee_account: AccountId(genesis.fee_account),
         fee_bps: governance.settings.parameters.fee_bps,
         genesis: Encoded::new(genesis),
+        handovers: network.iter_handovers(&[]).map(Encoded::new).collect(),
         ledger_leads: leads.collect(),
         restores: restores.collect(),
         committee_records: network

@@ -323,6 +323,41 @@ fn list_invalid_proofs(network: &Network, valid: &OutcomeProof) -> Json {
     mutations.map(describe).to_vec().into()
 }
 
+/// Returns two handovers after the block of `old`, a restore between them, and proofs by current and retired keys.
+fn describe_handovers(original: &Network, old: &OutcomeProof) -> Json {
+    use mojave_types::testing::{build_handover, build_restore, certify_in_term, replace_member};
+    let (network, header) = (Network::new(original.genesis.clone()).unwrap(), &old.certificate.header);
+    let create_header = |offset| BlockHeader { height: header.height + offset, ..header.clone() };
+    for index in 0..2 {
+        let id =
+            mojave_types::ValidatorId { shard: header.shard, index: mojave_types::ValidatorIndex(index) };
+        let last_header = create_header(1 + 2 * u64::from(index));
+        network.add_handover(&build_handover(&network, last_header, replace_member(&network, id))).unwrap();
+    }
+    let restores = vec![build_restore(&[0, header.height.0 + 2], 1)];
+    let restored =
+        Network::new(mojave_types::Genesis { restores, ..network.build_current_genesis() }).unwrap();
+    let encode_proof = |term, header| {
+        encode_hex(&OutcomeProof {
+            certificate: certify_in_term(&network, term, header),
+            proven: old.proven.clone(),
+        })
+    };
+    let (first, newest) = (network.get_first_term(header.shard), network.get_newest_term(header.shard));
+    let restored_header = BlockHeader { epoch: restored.get_first_epoch(), ..create_header(5) };
+    json!({
+        "encoded": Vec::from_iter(network.iter_handovers(&[]).map(encode_hex)),
+        "genesis_json": serde_json::to_string(&network.build_current_genesis()).unwrap(),
+        "current_proof": encode_proof(newest, create_header(4)),
+        "retired_proofs": [
+            encode_proof(first, create_header(2)),
+            encode_proof(first, BlockHeader { ledger_time_ms: header.ledger_time_ms + 1, ..header.clone() }),
+        ],
+        "restored_genesis_json": serde_json::to_string(&restored.genesis).unwrap(),
+        "restored_proof": encode_proof(restored.get_first_term(header.shard), restored_header),
+    })
+}
+
 /// Returns a genesis with two restores that have kept the block of `kept`, and proofs from before and after them.
 fn describe_restored_network(network: &Network, kept: &OutcomeProof) -> Json {
     let header = &kept.certificate.header;
@@ -435,6 +470,7 @@ fn build_vectors() -> Json {
         "certificate": encode_hex(&certificate),
         "entries": entries.iter().enumerate().map(describe_entry).collect::<Vec<_>>(),
         "other_valid_proofs": list_other_valid_proofs(&network, &proof),
+        "handovers": describe_handovers(&network, &proof),
         "restored": describe_restored_network(&network, &proof),
         "invalid_proofs": list_invalid_proofs(&network, &proof),
     })

@@ -37,12 +37,7 @@ pub fn load_handovers(network: &Network, data_directory: &Path) {
 }
 
 /// Returns the network in which `id` has `key` and `address`, and the other members are those of its newest committee.
-pub(super) fn pin_own_committee(
-    network: &Network,
-    id: ValidatorId,
-    key: PublicKey,
-    address: &str,
-) -> Arc<Network> {
+pub fn pin_own_committee(network: &Network, id: ValidatorId, key: PublicKey, address: &str) -> Arc<Network> {
     let mut term =
         choose_term(network, id, key, Height::MAX - 1).unwrap_or(network.get_newest_term(id.shard)).clone();
     let info = &mut term.committee.validators[id.index.index()];

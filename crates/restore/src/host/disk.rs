@@ -4,15 +4,14 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail};
 use borsh::BorshDeserialize;
-use mojave_consensus::Consensus;
 use mojave_crypto::Digest;
 use mojave_execution::{CacheConfig, Executor};
+use mojave_node::Tuning;
 use mojave_node::deployment::HostDirectory;
-use mojave_node::{Tuning, ValidatorKeys};
 use mojave_recovery::Generations;
 use mojave_storage::{DataDirectory, DiskArchive, StorageError};
 use mojave_sync::{StoredInputs, StoredRows};
-use mojave_types::storage::{BlockArchive, BlockReader, Log, LogPosition};
+use mojave_types::storage::{BlockArchive, BlockReader, DiskCondition, Log, LogPosition};
 use mojave_types::volume::{ProvenPages, VolumeKey};
 use mojave_types::{Certificate, Height, Network, ValidatorId};
 use mojave_volume::{Extent, read_pages};
@@ -52,28 +51,15 @@ fn collect_reply(records: impl Iterator<Item = Vec<u8>>) -> Vec<Vec<u8>> {
 }
 
 impl StateAndLog {
-    fn read(
-        network: &Arc<Network>,
-        id: ValidatorId,
-        keys: &ValidatorKeys,
-        mut directory: DataDirectory,
-    ) -> Self {
+    fn read(network: &Arc<Network>, id: ValidatorId, directory: DataDirectory) -> Self {
         let cache = CacheConfig { account_bytes: 0, row_bytes: 0, ..CacheConfig::default() };
         let executor = Executor::open(network.clone(), id.shard, directory.store.clone(), cache);
         let mut record_positions = Vec::new();
         directory.log.replay(&mut |position, _| record_positions.push(position));
-        let config = mojave_consensus::Config {
-            network: network.clone(),
-            id,
-            secret_key: keys.secret_key.clone(),
-            coin_secret: keys.coin_secret.clone(),
-            timing: Default::default(),
-            compute_batch_weight: <[u8]>::len,
-            seed: rand::random(),
-        };
         let is_intact = !executor.is_before_restore()
-            && !Consensus::open(config, executor.get_position(), directory.condition, &mut directory.log, 0)
-                .has_lost_log();
+            && directory.condition == DiskCondition::Intact
+            && mojave_consensus::find_recovery_round(&directory.log, u32::MAX)
+                .is_none_or(|(_, round)| round.0 == 0);
         let inputs = StoredInputs::open(&directory.store);
         let summary = DiskSummary {
             generation: network.get_generation() as u64,
@@ -85,12 +71,7 @@ impl StateAndLog {
 }
 
 impl SurvivingDisk {
-    pub fn open(
-        host: &HostDirectory,
-        generations: &Generations,
-        id: ValidatorId,
-        keys: &ValidatorKeys,
-    ) -> Result<Self> {
+    pub fn open(host: &HostDirectory, generations: &Generations, id: ValidatorId) -> Result<Self> {
         let path = host.get_data_directory(id);
         if !path.try_exists()? {
             return Ok(Self::default());
@@ -117,7 +98,7 @@ impl SurvivingDisk {
                     let directory = result?;
                     let blocks = Some(directory.archive.get_reader());
                     return Ok(Self {
-                        state: Some(StateAndLog::read(network, id, keys, directory)),
+                        state: Some(StateAndLog::read(network, id, directory)),
                         blocks,
                         _block_archive: None,
                     });

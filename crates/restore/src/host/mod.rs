@@ -47,9 +47,17 @@ fn start_server(
 ) -> Result<(Server, Endpoint)> {
     let network = generations.get_newest();
     let (_, keys) = ValidatorKeys::load_for_network(&directory.get_key_path(id), network)?;
+    let candidate_address =
+        ValidatorKeys::load_candidacy(&directory.get_key_path(id))?.map(|candidacy| candidacy.address);
+    let network = mojave_node::pin_own_committee(
+        network,
+        id,
+        keys.secret_key.public_key(),
+        &candidate_address.unwrap_or_default(),
+    );
     let address = &network.find_address(id).unwrap_or_default();
     let listener = mojave_node::bind_listener(address, None).context("stop this host's validators first")?;
-    let disk = SurvivingDisk::open(directory, generations, id, &keys)
+    let disk = SurvivingDisk::open(directory, generations, id)
         .with_context(|| format!("cannot read {}", directory.get_data_directory(id).display()))?;
     let endpoint = Endpoint::new(EndpointConfig {
         network: network.clone(),
@@ -121,7 +129,7 @@ pub fn restore_host(
             path.display()
         );
     }
-    let network = mojave_node::load_network(directory.get_genesis_path())?;
+    let network = crate::generations::load_host_network(directory)?;
     let generations = Generations::new(&network);
     let started = validators.iter().map(|id| start_server(directory, &generations, *id));
     let (servers, endpoints): (Vec<_>, Vec<_>) = started.collect::<Result<_>>()?;

@@ -61,6 +61,7 @@ impl Server {
                 generation: (host.network.get_generation() as u64, host.network.compute_generation_id()),
                 disk: disk.summarize(),
                 certificate: disk.read_last_certificate(),
+                handovers: host.network.iter_handovers(&[]).cloned().collect(),
             })),
             HostRequest::GetPage { root, index } => {
                 HostReply::Page(disk.find_rows(root).and_then(|rows| rows.manifest.get_page(index as usize)))

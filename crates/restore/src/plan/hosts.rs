@@ -65,7 +65,7 @@ impl Hosts {
             limits,
         })?;
         let (calls, started_at) = (CallClient::start(endpoint, 0, decode_reply)?, Instant::now());
-        let mut summaries = BTreeMap::new();
+        let mut summaries = BTreeMap::<_, ValidatorSummary>::new();
         loop {
             let frame = encode_frame(SUMMARY_CALL_ID, &HostRequest::GetSummary);
             let requests = network.validators().map(|id| (id, SUMMARY_CALL_ID, frame.clone()));
@@ -75,6 +75,20 @@ impl Hosts {
                     HostReply::Summary(summary) => _ = summaries.insert(id, *summary),
                     _ => running_ids.push(id),
                 }
+            }
+            let counts = network.count_handovers();
+            for summary in summaries.values() {
+                summary
+                    .handovers
+                    .iter()
+                    .try_for_each(|handover| network.add_handover(handover).map(drop))
+                    .ok();
+            }
+            // Another host may now answer for an index.
+            if network.count_handovers() != counts {
+                summaries.clear();
+                std::thread::sleep(POLL_INTERVAL);
+                continue;
             }
             running_ids.sort_unstable();
             ensure!(

@@ -25,7 +25,7 @@ use self::publication::ShardPublication;
 use self::recorder::{Recorder, Recording};
 pub use self::report::{PlanReport, PlannedShard};
 use crate::generations::{
-    ArchivedRestores, adopt_restores, find_unused_generation, open_archive, replace_restores,
+    ArchivedRestores, adopt_restores, find_unused_generation, load_host_network, open_archive,
 };
 use crate::installation::Workspace;
 use crate::progress::{RestoreProgress, lock};
@@ -152,7 +152,7 @@ fn run_in_workspace<T>(directory: &Path, run: impl FnOnce(&Workspace) -> Result<
 
 /// Returns what a restore would keep after the loss of every disk. It only reads the archive, so the network may run.
 pub fn rehearse_restore(options: &PlanOptions, progress: &RestoreProgress) -> Result<PlanReport> {
-    let own = mojave_node::load_network(options.directory.get_genesis_path())?;
+    let own = load_host_network(&options.directory)?;
     let lost = adopt_restores(&options.archive, &own, options.archived_restores)?;
     let (archive, generations) = (open_archive(&options.archive, &lost)?, Generations::new(&lost));
     archive.probe_reading()?;
@@ -250,7 +250,7 @@ pub fn restore_network(
     credential: &ClientCredential,
     progress: &RestoreProgress,
 ) -> Result<PlanReport> {
-    let own = mojave_node::load_network(options.directory.get_genesis_path())?;
+    let own = load_host_network(&options.directory)?;
     let max_faulty = own.committee_size.max_faulty();
     ensure!(
         own.settings.is_operator_key(&credential.secret_key.public_key()),
@@ -265,9 +265,12 @@ pub fn restore_network(
         options.source.as_ref().map_or((&own, &options.archive), |source| (&source.network, &source.archive));
     let lost = adopt_restores(location, source, options.archived_restores)?;
     let new_genesis = options.source.as_ref().map(|_| derive_genesis(&lost, &own)).transpose()?;
-    let (archive, generations) = (open_archive(location, &lost)?, Generations::new(&lost));
+    let archive = open_archive(location, &lost)?;
     archive.probe_reading()?;
+    // The hosts may know later handovers than the archive.
+    let own = if new_genesis.is_none() { lost.clone() } else { own };
     let hosts = Hosts::connect(&own, credential, options.max_missing_validator_count, progress)?;
+    let generations = Generations::new(&lost);
     let mut survivors: Vec<_> = lost.shards().map(|_| Vec::new()).collect();
     let mut forked_validators = Vec::new();
     if new_genesis.is_none() {
@@ -308,10 +311,14 @@ pub fn restore_network(
         // A generation that has started without an archived block keeps none.
         let mut restores = [&lost.genesis.restores[..], std::slice::from_ref(&restore)].concat();
         restores.resize(report.generation, Restore { uncertified_blocks: Vec::new(), ..restore });
-        let restored = replace_restores(&lost, restores.clone())?;
+        let mut genesis = Genesis { restores: restores.clone(), ..lost.build_current_genesis() };
+        genesis
+            .handovers
+            .extend(publications.iter().filter_map(|publication| publication.find_last_handover(&lost)));
+        let restored = Network::new(genesis)?;
         let plan = match new_genesis {
             Some(genesis) => Plan {
-                genesis: Genesis { restores, ..genesis },
+                genesis: Genesis { restores, handovers: Vec::new(), ..genesis },
                 source_genesis: Some(restored.genesis.clone()),
             },
             None => {

@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use anyhow::{Context, Result};
+use borsh::BorshDeserialize;
 use mojave_archive::{Archive, ArchivedInputs};
 use mojave_crypto::Digest;
 use mojave_recovery::{Generations, InputSource, ShardCut, Sources};
 use mojave_types::archive::ArchiveReader;
 use mojave_types::volume::{ProvenPages, SharedVolumeStore, VolumeKey};
 use mojave_types::{
-    BlockHeader, BlockId, CertifiedBlock, ClientCredential, Height, MAX_CERTIFICATE_DESCENDANTS, ShardId,
-    decode, encode,
+    BlockHeader, BlockId, CertifiedBlock, ClientCredential, Handover, Height, MAX_CERTIFICATE_DESCENDANTS,
+    Network, ShardEvent, ShardId, decode, encode,
 };
 use mojave_volume::{Extent, read_pages};
 use rand::SeedableRng;
@@ -37,6 +38,14 @@ pub struct ShardPublication<'a> {
 struct MissingPages;
 
 impl ShardPublication<'_> {
+    /// Returns the handover in the last block of the cut, unless `lost` knows it. Its certificate may never have been complete.
+    pub fn find_last_handover(&self, lost: &Network) -> Option<Handover> {
+        let height = self.cut.get_header().height;
+        let events = Vec::<ShardEvent>::deserialize(&mut &self.record.block_bodies.get(&height)?[..]).ok()?;
+        Handover::from_block(self.record.certificates.get(&height)?, &events)
+            .filter(|_| !lost.is_superseded(self.shard, height))
+    }
+
     fn find_header(&self, height: Height) -> Option<&BlockHeader> {
         let first_height = self.record.headers.first()?.height;
         self.record.headers.get(height.0.checked_sub(first_height.0)? as usize)

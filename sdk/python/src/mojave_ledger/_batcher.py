@@ -6,6 +6,7 @@ only with the square root of the ledger's latency (journal/sdk-batching.md).
 
 import asyncio
 import collections
+import contextlib
 import functools
 import time
 from collections.abc import Iterator
@@ -24,6 +25,7 @@ _MAX_BATCH_BYTES = 1_040_000
 _INTERVAL_PER_OPEN_CALL_S = 0.001
 # The further interval in a process that uses a whole core, where fewer calls save more time than the wait costs.
 _BUSY_INTERVAL_S = 0.025
+HANDOVER_TIMEOUT_S = 10.0
 
 
 def _split_group(group: list[Submission]) -> Iterator[list[Submission]]:
@@ -122,9 +124,28 @@ class Batcher:
     def _apply_results(self, unanswered: dict[int, Submission], document: dict[str, Any]) -> None:
         """A gateway that does not stream sends all results in order, without `indexes`."""
         certificates = [bytes.fromhex(text) for text in document["certificates"]]
-        for index, result in list(zip(document.get("indexes", unanswered), document["results"], strict=True)):
-            interpreted = unanswered[index].interpret_result(self._network, result, certificates)
-            self._finish_attempt(unanswered.pop(index), interpreted)
+        unverified: list[tuple[Submission, Any]] = []
+        try:
+            for index, result in list(zip(document.get("indexes", unanswered), document["results"], strict=True)):
+                interpreted = unanswered[index].interpret_result(self._network, result, certificates)
+                if isinstance(interpreted, UnresolvedError) and interpreted.code == "invalid_proof":
+                    unverified.append((unanswered.pop(index), result))
+                else:
+                    self._finish_attempt(unanswered.pop(index), interpreted)
+        finally:
+            if unverified:
+                call = self._loop.create_task(self._verify_after_handovers(unverified, certificates))
+                self._open_calls.add(call)
+                call.add_done_callback(self._open_calls.discard)
+
+    async def _verify_after_handovers(self, results: list[tuple[Submission, Any]], certificates: list[bytes]) -> None:
+        """A committee that the network does not know yet may have signed them."""
+        try:
+            with contextlib.suppress(LedgerError):
+                self._network._add_handovers((await self._transport.fetch_network(HANDOVER_TIMEOUT_S))[1])
+        finally:
+            for submission, result in results:
+                self._finish_attempt(submission, submission.interpret_result(self._network, result, certificates))
 
     async def _send_batch(self, submissions: list[Submission]) -> None:
         unanswered = dict(enumerate(submissions))

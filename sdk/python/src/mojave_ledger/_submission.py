@@ -49,6 +49,9 @@ class Submission:
             outcome = network.verify_entry(certificate, bytes.fromhex(result["outcome"]["proven_entry"]))
         except LedgerError as proof_error:
             return UnresolvedError(proof_error, request)
+        # Retired keys can sign an old height, and a resend gets a proof from the current committee.
+        if network.is_superseded(outcome):
+            return UnresolvedError(LedgerError("unavailable", "the proof is from a committee that has ended"), request)
         if (outcome.sender, outcome.request_id) != (request.sender, request.request_id):
             return UnresolvedError(LedgerError("invalid_proof", "the proof is about another request"), request)
         if outcome.digest != request.digest:

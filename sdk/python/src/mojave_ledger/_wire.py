@@ -657,6 +657,21 @@ class CommitteeRecord:
 
 
 @dataclass(frozen=True, slots=True)
+class Member:
+    """A [`ValidatorInfo`] whose encoding includes the address."""
+    address: str
+    public_key: PublicKey
+    coin_key: Annotated[str, build_hex_codec(32)]
+
+
+@dataclass(frozen=True, slots=True)
+class Handover:
+    """The last block of a committee. Its only event is `ShardEvent::CommitteeEnded(members)`."""
+    certificate: Certificate
+    members: list[Member]
+
+
+@dataclass(frozen=True, slots=True)
 class HeaderPath:
     """The siblings of one header's leaf, lowest first."""
     height: Height

@@ -10,7 +10,7 @@ from urllib.parse import quote
 from ._availability_stream import AvailabilityStream
 from ._background import ProcessKey, get_process_key
 from ._base import BaseLedger
-from ._batcher import MAX_BATCH_SIZE, Batcher
+from ._batcher import HANDOVER_TIMEOUT_S, MAX_BATCH_SIZE, Batcher
 from ._codec import convert_json
 from ._committees import KeptHeader
 from ._endpoint import parse_endpoint
@@ -128,7 +128,9 @@ class AsyncLedger(BaseLedger):
     async def _update_id_clock(self) -> None:
         # The caller's result matters more, and a later call tries again.
         with contextlib.suppress(LedgerError):
-            self._id_clock.update_leads((await self._get_transport().fetch_network(_ID_CLOCK_TIMEOUT_S))[1])
+            _, document = await self._get_transport().fetch_network(_ID_CLOCK_TIMEOUT_S)
+            self.network._add_handovers(document)
+            self._id_clock.update_leads(document)
 
     async def close(self) -> None:
         """Open and later calls of this process end with the code `closed`."""
@@ -239,11 +241,19 @@ class AsyncLedger(BaseLedger):
 
         return Items(fetch_page)
 
+    async def _fetch_handovers(self) -> None:
+        # The verification that follows reports what is wrong.
+        with contextlib.suppress(LedgerError):
+            self.network._add_handovers((await self._get_transport().fetch_network(HANDOVER_TIMEOUT_S))[1])
+
     async def verify_proof(self, proof: bytes) -> Outcome:
-        """Like `Network.verify_proof`, but fetches the path of a block from before a restore.
+        """Like `Network.verify_proof`, but fetches new handovers, and the path of a block from before a restore.
 
         `Outcome.proof` then includes the path, and verifies offline until the next restore.
         """
+        with contextlib.suppress(LedgerError):
+            return self.network.verify_proof(proof)
+        await self._fetch_handovers()
         try:
             return self.network.verify_proof(proof)
         except LedgerError as error:
@@ -322,7 +332,11 @@ class AsyncLedger(BaseLedger):
         if (draw.event.issuer, draw.event.number) != (event.issuer.lower(), event.number):
             raise LedgerError("invalid_response", f"the gateway returned the draw of {draw.event} for {event}")
         # The first verification of a seed would block the event loop for about 100 ms.
-        await asyncio.to_thread(self.network.verify_draw, draw)
+        try:
+            await asyncio.to_thread(self.network.verify_draw, draw)
+        except LedgerError:
+            await self._fetch_handovers()
+            await asyncio.to_thread(self.network.verify_draw, draw)
 
     async def get_draw(self, event: EventId) -> Draw | None:
         """Returns the draw with a verified seed, or None if the event has no draw."""

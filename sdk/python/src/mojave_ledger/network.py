@@ -12,13 +12,11 @@ from typing import Any, Self
 
 from . import _wire
 from ._codec import Reader, convert_json, decode_value, encode_value, read_value
-from ._committees import Committees, describe_unknown_generation, get_kept_hash
-from ._ed25519 import verify_signature
-from ._restores import Cut, Restores, get_generation, parse_cuts
+from ._committees import Committees, get_kept_hash, hash_header
+from ._restores import Cut, Restores, parse_cuts
 from .draws import Draw, compute_seed
 from .errors import LedgerError
 from .operations import Digest
-from .signing import build_signed_message
 from .views import Outcome
 
 _CERTIFICATE_CACHE_SIZE = 1024
@@ -27,10 +25,6 @@ _MAX_MERKLE_DEPTH = 32
 
 def compute_network_id(genesis: bytes) -> Digest:
     return hashlib.sha256(b"mojave/genesis:" + genesis).hexdigest()
-
-
-def _hash_header(header: _wire.BlockHeader) -> bytes:
-    return hashlib.sha256(b"mojave/header:" + encode_value(header)).digest()
 
 
 def _compute_merkle_root(leaf: bytes, reader: Reader) -> Digest:
@@ -100,7 +94,21 @@ class Network:
             network._restores.add_cuts(parse_cuts(document, len(self._genesis.committees)))
         except (KeyError, TypeError, ValueError):
             raise LedgerError("invalid_response", "the response to /v1/network has malformed restores") from None
+        network._add_handovers(document)
         return network
+
+    def _add_handovers(self, document: dict[str, Any]) -> None:
+        """Verifies and adds those in a response to /v1/network."""
+        try:
+            for text in document.get("handovers", []):
+                if self._committees.add_handover(decode_value(_wire.Handover, bytes.fromhex(text))):
+                    self._get_signed_header.cache_clear()
+        except (TypeError, ValueError) as error:
+            raise LedgerError("invalid_response", f"the response to /v1/network is invalid: {error}") from None
+
+    def is_superseded(self, outcome: Outcome) -> bool:
+        """Returns whether a known handover has retired the committee that has signed `outcome`."""
+        return self._committees.is_superseded(outcome.shard, outcome.height)
 
     @classmethod
     def load(cls, path: str | os.PathLike[str]) -> Self:
@@ -111,7 +119,7 @@ class Network:
         try:
             network = cls(encode_value(convert_json(_wire.Genesis, document)))
             network._restores.add_cuts(parse_cuts(document, len(network._genesis.committees)))
-            network._committees = Committees(network._genesis, network.id, document.get("restores", []))
+            network._committees = Committees(network._genesis, network.id, document)
             return network
         except KeyError as error:
             raise ValueError(f"{path} has no field {error}") from None
@@ -126,26 +134,7 @@ class Network:
     def _verify_certificate(self, data: bytes) -> _wire.BlockHeader:
         certificate = decode_value(_wire.Certificate, data)
         header = certificate.header
-        if header.shard >= len(self._genesis.committees):
-            raise ValueError(f"shard {header.shard} is not in genesis")
-        committee = self._genesis.committees[header.shard].validators
-        quorum = 2 * ((len(committee) - 1) // 3) + 1
-        signers = [validator for index, validator in enumerate(committee) if certificate.signers >> index & 1]
-        if not len(signers) == len(certificate.signatures) == quorum or certificate.signers >> len(committee):
-            raise ValueError(f"a certificate needs exactly {quorum} signatures of distinct committee members")
-        header_hash = _hash_header(header)
-        for descendant in certificate.descendants:
-            if descendant.parent != header_hash.hex():
-                raise ValueError("a header does not match the parent hash of its successor")
-            header_hash = _hash_header(descendant)
-        generation = max(map(get_generation, [header, *certificate.descendants[-1:]]))
-        signing_id = self._committees.get_signing_id(header.shard, generation)
-        message = build_signed_message(b"mojave/block", signing_id, header_hash)
-        for signer, signature in zip(signers, certificate.signatures, strict=True):
-            if not verify_signature(bytes.fromhex(signer.public_key), message, bytes.fromhex(signature)):
-                if not self._committees.is_known(generation):
-                    raise ValueError(describe_unknown_generation(generation))
-                raise ValueError("a signature in the certificate is invalid")
+        self._committees.verify_certificate(certificate)
         self._restores.add_certified_header(header)
         return header
 
@@ -160,7 +149,8 @@ class Network:
         """Verifies offline that the seed, if any, is the coin of the event. Raises the code `invalid_proof`."""
         if draw.seed is None:
             return
-        keys = tuple(validator.coin_key for validator in self._genesis.committees[0].validators)
+        committee = self._committees.get_control_committee(draw.seed.closing_height)
+        keys = tuple(validator.coin_key for validator in committee.validators)
         try:
             if compute_seed(self.id, draw.event, keys, tuple(draw.seed.shares)) != draw.seed.value:
                 raise ValueError("the seed is not the one that its shares give")
@@ -188,7 +178,7 @@ class Network:
             if root != header.entries_root:
                 raise ValueError("the entry is not in the certified block")
             tree = self._committees.find_kept_headers(header)
-            if tree and get_kept_hash(tree, header.height, path) != _hash_header(header).hex():
+            if tree and get_kept_hash(tree, header.height, path) != hash_header(header).hex():
                 raise ValueError("a restore of the network has discarded the block")
         except ValueError as error:
             raise LedgerError("invalid_proof", str(error)) from None

@@ -5,6 +5,7 @@ mod by_execution;
 mod data_directories;
 mod foreign_objects;
 mod generations;
+mod handovers;
 mod late_archive;
 mod manifests;
 mod returned_payouts;

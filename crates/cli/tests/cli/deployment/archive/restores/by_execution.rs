@@ -30,7 +30,7 @@ impl Fixture {
         plan
     }
 
-    fn restore_network(&self, hosts: &[usize], options: &str) -> serde_json::Value {
+    pub(super) fn restore_network(&self, hosts: &[usize], options: &str) -> serde_json::Value {
         let output = self.run_plan(hosts, &format!("--json {options}"));
         assert!(output.status.success(), "{output:?}");
         serde_json::from_slice(&output.stdout).unwrap()

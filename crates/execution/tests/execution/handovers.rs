@@ -1,0 +1,121 @@
+//! The approvals of a handover, the last block, and the bundles of retired keys.
+
+use mojave_types::testing::{certify_header, derive_successor_key, derive_validator_key, replace_member};
+use mojave_types::*;
+
+use crate::harness::*;
+use crate::proposals::assert_refused;
+
+fn get_member_id(index: u8) -> ValidatorId {
+    ValidatorId { shard: ShardId(1), index: ValidatorIndex(index) }
+}
+
+impl TestNetwork {
+    /// Returns the members of shard 1 with a new key for member 3, and with addresses and other coin keys.
+    fn build_successors(&self) -> Vec<Member> {
+        let mut members = replace_member(&self.network, get_member_id(3));
+        for (member, port) in members.iter_mut().zip(7000..) {
+            member.coin_key[1] ^= 1;
+            member.address = format!("host:{port}");
+        }
+        members
+    }
+
+    /// Returns a proposal of `members` for shard 1, approved by the keys `names` and `validator_count` of its members.
+    fn build_replacement(
+        &mut self,
+        members: &[Member],
+        names: &[&str],
+        validator_count: u8,
+    ) -> SignedProposal {
+        let change = Change::ReplaceCommittee { shard: ShardId(1), members: members.to_vec() };
+        let mut signed = self.build_proposal(change, names, 4);
+        (0..validator_count)
+            .for_each(|index| signed.add_approval(&derive_validator_key(get_member_id(index))));
+        signed
+    }
+
+    /// Makes the control shard accept a new key for member 3 of shard 1.
+    pub fn approve_handover(&mut self) {
+        let members = self.build_successors();
+        let mut signed = self.build_replacement(&members, &["operator"], 3);
+        signed.add_approval(&derive_successor_key(get_member_id(3), 1));
+        self.decide_proposal(&signed).unwrap();
+    }
+
+    /// Returns the handover in the newest block of shard 1, if there is one.
+    pub fn find_handover(&self) -> Option<Handover> {
+        let block = self.shards[1].blocks.last()?;
+        Handover::from_block(&certify_header(&self.network, block.header.clone()), &block.events)
+    }
+}
+
+#[test]
+fn replacement_needs_the_operator_its_own_committee_and_the_new_key() {
+    let mut test = TestNetwork::new(2);
+    let members = test.build_successors();
+    let new_key = derive_successor_key(get_member_id(3), 1);
+    for (names, validator_count, has_new_key, expected) in [
+        (&["operator"], 2, true, "3 approvals by validators of shard 1, and has 2"),
+        (&["planner"], 4, true, "1 approvals by operator keys"),
+        (&["operator"], 4, false, "1 approvals by the keys that it names"),
+    ] {
+        let mut signed = test.build_replacement(&members, names, validator_count);
+        if has_new_key {
+            signed.add_approval(&new_key);
+        }
+        assert_refused(test.decide_proposal(&signed), expected);
+    }
+    test.verify_history();
+}
+
+#[test]
+fn replacement_refuses_too_many_keys_and_used_ones() {
+    let mut test = TestNetwork::new(2);
+    let mut members = test.build_successors();
+    members[2].public_key = derive_successor_key(get_member_id(2), 1).public_key();
+    let mut signed = test.build_replacement(&members, &["operator"], 4);
+    [2, 3].into_iter().for_each(|index| signed.add_approval(&derive_successor_key(get_member_id(index), 1)));
+    assert_refused(test.decide_proposal(&signed), "at most 1 members");
+
+    test.approve_handover();
+    let (mut members, retired_key) = (test.build_successors(), derive_validator_key(get_member_id(3)));
+    members[3].public_key = retired_key.public_key();
+    let signed = test.build_replacement(&members, &["operator"], 4);
+    assert_refused(test.decide_proposal(&signed), &format!("{} is retired", retired_key.public_key()));
+}
+
+#[test]
+fn payment_in_transit_arrives_once_and_only_under_the_record_that_its_destination_has_ordered() {
+    let mut test = TestNetwork::new(2);
+    let [recipient, sender] = test.get_wallets();
+    let initial_balance = test.get_balance(recipient);
+    let transfer = test.sign(sender, Operation::Transfer { to: recipient, amount: 7 });
+    test.submit_to(1, &transfer).unwrap();
+    test.approve_handover();
+    test.relay(0, 1);
+    let handover = test.find_handover().unwrap();
+    assert!(test.get_executor(1).has_ended_term());
+    assert!(test.shards[1].blocks.last().unwrap().entries.is_empty());
+    test.network.add_handover(&handover).unwrap();
+    test.commit(1, vec![Item::Tick]);
+    assert!(!test.get_executor(1).has_ended_term());
+
+    let Some(Item::Bundle(bundle)) = test.build_missing_bundle(1, 0) else { panic!("expected a bundle") };
+    let record = test.get_executor(1).get_committees().find_record(ShardId(1)).unwrap().clone();
+    let forged_record = std::sync::Arc::new(CommitteeRecord { link: test.network.id, ..(*record).clone() });
+    let order = |signers| Item::Handover(Box::new(OrderedHandover { signers, handover: handover.clone() }));
+    let current = Item::RecordedBundle(bundle.clone(), record);
+    for items in [
+        vec![current.clone()],
+        vec![order(Some(forged_record.clone())), current.clone()],
+        vec![order(None), Item::Bundle(bundle.clone())],
+        vec![order(None), Item::RecordedBundle(bundle, forged_record)],
+    ] {
+        test.commit(0, items);
+        assert_eq!(test.get_balance(recipient), initial_balance);
+    }
+    test.restart_secondary(0);
+    test.commit(0, vec![current.clone(), current]);
+    assert_eq!(test.get_balance(recipient), initial_balance + 7);
+}

@@ -1,0 +1,59 @@
+"""Proofs of committees that have taken over from others, and of retired keys."""
+
+import pickle
+from pathlib import Path
+from typing import Any
+
+import pytest
+from vectors import NETWORK, VECTORS
+
+import mojave_ledger as mojave
+
+HANDOVERS, ENTRY = VECTORS["handovers"], VECTORS["entries"][0]["proven_entry"]
+OLD_PROOF, CURRENT_PROOF = VECTORS["certificate"] + ENTRY, HANDOVERS["current_proof"]
+TRANSFER = mojave.SignedRequest(bytes.fromhex(VECTORS["requests"][1]["signed"]))
+
+
+def load_network(directory: Path, text: str) -> mojave.Network:
+    (directory / "genesis.json").write_text(text, encoding="utf-8")
+    return pickle.loads(pickle.dumps(mojave.Network.load(directory / "genesis.json")))
+
+
+def build_reply(proof: str) -> Any:
+    result = {"outcome": {"certificate_index": 0, "proven_entry": ENTRY}}
+    return lambda _: (200, {"results": [result], "certificates": [proof.removesuffix(ENTRY)]})
+
+
+def test_each_height_needs_its_own_committee(tmp_path: Path) -> None:
+    network = load_network(tmp_path, HANDOVERS["genesis_json"])
+    assert [network.verify_proof(bytes.fromhex(proof)).height for proof in (OLD_PROOF, CURRENT_PROOF)] == [42, 46]
+    for proof in HANDOVERS["retired_proofs"]:
+        with pytest.raises(mojave.LedgerError, match="invalid_proof"):
+            network.verify_proof(bytes.fromhex(proof))
+    with pytest.raises(mojave.LedgerError, match="invalid_proof"):
+        NETWORK.verify_proof(bytes.fromhex(CURRENT_PROOF))
+
+
+def test_restore_continues_with_the_committee_of_its_cut(tmp_path: Path) -> None:
+    network = load_network(tmp_path, HANDOVERS["restored_genesis_json"])
+    assert network.verify_proof(bytes.fromhex(HANDOVERS["restored_proof"])).height == 47
+    with pytest.raises(mojave.LedgerError, match="invalid_proof"):
+        network.verify_proof(bytes.fromhex(CURRENT_PROOF))
+
+
+def test_open_ledger_follows_handovers_and_then_resends_after_a_proof_of_retired_keys(gateway: Any) -> None:
+    with mojave.Ledger(gateway.url, NETWORK.id) as ledger, mojave.Ledger(gateway.url, NETWORK.id) as verifier:
+        gateway.network_fields = {"handovers": HANDOVERS["encoded"]}
+        gateway.script = [build_reply(proof) for proof in (CURRENT_PROOF, OLD_PROOF, CURRENT_PROOF)]
+        assert [ledger.submit(TRANSFER, wait_for="saved").height for _ in range(2)] == [46, 46]
+        assert len(gateway.received) == 3
+        assert verifier.verify_proof(bytes.fromhex(CURRENT_PROOF)).height == 46
+
+
+def test_gateway_cannot_forge_or_skip_a_handover(gateway: Any) -> None:
+    first, second = HANDOVERS["encoded"]
+    with_other_member = first[:-1] + ("1" if first.endswith("0") else "0")
+    for handovers in ([second], [with_other_member], [first[:-2]], [1], None):
+        gateway.network_fields = {"handovers": handovers}
+        with pytest.raises(mojave.LedgerError, match="invalid_response"):
+            mojave.Ledger(gateway.url, NETWORK.id)

@@ -1,0 +1,64 @@
+// Proofs of committees that have taken over from others, and of retired keys.
+
+import assert from "node:assert/strict";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { Ledger, Network, SignedRequest } from "mojave-ledger";
+import { startGateway } from "./mock-gateway.js";
+import { network, vectors } from "./vectors.js";
+
+const { handovers } = vectors;
+const { proven_entry } = vectors.entries[0];
+const [oldProof, currentProof] = [vectors.certificate + proven_entry, handovers.current_proof];
+const transfer = new SignedRequest(Buffer.from(vectors.requests[1].signed, "hex"));
+
+function loadNetwork(context, text) {
+  const directory = mkdtempSync(join(tmpdir(), "mojave-"));
+  context.after(() => rmSync(directory, { recursive: true }));
+  writeFileSync(join(directory, "genesis.json"), text);
+  return Network.load(join(directory, "genesis.json"));
+}
+
+const buildReply = (proof) => () => [
+  200,
+  {
+    results: [{ outcome: { certificate_index: 0, proven_entry } }],
+    certificates: [proof.slice(0, -proven_entry.length)],
+  },
+];
+
+test("each height needs its own committee", (context) => {
+  const current = loadNetwork(context, handovers.genesis_json);
+  assert.equal(current.verifyProof(oldProof).height, 42);
+  assert.equal(current.verifyProof(currentProof).height, 46);
+  for (const proof of handovers.retired_proofs)
+    assert.throws(() => current.verifyProof(proof), { code: "invalid_proof" });
+  assert.throws(() => network.verifyProof(currentProof), { code: "invalid_proof" });
+});
+
+test("restore continues with the committee of its cut", (context) => {
+  const restored = loadNetwork(context, handovers.restored_genesis_json);
+  assert.equal(restored.verifyProof(handovers.restored_proof).height, 47);
+  assert.throws(() => restored.verifyProof(currentProof), { code: "invalid_proof" });
+});
+
+test("open ledger follows handovers, and then resends after a proof of retired keys", async (context) => {
+  const gateway = await startGateway(context, [currentProof, oldProof, currentProof].map(buildReply));
+  const verifier = await Ledger.connect(gateway.url, network.id);
+  gateway.networkFields = { handovers: handovers.encoded };
+  for (const _ of [0, 1]) assert.equal((await gateway.ledger.submit(transfer, { waitFor: "saved" })).height, 46);
+  assert.equal(gateway.received.length, 3);
+  assert.equal((await verifier.verifyProof(currentProof)).height, 46);
+});
+
+test("gateway cannot forge or skip a handover", async (context) => {
+  const gateway = await startGateway(context, []);
+  const [first, second] = handovers.encoded;
+  const withOtherMember = first.slice(0, -1) + (first.endsWith("0") ? "1" : "0");
+  for (const list of [[second], [withOtherMember], [first.slice(0, -2)], [1], null]) {
+    gateway.networkFields = { handovers: list };
+    await assert.rejects(Ledger.connect(gateway.url, network.id), { code: "invalid_response" });
+  }
+});
