@@ -134,6 +134,9 @@ def check_archive(history: History) -> None:
 
 def compute_sale(entry: mojave.Entry, hops: list[mojave.Entry], royalty: int) -> mojave.SaleAmounts | None:
     """Returns the amounts of a successful order, from what its other hops have debited and credited."""
+    if entry.kind == "leg_payment":
+        # `check_execution` compares it with the offer.
+        return entry.sale
     if entry.kind != "order" or entry.status == "rejected":
         return None
     gross = -sum(hop.balance_change for hop in hops if hop.kind in ("purchase", "delivery"))

@@ -110,10 +110,10 @@ class History:
         return [answer.outcome for answer in self.answers if answer.outcome]
 
     def group_feed_by_request(self) -> dict[RequestKey, list[mojave.Entry]]:
-        """Leaves out royalties and fees, which a final outcome does not wait for."""
+        """Leaves out royalties, fees and the hops of legs, which a final outcome does not wait for."""
         hops: dict[RequestKey, list[mojave.Entry]] = {}
         for entry in self.feed:
-            if entry.kind not in ("royalty", "fee"):
+            if entry.kind not in ("royalty", "fee", "cart_timeout") and not entry.kind.startswith("leg"):
                 hops.setdefault(get_key(entry), []).append(entry)
         return hops
 

@@ -7,6 +7,7 @@ from dataclasses import dataclass, field, replace
 
 import mojave_ledger as mojave
 
+from cart_model import Carts, Offer, find_ordered_events, get_account, sum_max_totals
 from cluster import SHARD_COUNT
 from draw_model import Draws
 from history import History, RequestKey, Submission, ViolationError, get_key, is_failed_hop, require_equal
@@ -17,7 +18,12 @@ BASIS_POINTS = 10_000
 MAX_PAYOUT_ROWS = 10_000_000
 KEY_OPERATIONS = (mojave.RotateKey, mojave.FreezeAccount, mojave.UnfreezeAccount)
 TicketOperation = (
-    mojave.ListTicket | mojave.CancelListing | mojave.RedeemTicket | mojave.TransferTicket | mojave.RefundTicket
+    mojave.ListTicket
+    | mojave.ListTicketForBuyer
+    | mojave.CancelListing
+    | mojave.RedeemTicket
+    | mojave.TransferTicket
+    | mojave.RefundTicket
 )
 
 
@@ -93,13 +99,16 @@ class Cancellations:
     def inform_shard(self, event: mojave.EventId, shard: int) -> None:
         self._informed_shards.add((event, shard))
 
-    def is_known(self, event: mojave.EventId, entry: mojave.Entry, created_at: float) -> bool:
+    def is_known(
+        self, event: mojave.EventId, entry: mojave.Entry, created_at: float, is_rejected: bool | None = None
+    ) -> bool:
         """A shard may know once the cancellation is signed, must know once it has settled, and never forgets."""
         if event not in self._settled_at:
             return False
-        is_rejected = self._hops[get_key(entry)][-1].rejection == "event_cancelled"
-        may_know = self._rejected_at.get(get_key(entry), math.inf) > self._signed_at[event]
-        if (is_rejected and may_know) or self._settled_at[event] < created_at:
+        if is_rejected is None:
+            may_know = self._rejected_at.get(get_key(entry), math.inf) > self._signed_at[event]
+            is_rejected = may_know and self._hops[get_key(entry)][-1].rejection == "event_cancelled"
+        if is_rejected or self._settled_at[event] < created_at:
             self.inform_shard(event, entry.shard)
         return (event, entry.shard) in self._informed_shards
 
@@ -115,6 +124,9 @@ class Model:
         self.claims = ReferenceClaims()
         self._history = history
         self._cancellations = Cancellations(history)
+        self._carts = Carts(self, history.feed)
+        # The buyer of each ticket's last listing, if that was reserved.
+        self._reserved_buyers: dict[mojave.TicketId, str | None] = {}
         self._submissions = history.find_executed_submissions()
         rates = {
             mojave.EventId(item.body.sender, operation.event_number): operation.limits.orders_per_s or 0
@@ -137,6 +149,7 @@ class Model:
                 self._append_version(entry, 0.0)
             else:
                 self._replay_entry(entry)
+        self._carts.require_finished()
         require_equal({key: item for key, item in self._next_receipts.items() if item}, {}, "lost receipts")
         require_equal({key: count for key, count in self._unmatched_shares.items() if count}, {}, "unmatched shares")
 
@@ -168,6 +181,10 @@ class Model:
             self._unmatched_shares[key, entry.kind, entry.account, entry.balance_change] -= 1
             self._update_account(entry.account, entry.balance_change)
             return "saved", None
+        if self._carts.has_cart(key):
+            if entry.kind == "cart_rejection":
+                self.claims.remove_claim(submission.body)
+            return self._carts.apply_hop(entry)
         receipt = self._next_receipts.get(key)
         if key in self._next_receipts and receipt is None:
             raise ViolationError(f"a finished request was applied again: {entry}")
@@ -188,10 +205,13 @@ class Model:
         emitted = self._next_receipts[key]
         if emitted and emitted.rejection:
             return "rejected", emitted.rejection
-        return "saved" if emitted else "settled", None
+        return "saved" if emitted or self._carts.has_cart(key) else "settled", None
 
     def _get_balance(self, account: str) -> int:
         return self.accounts[account].balance if account in self.accounts else 0
+
+    def _get_available_balance(self, account: str) -> int:
+        return self.accounts[account].balance - self._carts.reserved_amounts[account]
 
     def _update_account(
         self,
@@ -223,15 +243,22 @@ class Model:
                 reject_if(sender != self._history.registrar, "not_authorized")
                 return Receipt("open", operation.account)
             case mojave.Transfer(to=account, amount=amount) | mojave.Purchase(seller=account, max_total=amount):
-                reject_if(state.balance < amount, "insufficient_funds")
+                reject_if(self._get_available_balance(sender) < amount, "insufficient_funds")
                 if isinstance(operation, mojave.Purchase) and account == operation.event.issuer:
                     self._check_order(operation.event, isinstance(operation.seats, mojave.HeldSeats), entry)
                 self._update_account(sender, -amount)
                 return Receipt("credit" if isinstance(operation, mojave.Transfer) else "order", account, amount)
+            case mojave.Cart(legs):
+                reject_if(self._get_available_balance(sender) < sum_max_totals(legs), "insufficient_funds")
+                # No cart of the workload has two events with a draw.
+                for event_id in find_ordered_events(legs).intersection(self._history.draws):
+                    self._draws.check_order(event_id, False, entry)
+                self._order_rates.check_cart(find_ordered_events(legs), entry)
+                self._carts.start_cart(legs, entry)
             case mojave.Payout():
                 return self._apply_payout(sender, operation)
             case mojave.HoldSeats(event=event_id, max_total=max_total):
-                reject_if(state.balance < max_total, "insufficient_funds")
+                reject_if(self._get_available_balance(sender) < max_total, "insufficient_funds")
                 self._check_order(event_id, False, entry)
                 return Receipt("seat_hold", event_id.issuer)
             case mojave.ReleaseSeats(event=event_id):
@@ -338,6 +365,7 @@ class Model:
 
     def _hold_seats(self, key: RequestKey, hold: mojave.HoldSeats, time_ms: int) -> None:
         sale = self._get_running_event(hold.event).sale
+        reject_if(not sale.allows_holds, "not_authorized")
         sale.check_hold_limit(key[0])
         tickets = self._select_unsold_tickets(key[0], hold, time_ms)
         reject_if(sum(ticket.terms.face_price for ticket in tickets) > hold.max_total, "price_too_high")
@@ -345,8 +373,7 @@ class Model:
         self.sold_seats[key] = [ticket.id.seat for ticket in tickets]
 
     def _reject_if_cancelled(self, event: mojave.EventId, entry: mojave.Entry) -> None:
-        created_at = self._submissions[get_key(entry)].created_at
-        reject_if(self._cancellations.is_known(event, entry, created_at), "event_cancelled")
+        reject_if(self.is_cancellation_known(event, entry, None), "event_cancelled")
 
     def _apply_ticket_operation(self, sender: str, operation: TicketOperation, entry: mojave.Entry) -> Receipt | None:
         ticket = self.accounts[sender].tickets.get(operation.ticket)
@@ -357,12 +384,15 @@ class Model:
             reject_if(ticket.state == "held", "ticket_not_listed")
             self._update_account(sender, stored=(mark_held(ticket),))
             return None
-        reject_if(ticket.state == "listed", "ticket_listed")
+        reject_if(ticket.state == "listed" and not isinstance(operation, mojave.ListTicketForBuyer), "ticket_listed")
         match operation:
-            case mojave.ListTicket(price=price):
+            case mojave.ListTicket(price=price) | mojave.ListTicketForBuyer(price=price):
                 self._reject_if_cancelled(ticket.id.event, entry)
                 reject_if(sender == ticket.id.event.issuer, "not_authorized")
                 reject_if(price > ticket.terms.resale_cap, "above_resale_cap")
+                self._reserved_buyers[ticket.id] = (
+                    operation.buyer if isinstance(operation, mojave.ListTicketForBuyer) else None
+                )
                 self._update_account(sender, stored=(replace(ticket, state="listed", price=price),))
             case mojave.RedeemTicket():
                 self._reject_if_cancelled(ticket.id.event, entry)
@@ -410,12 +440,12 @@ class Model:
     def _apply_refund_claim(self, holder: str, ticket: mojave.Ticket) -> Receipt:
         issuer, price = ticket.id.event.issuer, ticket.terms.face_price
         reject_if(not self.events[ticket.id.event].is_cancelled, "event_not_cancelled")
-        reject_if(self.accounts[issuer].is_frozen or self.accounts[issuer].balance < price, "issuer_cannot_pay")
+        reject_if(self.accounts[issuer].is_frozen or self._get_available_balance(issuer) < price, "issuer_cannot_pay")
         self._update_account(issuer, -price, stored=(replace(ticket, state="void"),))
         return Receipt("refund", holder, price)
 
     def _select_unsold_tickets(
-        self, buyer: str, order: mojave.Purchase | mojave.HoldSeats, time_ms: int
+        self, buyer: str, order: mojave.Purchase | mojave.PurchaseLeg | mojave.HoldSeats, time_ms: int
     ) -> tuple[mojave.Ticket, ...]:
         event = self._get_running_event(order.event)
         unsold = event.unsold_seats
@@ -438,31 +468,86 @@ class Model:
             mojave.Ticket(mojave.TicketId(order.event, seat), unsold[seat].terms, "held", None) for seat in seats
         )
 
-    def _select_listed_tickets(self, order: mojave.Purchase) -> tuple[mojave.Ticket, ...]:
+    def _select_listed_tickets(
+        self, buyer: str, order: mojave.Purchase | mojave.PurchaseLeg
+    ) -> tuple[mojave.Ticket, ...]:
         if not isinstance(order.seats, mojave.NamedSeats):
             raise RejectionError("seat_unavailable")
         held = self.accounts[order.seller].tickets
         ids = [mojave.TicketId(order.event, seat) for seat in order.seats.numbers]
         reject_if(any(ticket not in held or held[ticket].state != "listed" for ticket in ids), "seat_unavailable")
+        reject_if(any(self._reserved_buyers[ticket] not in (None, buyer) for ticket in ids), "seat_unavailable")
         return tuple(held[ticket] for ticket in ids)
 
-    def _apply_order(self, key: RequestKey, order: mojave.Purchase, entry: mojave.Entry) -> Receipt:
+    def _take_seats(
+        self, order: mojave.Purchase | mojave.PurchaseLeg, entry: mojave.Entry, is_cancelled: bool | None = None
+    ) -> Offer:
+        """Applies the checks of an order, and removes its seats from the seller."""
         reject_if(self.accounts[order.seller].is_frozen, "seat_unavailable")
         is_primary = order.seller == order.event.issuer
+        is_hold = is_primary and isinstance(order, mojave.PurchaseLeg) and not isinstance(order.seats, mojave.HeldSeats)
+        if is_hold:
+            self._get_running_event(order.event).sale.check_hold_limit(entry.sender)
         if is_primary:
-            tickets = self._select_unsold_tickets(key[0], order, entry.ledger_time_ms)
+            tickets = self._select_unsold_tickets(entry.sender, order, entry.ledger_time_ms)
         else:
-            self._reject_if_cancelled(order.event, entry)
-            tickets = self._select_listed_tickets(order)
+            reject_if(self.is_cancellation_known(order.event, entry, is_cancelled), "event_cancelled")
+            tickets = self._select_listed_tickets(entry.sender, order)
         total = sum(ticket.terms.face_price if ticket.price is None else ticket.price for ticket in tickets)
         reject_if(total > order.max_total, "price_too_high")
         royalty = sum((ticket.price or 0) * ticket.terms.royalty_bps // BASIS_POINTS for ticket in tickets)
         fee = min(total * self._history.fee_bps // BASIS_POINTS, total - royalty)
-        self._update_account(order.seller, total - royalty - fee, removed=() if is_primary else tickets)
+        if not is_primary:
+            self._update_account(order.seller, removed=tickets)
+            buyers = tuple(self._reserved_buyers[ticket.id] for ticket in tickets)
+            return Offer(total, tickets, royalty, fee, reserved_buyers=buyers)
+        event, seats = self.events[order.event], [ticket.id.seat for ticket in tickets]
+        event.sale.hold_counts[entry.sender] += is_hold and event.sale.max_hold_count is not None
+        held_seats = tuple(seat for seat in seats if seat in event.sale.holders)
+        event.sale.remove_holds(seats)
+        for seat in seats:
+            del event.unsold_seats[seat]
+        return Offer(total, tickets, royalty, fee, held_seats)
+
+    def _expect_shares(self, key: RequestKey, offer: Offer) -> None:
+        for ticket in offer.tickets[:1]:
+            for share in (
+                ("royalty", ticket.id.event.issuer, offer.royalty),
+                ("fee", self._history.fee_account, offer.fee),
+            ):
+                self._unmatched_shares[(key, *share)] += share[2] > 0
+
+    def _apply_order(self, key: RequestKey, order: mojave.Purchase, entry: mojave.Entry) -> Receipt:
+        offer = self._take_seats(order, entry)
+        self.credit_account(order.seller, offer.total - offer.royalty - offer.fee)
+        self.sold_seats[key] = [ticket.id.seat for ticket in offer.tickets]
+        self._expect_shares(key, offer)
+        return Receipt("delivery", key[0], order.max_total - offer.total, tuple(map(mark_held, offer.tickets)))
+
+    def is_cancellation_known(self, event: mojave.EventId, entry: mojave.Entry, is_rejected: bool | None) -> bool:
+        return self._cancellations.is_known(event, entry, self._submissions[get_key(entry)].created_at, is_rejected)
+
+    def credit_account(self, account: str, amount: int) -> None:
+        self._update_account(account, amount)
+
+    def offer_leg(self, leg: mojave.CartLeg, entry: mojave.Entry, is_cancelled: bool) -> Offer:
+        reject_if(get_account(leg) not in self.accounts, "unknown_recipient")
+        return self._take_seats(leg, entry, is_cancelled) if isinstance(leg, mojave.PurchaseLeg) else Offer(leg.amount)
+
+    def restore_leg(self, leg: mojave.PurchaseLeg, offer: Offer, buyer: str) -> None:
+        if leg.seller != leg.event.issuer:
+            self._update_account(leg.seller, stored=offer.tickets)
+            self._reserved_buyers.update(
+                zip((ticket.id for ticket in offer.tickets), offer.reserved_buyers, strict=True)
+            )
+            return
+        event = self.events[leg.event]
+        event.unsold_seats.update((ticket.id.seat, event.sale.find_range(ticket.id.seat)) for ticket in offer.tickets)
+        event.sale.restore_holds(buyer, offer.held_seats)
+
+    def deliver_legs(self, key: RequestKey, offers: list[Offer]) -> None:
+        tickets = tuple(mark_held(ticket) for offer in offers for ticket in offer.tickets)
+        self._update_account(key[0], -sum(offer.total for offer in offers), stored=tickets)
         self.sold_seats[key] = [ticket.id.seat for ticket in tickets]
-        for seat in self.sold_seats[key] if is_primary else []:
-            del self.events[order.event].unsold_seats[seat]
-            self.events[order.event].sale.remove_holds([seat])
-        for share in (("royalty", order.event.issuer, royalty), ("fee", self._history.fee_account, fee)):
-            self._unmatched_shares[(key, *share)] += share[2] > 0
-        return Receipt("delivery", key[0], order.max_total - total, tuple(map(mark_held, tickets)))
+        for offer in offers:
+            self._expect_shares(key, offer)

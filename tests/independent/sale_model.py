@@ -94,7 +94,6 @@ class SaleState:
         reject_if(any(self.holders.get(seat) != account for seat in seats), "hold_not_found")
 
     def check_hold_limit(self, account: str) -> None:
-        reject_if(not self.allows_holds, "not_authorized")
         limit = self.max_hold_count
         reject_if(limit is not None and self.hold_counts[account] >= limit, "hold_limit_exceeded")
 
@@ -102,6 +101,11 @@ class SaleState:
         reject_if(list(self.holders.values()).count(account) + len(seats) > MAX_HELD_SEATS, "quota_exceeded")
         self.holders.update(dict.fromkeys(seats, account))
         self.hold_counts[account] += self.max_hold_count is not None
+
+    def restore_holds(self, account: str, seats: tuple[int, ...]) -> None:
+        self.holders.update(
+            dict.fromkeys(seats[: MAX_HELD_SEATS - list(self.holders.values()).count(account)], account)
+        )
 
     def remove_holds(self, seats: list[int]) -> None:
         for seat in seats:
@@ -115,6 +119,12 @@ class OrderRates:
         self._shares = {event: math.ceil(rate / shard_count) for event, rate in rates.items()}
         # An upper bound of each shard's credit in thousandths of a slot, and its ledger time.
         self._credits: dict[tuple[mojave.EventId, int], tuple[int, int]] = {}
+
+    def check_cart(self, events: set[mojave.EventId], entry: mojave.Entry) -> None:
+        """A rejection does not show its event. A cart that passes has taken at least one slot of each."""
+        reject_if(entry.rejection == "oversubscribed" and any(map(self._shares.get, events)), "oversubscribed")
+        for event in events:
+            self.check_order(event, False, entry)
 
     def check_order(self, event: mojave.EventId, is_confirmation: bool, entry: mojave.Entry) -> None:
         """The order has passed the checks on its sender. The load is far below any automatic rate."""

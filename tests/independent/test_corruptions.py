@@ -48,6 +48,14 @@ def repeat_a_credit(history: History) -> None:
     history.feed.append(history.feed[find_entry(history, "credit")])
 
 
+def lose_the_payment_of_a_leg(history: History) -> None:
+    del history.feed[find_entry(history, "leg_payment")]
+
+
+def keep_the_seats_of_a_rejected_cart(history: History) -> None:
+    del history.feed[max(index for index, entry in enumerate(history.feed) if entry.kind == "leg_return")]
+
+
 def lose_a_fee(history: History) -> None:
     del history.feed[find_entry(history, "fee")]
 
@@ -179,6 +187,8 @@ def omit_a_hop_from_a_lookup(history: History) -> None:
         (revert_a_saved_request, checks.check_saved_never_reverts),
         (fork_a_block, checks.check_saved_never_reverts),
         (repeat_a_credit, checks.check_execution),
+        (lose_the_payment_of_a_leg, checks.check_execution),
+        (keep_the_seats_of_a_rejected_cart, checks.check_execution),
         (lose_a_fee, checks.check_execution),
         (exceed_an_order_rate, checks.check_execution),
         (reject_an_admitted_buyer, checks.check_execution),

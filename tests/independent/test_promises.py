@@ -54,6 +54,7 @@ def test_history_has_the_hard_cases(history: History) -> None:
     expected |= {"seat_hold", "oversubscribed", "hold_limit_exceeded", "recalled", "range_merge"}
     expected |= {"schedule_draw", "before_admission"}
     expected |= {"duplicate_reference", "reference_conflict"}
+    expected |= {"cart_settlement", "cart_rejection", "leg_payment", "leg_return", "list_ticket_for_buyer"}
     assert expected - set(+counts) == set()
 
 

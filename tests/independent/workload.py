@@ -89,6 +89,8 @@ class Workload:
                 self._holdings.append((self._signers[recipient], ticket))
             case mojave.ListTicket(ticket):
                 self._listings.append((self._signers[body.sender], ticket))
+            case mojave.ListTicketForBuyer(ticket):
+                self._listings.append((self._signers[body.sender], ticket))
 
     def create_requests(self) -> list[Submission]:
         """Returns one request, or two that conflict and should be sent separately."""
@@ -199,6 +201,26 @@ class Workload:
         ]
         return self._random.choices(operations, weights=[4, 3, 2, 1, 1])[0]
 
+    def _create_cart(self, wallet: mojave.Signer) -> tuple[mojave.Signer, mojave.Operation]:
+        """Returns a cart, or a listing that is reserved for the busiest wallet. No seat is named twice."""
+        if self._holdings and self._random.random() < 0.2:
+            holder, ticket = self._random.choice(self._holdings)
+            return holder, mojave.ListTicketForBuyer(ticket, self._random.randrange(100, 330), self.wallets[0].account)
+        orders = [self._create_order()]
+        if self._listings and self._random.random() < 0.4:
+            seller, ticket = self._random.choice(self._listings)
+            orders.append(mojave.Purchase(seller.account, ticket.event, mojave.NamedSeats([ticket.seat]), 400))
+        if self._random.random() < 0.4:
+            buyer, operation = self._sales.create_order()
+            wallet, orders = buyer, [*orders, operation]
+        legs: list[mojave.CartLeg] = [
+            mojave.PurchaseLeg(order.seller, order.event, order.seats, order.max_total)
+            for order in {order.event: order for order in orders}.values()
+        ]
+        transfers = [self._create_transfer() for _ in range(self._random.randrange(3))]
+        legs += [mojave.PaymentLeg(transfer.to, transfer.amount) for transfer in transfers]
+        return wallet, mojave.Cart(self._random.sample(legs, len(legs)))
+
     def _create_rotation(self, signer: mojave.Signer, is_restored: bool) -> mojave.RotateKey:
         return mojave.RotateKey(
             (self._signers[signer.account] if is_restored else self._create_signer()).key.public_key
@@ -208,6 +230,8 @@ class Workload:
         # Payouts start once protocol 5 is active.
         if self.is_payout_enabled and self._random.random() < 0.15:
             return self._sales.create_operation()
+        if self.is_payout_enabled and self._random.random() < 0.08:
+            return self._create_cart(wallet)
         draw = self._random.random()
         if draw < 0.03:
             is_overlap = self._random.random() < 0.1
