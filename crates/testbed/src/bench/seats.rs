@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, bail};
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_client::Client;
-use mojave_types::{Answer, Entry, MAX_PAGE_SIZE, Query, ReceiptBody, SeatState, Step};
+use mojave_types::{Answer, CartReceipt, Entry, MAX_PAGE_SIZE, Query, ReceiptBody, SeatState, Step};
 use serde::Serialize;
 
 use crate::load::TrafficModel;
@@ -30,15 +30,23 @@ impl SeatCounts {
 /// Counts the primary sales in `entries`. Bots see few of their outcomes, so only the blocks have all.
 pub fn count_sold_seats(model: &TrafficModel, entries: &[Entry]) -> SeatCounts {
     let mut counts = SeatCounts::default();
-    for entry in entries.iter().filter(|entry| !entry.seats.is_empty()) {
-        if matches!(entry.step, Step::Receipt(ReceiptBody::Order { event, .. }) if event.issuer == entry.account)
-        {
+    for entry in entries {
+        let seat_count = match &entry.step {
+            Step::Receipt(ReceiptBody::Order { event, .. }) if event.issuer == entry.account => {
+                entry.seats.len()
+            }
+            Step::Receipt(ReceiptBody::Cart(CartReceipt::LegPayment { offer })) => {
+                offer.list_tickets().filter(|ticket| ticket.event.issuer == entry.account).count()
+            }
+            _ => 0,
+        };
+        if seat_count > 0 {
             let count = if model.is_bot(entry.key.account) {
                 &mut counts.sold_to_bots
             } else {
                 &mut counts.sold_to_fans
             };
-            *count += entry.seats.len() as u64;
+            *count += seat_count as u64;
         }
     }
     counts
