@@ -17,6 +17,14 @@ pub fn prefetch_two_lines<T>(value: &T) {
     prefetch_address(std::ptr::from_ref(value).cast::<i8>().wrapping_add(LINE_BYTES));
 }
 
+/// Starts loading every cache line of `value`.
+#[inline(always)]
+pub fn prefetch_all_lines<T>(value: &T) {
+    for offset in (0..size_of::<T>()).step_by(LINE_BYTES).chain([size_of::<T>().saturating_sub(1)]) {
+        prefetch_address(std::ptr::from_ref(value).cast::<i8>().wrapping_add(offset));
+    }
+}
+
 #[inline(always)]
 #[allow(unsafe_code, unused_variables)]
 fn prefetch_address(address: *const i8) {

@@ -40,7 +40,7 @@ pub use accounts::{AccountStore, read_stored_account};
 pub use bucket::{Bucket, BucketStatus, BucketSummary, BucketTable};
 pub use canonical_rows::{expand_record, visit_canonical_rows};
 pub use config::{CacheConfig, PREFETCH_BATCH_SIZE};
-pub use cpu_cache::prefetch_value;
+pub use cpu_cache::{prefetch_all_lines, prefetch_value};
 pub use deferred_reads::StoreReads;
 pub use frozen_records::FrozenRecord;
 pub use journal::Journal;

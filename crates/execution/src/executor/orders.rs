@@ -2,7 +2,7 @@
 
 use mojave_crypto::{hash_bulk, hash_parts};
 use mojave_ledger::{EventReader, SaleKey, SeatGrants, authenticate_sender};
-use mojave_state::{PREFETCH_BATCH_SIZE, StoreReads};
+use mojave_state::{PREFETCH_BATCH_SIZE, StoreReads, prefetch_all_lines};
 use mojave_types::{
     AccountId, CartLeg, Item, Operation, OrderClass, PrimaryOrder, Request, SignedRequest, ValidatorIndex,
     VerifiedItem, sum_max_totals,
@@ -142,6 +142,8 @@ impl Executor {
         });
         for items in orders.chunks(PREFETCH_BATCH_SIZE) {
             self.finish_full_block();
+            // The sort has scattered them.
+            items.iter().for_each(|(_, item)| prefetch_all_lines(*item));
             self.prefetch_rows(items);
             for (author, item) in items {
                 self.execute_item(*author, item)?;

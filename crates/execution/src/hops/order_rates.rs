@@ -138,13 +138,19 @@ impl OrderRates {
     #[inline]
     pub fn has_slots(&self, account: AccountId, order: &PrimaryOrder<'_>, slot_count: u64) -> bool {
         let Some(active) = self.find_active(order.event) else { return true };
+        let has_credit = |reserved_credit: u64| {
+            active.compute_credit(self.time_ms)
+                >= (slot_count * CREDIT_PER_SLOT + reserved_credit).min(active.get_max_credit())
+        };
+        // Most orders of an oversubscribed event end here, without a search for their account.
+        if !has_credit(0) {
+            return false;
+        }
         let min_total = u128::from(active.rate.min_price) * order.seats.count_seats() as u128;
         let needs_spare_slot = order.get_held_seats().is_some()
             || u128::from(order.max_total) < min_total
             || active.wait_ends_ms.get(&account).is_some_and(|end_ms| self.time_ms < *end_ms);
-        let reserved_credit = if needs_spare_slot { active.get_max_credit() / 2 } else { 0 };
-        active.compute_credit(self.time_ms)
-            >= (slot_count * CREDIT_PER_SLOT + reserved_credit).min(active.get_max_credit())
+        !needs_spare_slot || has_credit(active.get_max_credit() / 2)
     }
 
     /// `has_slots` must hold for an order of `account`.
