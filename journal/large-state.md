@@ -43,3 +43,17 @@ validators, and includes the batches that wait for their commit, so it follows t
 | With abstentions | 2.16 to 2.27; third 2.25, last 2.16 | 2.6 to 4.7 | 0.88 |
 
 Nothing grows, so nothing was changed. The ratio of the maxima can still exceed 1.25 by chance: the fifth minute of the second run had 1.57.
+
+## A restart with too small a cache
+
+A restart scanned the buckets on one thread, and its replay read each uncached account during execution. Up to 8 threads now scan, and up to 8 jobs read the accounts of a commit before it runs.
+
+All 4 validators of a shard with 6 million wallets and a cache of 256 MiB were restarted, and replayed 280,000 transfers. Both builds ran at the same time without link-time optimization, at a load near 100 on 32 cores.
+
+| Three runs | Before | After |
+|---|---|---|
+| Until the validators answer, s | 5.3; 2.6; 2.0 | 1.7; 1.8; 1.6 |
+| Until they are ready, s | 25.0; 26.0; 17.9 | 20.1; 22.9; 19.4 |
+
+The second gain is within the noise, so this is not solved. In a profile, one validator used 10.6 s of CPU time in 16 s: 38% for reads, 33% for decoding and signatures, on which no restarted peer had verdicts, and 10% for execution.
+A commit passes those stages one after the other, with a wait for a CPU at each. Decoding and reading later commits ahead would overlap them, and was not built.

@@ -51,3 +51,5 @@ One run each on the Zen 5 machine. The first two had a ramp of 30 s to 360,000/s
 A trace at 240,000/s showed the next limit. Execution runs on the protocol thread, so a round waits for the slowest validator's block, 16 of its 60 ms, and
 that thread is only 65% busy. Executing a block in slices between turns would fill the gap, but reads and relay would then see a block that is half done.
 It was not built: at 17 of 20 cores and 1,050 MB/s, little is left for it to gain.
+
+[Execution on a second thread](execution-thread.md) supersedes this.
