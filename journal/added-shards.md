@@ -1,4 +1,4 @@
-# Adding and draining shards
+# Adding and retiring shards
 
 ## Problem
 
@@ -21,6 +21,9 @@ once the issuer's shard is neither the source nor the control shard.
 | Its first view of other committees | The proposal names their current records | Following the chain from genesis: until it has, retired keys could send it money, or another chain |
 | The shard count in a process | Fixed in each `Network` value. The relay and the client core swap theirs, and services start again. | A count that grows inside a shared value: every vector by shard would be one unchecked index from a panic |
 | Filling | The planner evens out bucket counts, after load and sales | The load rule alone: on a quiet network no shard is hot, so capacity would arrive only during the peak |
+| When no receipt can reach a drained shard | It probes every peer, whose reply follows all that it sent under an older map | The epoch of each peer's last marker, as in the model: the same fact, but state on every shard for a rare event |
+| The last acknowledgement | The retirement is an epoch with the shard's final totals, at which each peer discards its channel | Waiting for it: the shard could never know that it may stop |
+| Its share of the sums | The audit uses the recorded totals | Moving them into the control shard's header, which would then no longer follow from its own entries |
 
 ## What failed
 

@@ -133,11 +133,16 @@ impl Replay<'_, '_> {
     /// Checks that every shard knew of the cancellation of `event` before it settled at `position`.
     fn check_settled_cancellation(&self, position: Position, event: EventId) {
         let Context { network, logs, system, causality, .. } = self.context;
+        let retired_shards = &system.get_governance(logs.get_header(position.block).epoch).retired_shards;
         // A shard that is added later must know of it before its first bucket, which `SystemLog` checks.
         let added_count = system
             .find_announcement_epoch(logs, event)
             .map_or(0, |epoch| system.get_governance(epoch).additions.len());
-        for shard in network.shards().take(network.genesis.committees.len() + added_count) {
+        for shard in network
+            .shards()
+            .take(network.genesis.committees.len() + added_count)
+            .filter(|shard| !retired_shards.contains_key(shard))
+        {
             match system.find_cancellation(shard, event) {
                 Some(first) if shard != logs.get_header(position.block).shard => {
                     causality.add_dependency(position.block, logs.get_header(first.block));

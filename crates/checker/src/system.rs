@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mojave_types::{
-    CONTROL_SHARD, Epoch, EventId, Governance, Network, ProtocolConfig, ShardEvent, ShardId, SignedProposal,
-    SystemConfig,
+    CONTROL_SHARD, Epoch, EventId, Governance, Network, ProtocolConfig, Retirement, ShardEvent, ShardId,
+    SignedProposal, SystemConfig,
 };
 
 use crate::draws::DrawLog;
@@ -157,6 +157,11 @@ impl SystemLog {
             ShardEvent::ProposalApplied(signed) => Some(&**signed),
             _ => None,
         });
+        for event in &logs.get_block(block).events {
+            if let ShardEvent::ShardRetired(retirement) = event {
+                self.add_retirement(logs, parent_epoch, block, **retirement)?;
+            }
+        }
         let (proposals, is_first) = (Vec::from_iter(proposals), header.epoch != parent_epoch);
         if let Some(&signed) = proposals.first().filter(|_| is_first && header.shard == CONTROL_SHARD) {
             let mut governance = self.get_governance(parent_epoch).clone();
@@ -169,6 +174,36 @@ impl SystemLog {
         if proposals != expected.as_slice() {
             return Err(format!("it applies the proposals {proposals:?}, expected {expected:?}"));
         }
+        Ok(())
+    }
+
+    /// Checks that the retired shard was draining, and that it has no value or entry from the recorded block on.
+    fn add_retirement(
+        &mut self,
+        logs: &Logs,
+        parent_epoch: Epoch,
+        block: BlockIndex,
+        retirement: Retirement,
+    ) -> Result<(), String> {
+        let (header, Retirement { shard, height, totals }) = (logs.get_header(block), retirement);
+        if header.shard != CONTROL_SHARD {
+            let is_known = self.get_governance(header.epoch).retired_shards.get(&shard) == Some(&retirement);
+            return is_known.then_some(()).ok_or(format!("the control shard has no {retirement:?}"));
+        }
+        let mut governance = self.get_governance(parent_epoch).clone();
+        let last_blocks = logs
+            .chains
+            .get(shard.index())
+            .and_then(|chain| chain.get(height.0 as usize..))
+            .unwrap_or_default();
+        let is_final = last_blocks.iter().all(|block| logs.get_header(*block).totals == totals)
+            && last_blocks.iter().skip(1).all(|block| logs.get_block(*block).entry_count == 0);
+        let is_empty = totals.held == Default::default() && totals.parked == Default::default();
+        if !(governance.draining_shards.contains(&shard) && !last_blocks.is_empty() && is_final && is_empty) {
+            return Err(format!("shard {shard} is not drained at {retirement:?}"));
+        }
+        governance.retired_shards.insert(shard, retirement);
+        self.governances.insert(header.epoch, (governance, None));
         Ok(())
     }
 

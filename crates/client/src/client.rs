@@ -108,7 +108,7 @@ impl Client {
         let started_at = Instant::now();
         let list_shards = || -> Vec<ShardId> {
             sender.map_or_else(
-                || self.network.shards().collect(),
+                || self.network.live_shards().collect(),
                 |sender| vec![self.id_clock.get_owner(sender)],
             )
         };

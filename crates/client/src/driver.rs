@@ -85,7 +85,7 @@ impl Driver {
     /// Dials every validator, so that no later call waits for a handshake or takes TCP while its path opens.
     pub fn connect_all(&mut self) {
         self.endpoint.enable_datagrams();
-        for validator in self.core.network().validators() {
+        for validator in self.core.network().live_validators() {
             self.endpoint.connect(validator, Lane::Data);
         }
     }

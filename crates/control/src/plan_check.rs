@@ -68,9 +68,10 @@ fn check_activation(
     require(version > view.system_config.protocol_version, PlanRejection::VersionNotHigher)?;
     let is_supported = network.shards().zip(&view.supported_versions).all(|(shard, versions)| {
         let mut outdated = (0..).zip(versions).filter(|(_, supported)| **supported < version);
-        outdated.clone().count() <= network.committee_size.max_faulty()
-            && outdated
-                .all(|(index, _)| ignored.contains(&ValidatorId { shard, index: ValidatorIndex(index) }))
+        network.is_retired(shard)
+            || outdated.clone().count() <= network.committee_size.max_faulty()
+                && outdated
+                    .all(|(index, _)| ignored.contains(&ValidatorId { shard, index: ValidatorIndex(index) }))
     });
     require(is_supported, PlanRejection::UnsupportedVersion)
 }

@@ -205,6 +205,14 @@ impl ControlState {
         }
     }
 
+    /// Aborts the moves to `shard` that have not switched, so that it gets no further bucket.
+    pub fn abort_moves_to(&mut self, shard: ShardId, ledger_time_ms: u64, effects: &mut Vec<ControlEffect>) {
+        let incoming = self.moves.iter().filter(|status| status.route.destination == shard);
+        for id in Vec::from_iter(incoming.map(|status| status.id)) {
+            self.abort_move(id, ledger_time_ms, effects);
+        }
+    }
+
     fn end_move(&mut self, id: MoveId, ledger_time_ms: u64) -> Option<BucketMove> {
         let index = self.moves.iter().position(|status| status.id == id)?;
         let route = self.moves.remove(index).route;

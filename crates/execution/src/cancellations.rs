@@ -48,6 +48,20 @@ impl CancellationQueue {
         self.confirmed_counts.insert(peer, self.announced_count);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.confirmed_counts.values().all(|count| *count == self.announced_count)
+    }
+
+    /// Returns the receipts of the cancellations that have waited only for `peer`.
+    pub fn remove_peer(&mut self, state: &mut State, peer: ShardId) -> Vec<Receipt> {
+        let first_index = self.confirmed_counts.get(&peer).copied().unwrap_or(self.announced_count);
+        let receipts = (first_index..self.announced_count)
+            .filter_map(|_| self.count_confirmation(state, peer))
+            .collect();
+        self.confirmed_counts.remove(&peer);
+        receipts
+    }
+
     /// Tells every other shard of `event`, and keeps `receipt` until all have confirmed. Returns it if there are none.
     pub fn announce_cancellation(
         &mut self,

@@ -65,7 +65,11 @@ async fn build_report(services: Arc<Services>, role: Role, authentication: Authe
     let mut report = services.status.build_report();
     services.call_counts.add_to_report(&mut report);
     let quorums = services.monitor.list_quorums().await;
-    for (shard, has_quorum) in quorums.iter().enumerate() {
+    for (shard, has_quorum) in quorums
+        .iter()
+        .enumerate()
+        .filter(|(index, _)| !services.client.network().is_retired(mojave_types::ShardId(*index as u16)))
+    {
         let labels = vec![("shard", shard.to_string())];
         report.set_gauge(
             "shard_has_quorum",

@@ -47,6 +47,10 @@ impl ArchivedSource {
 }
 
 impl BlockSource for ArchivedSource {
+    fn find_last_height(&self, shard: ShardId) -> Option<Height> {
+        self.client.find_last_height(shard)
+    }
+
     fn fetch_blocks(&self, shard: ShardId, first_height: Height) -> Result<Vec<CertifiedBlock>, ClientError> {
         let is_current = &self.is_current[shard.index()];
         let mut blocks = Vec::new();

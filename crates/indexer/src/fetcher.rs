@@ -15,11 +15,20 @@ pub trait BlockSource: Send + Sync + 'static {
     /// Waits for block `first_height` and returns it with any number of its successors.
     fn fetch_blocks(&self, shard: ShardId, first_height: Height) -> Result<Vec<CertifiedBlock>, ClientError>;
 
+    /// Returns the last height with an entry if `shard` has retired.
+    fn find_last_height(&self, _shard: ShardId) -> Option<Height> {
+        None
+    }
+
     /// Returns a header that is at least as high as every block certified before the call, if a quorum answers.
     fn fetch_newest_header(&self, shard: ShardId) -> Option<BlockHeader>;
 }
 
 impl BlockSource for Client {
+    fn find_last_height(&self, shard: ShardId) -> Option<Height> {
+        self.network().find_retirement(shard).map(|retirement| retirement.height)
+    }
+
     fn fetch_blocks(&self, shard: ShardId, first_height: Height) -> Result<Vec<CertifiedBlock>, ClientError> {
         self.get_blocks(shard, first_height).wait()
     }
@@ -74,8 +83,15 @@ impl ShardFetcher {
         self.tip.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    fn is_complete(&self) -> bool {
+        self.source.find_last_height(self.shard).is_some_and(|height| height <= self.lock_tip().height)
+    }
+
     /// Detects a ledger that was restored to an earlier height, from which no next block would arrive for long.
     pub fn check_ledger(&self) -> Result<(), IndexError> {
+        if self.is_complete() {
+            return Ok(());
+        }
         let tip = *self.lock_tip();
         match self.source.fetch_newest_header(self.shard) {
             Some(header) if header.height < tip.height || tip.is_contradicted_by(&header) => {
@@ -110,7 +126,14 @@ impl ShardFetcher {
         let (shard, tip) = (self.shard, *self.lock_tip());
         let mut height = tip.height + u64::from(tip.hash.is_some() || tip.is_skipped);
         loop {
-            let page = match self.source.fetch_blocks(shard, height) {
+            let result = match self.is_complete() {
+                true => {
+                    std::thread::sleep(std::time::Duration::from_secs(1));
+                    Ok(Vec::new())
+                }
+                false => self.source.fetch_blocks(shard, height),
+            };
+            let page = match result {
                 Ok(blocks) => {
                     height += blocks.len() as u64;
                     self.extend_chain(blocks)?

@@ -182,7 +182,19 @@ impl Progress {
             progress.chain.header_hashes.push(Some(network.id));
         }
         progress.postings.first_sequence = progress.books.retained.first_sequence;
-        for (shard, tip) in network.shards().zip(&progress.cut.shards) {
+        // A retired shard adds no entry after its last one, so it holds the watermark back no longer.
+        let newest_time_ms = progress.cut.shards.iter().map(|tip| tip.ledger_time_ms).max().unwrap_or(0);
+        let is_complete = |shard, tip: &ShardProgress| {
+            network.find_retirement(shard).is_some_and(|retirement| retirement.height <= tip.height)
+        };
+        for (_, tip) in
+            network.shards().zip(&mut progress.cut.shards).filter(|(shard, tip)| is_complete(*shard, tip))
+        {
+            tip.ledger_time_ms = newest_time_ms;
+        }
+        for (shard, tip) in
+            network.shards().zip(&progress.cut.shards).filter(|(shard, tip)| !is_complete(*shard, tip))
+        {
             let ShardProgress { height, epoch, ledger_time_ms } = *tip;
             // Older releases compared the next block with that outdated hash, and recorded a loss that was none.
             if progress.cut.ends_in_gap(shard) && progress.chain.header_hashes[shard.index()].take().is_some()

@@ -74,7 +74,11 @@ impl TlsContext {
         });
         let list_key = |id| Some((network.get_validator(id)?.public_key, id));
         let verifier = Arc::new(GenesisVerifier {
-            validators: network.validators().filter_map(list_key).collect(),
+            validators: (network.validators())
+                // A client may still read the blocks of a retired shard.
+                .filter(|id| matches!(identity, Identity::Client(_)) || !network.is_retired(id.shard))
+                .filter_map(list_key)
+                .collect(),
             algorithms: provider.signature_verification_algorithms,
         });
         let list_protocols = |version| {

@@ -95,8 +95,9 @@ fn replay_shards(shards: &mut [ShardReplay<'_>], rng: &mut ChaCha20Rng) -> Resul
         if results.contains(&false) {
             return Ok(false);
         }
-        let is_executed =
-            |id: &BlockId| shards.get(id.shard.index()).is_some_and(|shard| shard.has_block(id));
+        let is_executed = |id: &BlockId| {
+            shards.get(id.shard.index()).is_some_and(|shard| shard.is_retired() || shard.has_block(id))
+        };
         let can_continue =
             |shard: &ShardReplay<'_>| shard.get_dependencies().is_some_and(|ids| ids.iter().all(is_executed));
         let are_ready: Vec<_> = shards.iter().map(can_continue).collect();
@@ -105,7 +106,9 @@ fn replay_shards(shards: &mut [ShardReplay<'_>], rng: &mut ChaCha20Rng) -> Resul
         results = run_in_parallel(ready, rng, ShardReplay::execute_next_commit)?;
     }
     // No replayed commit is ahead of its sources, so such a shard was ahead in its checkpoint.
-    match shards.iter().position(|shard| shards.iter().any(|peer| shard.is_ahead_of(peer))) {
+    match shards.iter().position(|shard| {
+        shards.iter().any(|peer| !shard.is_retired() && !peer.is_retired() && shard.is_ahead_of(peer))
+    }) {
         Some(index) => shards[index].exclude_checkpoint().map(|()| false),
         None => Ok(true),
     }

@@ -170,6 +170,11 @@ impl<'a> ShardReplay<'a> {
         self.replay.get_executor()
     }
 
+    /// Returns whether genesis lists the shard as retired. No other shard needs its state then.
+    pub fn is_retired(&self) -> bool {
+        self.context.generations.get_newest().is_retired(self.shard)
+    }
+
     pub fn get_generation(&self) -> usize {
         self.generation
     }

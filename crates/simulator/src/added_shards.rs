@@ -49,6 +49,8 @@ impl World {
         for event in self.get_blocks(CONTROL_SHARD).iter().flat_map(|block| &block.events) {
             if let ShardEvent::ProposalApplied(signed) = event {
                 governance.apply_proposal(signed);
+            } else if let ShardEvent::ShardRetired(retirement) = event {
+                governance.retired_shards.insert(retirement.shard, **retirement);
             }
         }
         governance
@@ -111,6 +113,16 @@ impl World {
             .schedule_after(4 * self.cluster.scenario.estimate_round_time(), Event::AdvanceAddition);
     }
 
+    /// Submits the proposal that drains `shard`, until it is applied or the faults end. Random moves then empty the shard.
+    pub(crate) fn drain_shard(&mut self, shard: ShardId) {
+        if self.replay_governance().accepts_buckets(shard) && !self.cluster.is_healed {
+            self.submit_change(Change::RetireShard(shard), None);
+            self.cluster
+                .agenda
+                .schedule_after(4 * self.cluster.scenario.estimate_round_time(), Event::DrainShard(shard));
+        }
+    }
+
     /// Running validators and the clients learn of the shard by themselves. Every second node has it in its next genesis.json.
     fn start_added_shard(&mut self, shard: ShardId, governance: &Governance) {
         let cluster = &mut self.cluster;
@@ -138,6 +150,10 @@ impl World {
             cluster.nodes.push(node);
         }
         cluster.count(Counter::AddedShards);
+        if cluster.scenario.has_retired_shard() {
+            let delay = cluster.draw_duration(60);
+            cluster.agenda.schedule_after(delay, Event::DrainShard(shard));
+        }
         self.chains.blocks.push(Vec::new());
         self.chains.activation_heights.push(None);
         self.searches.resize_with(cluster.nodes.len(), Default::default);

@@ -51,6 +51,7 @@ pub enum Event {
     DrawFault,
     StartAddition,
     AdvanceAddition,
+    DrainShard(mojave_types::ShardId),
     DrawReplacement,
     AdvanceReplacement,
     /// Replaces `DeliverToNode` once two nodes can have one index, for the frame of a sender to a recipient.

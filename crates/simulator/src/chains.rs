@@ -16,6 +16,7 @@ pub struct Chains {
     pub blocks: Vec<Vec<CertifiedBlock>>,
     /// Per shard, the first block under the latest protocol, unless that is the protocol of genesis.
     pub activation_heights: Vec<Option<Height>>,
+    pub retired_shards: BTreeSet<ShardId>,
     past_owners: BTreeSet<(BucketId, ShardId)>,
 }
 
@@ -24,6 +25,7 @@ impl Chains {
         Self {
             blocks: vec![Vec::new(); shard_count],
             activation_heights: vec![None; shard_count],
+            retired_shards: BTreeSet::new(),
             past_owners: BTreeSet::new(),
         }
     }
@@ -98,6 +100,9 @@ impl Chains {
                     cluster.records.summary.add(Counter::Activations, (!cluster.is_healed).into());
                 }
                 ShardEvent::ProposalApplied(_) => cluster.count(Counter::AppliedProposals),
+                ShardEvent::ShardRetired(retirement) if self.retired_shards.insert(retirement.shard) => {
+                    cluster.count(Counter::RetiredShards)
+                }
                 ShardEvent::MoveAborted { .. } => cluster.count(Counter::AbortedMoves),
                 ShardEvent::BucketActivated { bucket, .. } => {
                     cluster.count(Counter::Moves);

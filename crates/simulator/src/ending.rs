@@ -111,7 +111,9 @@ impl World {
     /// Returns whether every call has resolved, every channel is empty, and all honest validators agree.
     pub fn is_settled(&self) -> bool {
         self.are_clients_idle()
-            && self.cluster.network.shards().all(|shard| self.find_settled_height(shard).is_some())
+            && self.cluster.network.shards().all(|shard| {
+                self.chains.retired_shards.contains(&shard) || self.find_settled_height(shard).is_some()
+            })
     }
 
     /// Runs until the network is settled and no bucket is moving.

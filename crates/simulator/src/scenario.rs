@@ -130,6 +130,11 @@ impl Scenario {
         self.seed >= 2000 && self.seed % 4 == 2 && self.focus.has_random_faults() && !self.has_upgrade
     }
 
+    /// Returns whether that shard is then drained. It retires if it has no volumes left.
+    pub fn has_retired_shard(&self) -> bool {
+        self.has_added_shard() && self.seed.is_multiple_of(2) && !self.has_restores() && !self.has_handovers()
+    }
+
     /// Returns whether a shard is added early in the fault phase.
     pub fn has_added_shard(&self) -> bool {
         self.has_proposals() && self.seed % 9 != 3 && self.committee_size == 4

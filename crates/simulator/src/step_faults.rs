@@ -58,6 +58,10 @@ fn find_step(message: ChannelMessage) -> Option<Counter> {
         | ChannelMessage::Introduction(_)
         | ChannelMessage::KnownCancellations(_)
         | ChannelMessage::IntroductionEnd
+        | ChannelMessage::DrainProbe
+        | ChannelMessage::DrainReply
+        | ChannelMessage::Drained(_)
+        | ChannelMessage::RetirementEpoch(_)
         | ChannelMessage::CancellationConfirmed => None,
     }
 }

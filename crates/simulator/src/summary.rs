@@ -32,6 +32,7 @@ define_counters! {
     /// Counted once on each shard.
     AppliedProposals,
     AddedShards,
+    RetiredShards,
     MigratingRefusals,
     /// `overloaded` refusals by a ready validator, and orders that were returned as `route_congested`.
     CongestionRefusals,

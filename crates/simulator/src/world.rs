@@ -154,6 +154,7 @@ impl World {
             Event::DeliverToPeer(nodes, frame) => self.cluster.deliver_peer_frame(nodes, frame),
             Event::StartAddition if self.cluster.is_healed => {}
             Event::StartAddition => _ = self.start_addition(),
+            Event::DrainShard(shard) => self.drain_shard(shard),
             Event::AdvanceAddition => self.advance_addition(),
             Event::AdvanceReplacement => self.advance_replacement()?,
             _ if self.cluster.is_healed => {}

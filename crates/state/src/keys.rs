@@ -304,6 +304,10 @@ impl RowKey {
         Self::for_table(Partition::SHARD, EXPIRY_TICKS_TABLE)
     }
 
+    pub fn for_drain_phase() -> Self {
+        Self::for_system_state().append(b"drain")
+    }
+
     pub fn for_awaited_introductions() -> Self {
         Self::for_system_state().append(b"introductions")
     }

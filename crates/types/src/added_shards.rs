@@ -35,6 +35,17 @@ pub struct ShardAddition {
     pub start: ShardStart,
 }
 
+/// What remains of a retired shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Retirement {
+    pub shard: ShardId,
+    /// No later block has an entry or moves value.
+    pub height: crate::Height,
+    /// It holds nothing, but the sums over all shards need what it has sent, received and issued.
+    pub totals: crate::Totals,
+}
+
 impl Proposal {
     /// Returns the shard that it adds, if that is all that it does.
     pub fn find_addition(&self) -> Option<&ShardAddition> {
@@ -51,7 +62,7 @@ impl Governance {
 
     /// Returns a number that grows whenever a shard is added or retired.
     pub fn count_shard_changes(&self) -> usize {
-        self.additions.len()
+        self.additions.len() + self.retired_shards.len()
     }
 
     /// Returns whether moves to `shard` are allowed.
@@ -63,6 +74,25 @@ impl Governance {
 impl Network {
     pub fn is_added_shard(&self, shard: ShardId) -> bool {
         shard.index() >= self.genesis.committees.len()
+    }
+
+    pub fn find_retirement(&self, shard: ShardId) -> Option<&Retirement> {
+        self.governance.retired_shards.get(&shard)
+    }
+
+    pub fn is_retired(&self, shard: ShardId) -> bool {
+        self.find_retirement(shard).is_some()
+    }
+
+    /// Iterates over the shards that have not retired. A retired one keeps its id, and its proofs stay valid.
+    pub fn live_shards(&self) -> impl Iterator<Item = ShardId> + Clone + use<> {
+        let governance = self.governance.clone();
+        self.shards().filter(move |shard| !governance.retired_shards.contains_key(shard))
+    }
+
+    pub fn live_validators(&self) -> impl Iterator<Item = crate::ValidatorId> + use<> {
+        let governance = self.governance.clone();
+        self.validators().filter(move |id| !governance.retired_shards.contains_key(&id.shard))
     }
 
     /// Returns the ownership of epoch 0, in which no added shard has a bucket.
@@ -100,7 +130,7 @@ impl Network {
     /// Returns this network under the newest governance that the process has seen, if that has other shards.
     pub fn find_grown_network(&self) -> Option<Arc<Self>> {
         let known = self.get_known_governance();
-        (known.additions.len() > self.governance.additions.len())
+        (known.count_shard_changes() > self.governance.count_shard_changes())
             .then(|| Arc::new(self.with_governance(Governance::clone(&known))))
     }
 }

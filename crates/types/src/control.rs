@@ -255,6 +255,8 @@ pub enum ShardEvent {
     CommitteeEnded(Vec<crate::Member>),
     /// On every shard, in each block in which it learns more of a draw. It applies from entry `entry_index` on.
     DrawReceived { draw: Box<crate::Draw>, entry_index: u32 },
+    /// On every other shard, in its first block of the epoch in which the shard retires.
+    ShardRetired(Box<crate::Retirement>),
 }
 
 /// Release 0.1.0 identified the chunk list of an exported bucket by it. Later releases attest to zeros.

@@ -149,9 +149,15 @@ impl Genesis {
         require(size % 3 == 1 && (4..=MAX_COMMITTEE_SIZE).contains(&size), || {
             format!("a committee must have 3f+1 validators (4, 7, 10, ... {MAX_COMMITTEE_SIZE}), got {size}")
         })?;
+        let is_retired = |shard| {
+            self.governance.as_ref().is_some_and(|governance| governance.retired_shards.contains_key(&shard))
+        };
         let has_valid_manifest = |Restore { manifest, heights, .. }: &Restore| {
             [0, heights.len()].contains(&manifest.len())
-                && manifest.iter().all(|shard| shard.has_quorum_of_nonces(CommitteeSize(size)))
+                && (0..)
+                    .map(ShardId)
+                    .zip(manifest)
+                    .all(|(id, shard)| is_retired(id) || shard.has_quorum_of_nonces(CommitteeSize(size)))
         };
         require(self.restores.iter().all(has_valid_manifest), || {
             let quorum = CommitteeSize(size).quorum();

@@ -28,6 +28,9 @@ pub struct Governance {
     /// The proposals that have added shards, in order. Their approvals prove those shards to the SDKs.
     #[serde(default)]
     pub additions: Vec<crate::SignedProposal>,
+    /// They stay in `draining_shards`.
+    #[serde(default)]
+    pub retired_shards: BTreeMap<crate::ShardId, crate::Retirement>,
     /// They take no buckets, and the planner moves theirs away.
     #[serde(default)]
     pub draining_shards: std::collections::BTreeSet<crate::ShardId>,
@@ -86,6 +89,7 @@ impl Governance {
             applied_digests: Vec::new(),
             addresses: BTreeMap::new(),
             additions: Vec::new(),
+            retired_shards: BTreeMap::new(),
             draining_shards: Default::default(),
             committees: BTreeMap::new(),
             member_keys: Default::default(),
@@ -111,7 +115,7 @@ impl Governance {
     /// Returns a number that grows with each proposal and announcement, so that the newer of two states is known.
     pub fn get_version(&self) -> u64 {
         let announcement_count: u64 = self.addresses.values().map(|announced| announced.next_number).sum();
-        self.applied_digests.len() as u64 + announcement_count
+        (self.applied_digests.len() + self.retired_shards.len()) as u64 + announcement_count
     }
 
     /// Returns the number of the next announcement of `announcer`, or without one that of the next proposal.

@@ -30,7 +30,7 @@ impl Config {
 
     pub(crate) fn list_other_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
         let own_shard = self.id.shard;
-        self.network.shards().filter(move |shard| *shard != own_shard)
+        self.network.live_shards().filter(move |shard| *shard != own_shard)
     }
 }
 

@@ -157,8 +157,9 @@ impl HandoverGossip {
         for client in &self.clients {
             outbox.reply(*client, ServerMessage::Handovers(exchange.handovers.clone()));
         }
-        for peer in
-            network.validators().filter(|peer| *peer != self.id && (has_own || peer.shard == self.id.shard))
+        for peer in network
+            .live_validators()
+            .filter(|peer| *peer != self.id && (has_own || peer.shard == self.id.shard))
         {
             self.unconfirmed.insert(peer);
             outbox.send(peer, PeerMessage::Handovers(Box::new(exchange.clone())));

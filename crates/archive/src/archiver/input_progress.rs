@@ -15,6 +15,8 @@ const CONTINUATION: Duration = Duration::from_secs(120);
 
 #[derive(Default)]
 pub struct ShardInputs {
+    /// No restore of another shard depends on a retired one.
+    pub is_retired: bool,
     /// The last block whose commit is stored. It is `None` while no f+1 validators serve the next commit.
     pub stored_height: Option<Height>,
     /// A segment up to this block waits for its commits.
@@ -49,7 +51,17 @@ pub struct InputProgress(Vec<Mutex<ShardInputs>>);
 
 impl InputProgress {
     pub fn new(network: &Network) -> Self {
-        Self(network.shards().map(|_| Mutex::default()).collect())
+        Self(
+            network
+                .shards()
+                .map(|shard| {
+                    Mutex::new(ShardInputs {
+                        is_retired: network.is_retired(shard),
+                        ..ShardInputs::default()
+                    })
+                })
+                .collect(),
+        )
     }
 
     pub fn lock_shard(&self, shard: ShardId) -> MutexGuard<'_, ShardInputs> {
@@ -59,7 +71,10 @@ impl InputProgress {
     /// Returns the checkpoint of `shard` before which no restore needs an input.
     pub fn find_deletion_height(&self, shard: ShardId, now: Instant) -> Option<Height> {
         let time = now.checked_sub(RETENTION)?;
-        let find_height = |index| self.lock_shard(ShardId(index as u16)).find_continued_checkpoint(time);
+        let find_height = |index| {
+            let inputs = self.lock_shard(ShardId(index as u16));
+            if inputs.is_retired { Some(Height(0)) } else { inputs.find_continued_checkpoint(time) }
+        };
         let height = (0..self.0.len()).map(find_height).collect::<Option<Vec<_>>>()?[shard.index()];
         self.lock_shard(shard).checkpoints.retain(|(_, other)| *other >= height);
         Some(height)

@@ -251,6 +251,11 @@ pub fn run_archiver(
     let (sender, fatal_errors) = mpsc::channel();
     let (mut contexts, input_progress) = (Vec::new(), Arc::new(InputProgress::new(&network)));
     for shard in network.shards() {
+        if let Some(retirement) = network.find_retirement(shard)
+            && archive.find_last_height(shard)? >= retirement.height
+        {
+            continue;
+        }
         let context = Arc::new(ShardContext::new(
             archive.clone(),
             credential.clone(),

@@ -128,7 +128,7 @@ fn take_snapshot(
 fn verify_archive(arguments: VerifyArguments) -> Result<()> {
     let (network, directory) = (arguments.network.load_network()?, arguments.network.get_directory());
     let shards: Vec<_> =
-        network.shards().filter(|shard| arguments.shard.is_none_or(|id| id == shard.0)).collect();
+        network.live_shards().filter(|shard| arguments.shard.is_none_or(|id| id == shard.0)).collect();
     ensure!(!shards.is_empty(), "--shard must be below {}", network.shards().count());
     let archive = Archive::open(&choose_location(arguments.archive, directory)?, network.clone())?
         .without_later_restores();

@@ -70,7 +70,7 @@ fn show_versions(session: &Session) -> Result<()> {
         }));
     }
     let active = view.as_ref().map(|view| view.system_config.protocol_version);
-    let validators = session.client.network().validators();
+    let validators = session.client.network().live_validators();
     let reported =
         committees.iter().flat_map(CommitteeReports::list_statuses).map(|status| status.supported_protocol);
     let supported =
@@ -148,7 +148,7 @@ fn list_outdated_shards(
         committee.list_statuses().filter(|status| is_current(status)).count()
             < network.committee_size.quorum()
     };
-    let committees = network.shards().zip(committees);
+    let committees = network.shards().zip(committees).filter(|(shard, _)| !network.is_retired(*shard));
     committees.filter(|(_, committee)| is_outdated(committee)).map(|(shard, _)| shard.to_string()).collect()
 }
 

@@ -131,6 +131,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     )?;
     let (mut rows, mut problems) = (Vec::new(), Vec::new());
     for ((shard, committee), inherited_read) in network.shards().zip(&committees).zip(inherited_reads) {
+        if network.is_retired(shard) {
+            writeln!(text, "{:>5}   retired", shard.0)?;
+            continue;
+        }
         let ready_count = committee.count_ready();
         let height = committee.find_confirmed(|status| status.certified_height.0);
         let epoch = committee.find_confirmed(|status| status.epoch.0);
@@ -180,7 +184,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
         json!({ "network": network.id, "shards": rows, "move_count": move_count, "problems": problems });
     session.options.print(text, json)?;
     let failed: Vec<_> = network
-        .shards()
+        .live_shards()
         .filter(|shard| !committees[shard.index()].has_quorum())
         .map(|shard| shard.0)
         .collect();

@@ -53,7 +53,7 @@ impl CommitteeReports {
     }
 
     pub fn has_quorum(&self) -> bool {
-        self.count_ready() >= CommitteeSize(self.0.len()).quorum()
+        !self.0.is_empty() && self.count_ready() >= CommitteeSize(self.0.len()).quorum()
     }
 
     /// Returns the (f+1)-th largest value, which an honest validator has reached.
@@ -69,9 +69,10 @@ type StatusReplies = Vec<(ValidatorId, Result<ValidatorStatus, ClientError>)>;
 /// Asks every validator once. The result is indexed by shard.
 fn fetch_statuses(client: &Client) -> Vec<StatusReplies> {
     let network = client.network();
-    let pending: Vec<_> = network.validators().map(|id| (id, client.get_validator_status(id))).collect();
+    let pending: Vec<_> = network.live_validators().map(|id| (id, client.get_validator_status(id))).collect();
     let mut replies = pending.into_iter().map(|(id, status)| (id, status.wait()));
-    network.shards().map(|_| replies.by_ref().take(network.committee_size.0).collect()).collect()
+    let count_members = |shard| if network.is_retired(shard) { 0 } else { network.committee_size.0 };
+    network.shards().map(|shard| replies.by_ref().take(count_members(shard)).collect()).collect()
 }
 
 /// Returns as soon as one validator of `shard` answers. It fails with `Unreachable` only if all connections failed.

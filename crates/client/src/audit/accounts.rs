@@ -36,6 +36,10 @@ impl BucketScan {
 pub fn sum_accounts(client: &Client, shards: &mut [ShardBalance]) -> Result<(), AuditError> {
     let (mut sums, mut owners) = (Vec::new(), BTreeMap::new());
     for &ShardBalance { shard, totals, .. } in &*shards {
+        if client.network().is_retired(shard) {
+            sums.push(AccountSum { account_count: 0, held: totals.held });
+            continue;
+        }
         let read = retry_with_new_heights(client, || {
             wait_for_answer(shard, client.read_shard(shard, Query::BUCKET_TOTALS))
         })?;

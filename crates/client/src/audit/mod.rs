@@ -47,12 +47,12 @@ pub fn audit(client: &Client, options: &AuditOptions) -> Result<AuditReport, Aud
         client.fetch_governance()?;
         let client = &client.with_known_governance();
         let (cut, broken_channels) =
-            cut::find_cut(|requests| read_books(client, requests), client.network().shard_count())?;
+            cut::find_cut(|requests| read_live_books(client, requests), client.network().shard_count())?;
         let report = AuditReport::new(client.network(), &cut, broken_channels);
         Ok((cut, report))
     })?;
     let client = &client.with_known_governance();
-    for books in &cut {
+    for books in cut.iter().filter(|books| !client.network().is_retired(books.header.shard)) {
         blocks::verify_recent_blocks(client, &books.header, &mut report)?;
     }
     if options.sums_accounts {
@@ -90,6 +90,31 @@ fn wait_for_answer(shard: ShardId, read: Pending<ReadResult>) -> Result<ReadResu
         ClientError::Refused(Refusal::Malformed) => AuditError::OutdatedValidators(shard),
         error => error.into(),
     })
+}
+
+/// The books of a retired shard are its final totals, which the ledger has recorded. No channel with it has value.
+fn read_live_books(client: &Client, requests: &[cut::BooksRequest]) -> Result<Vec<ShardBooks>, AuditError> {
+    let (network, retired_shards) = (client.network(), &client.network().governance.retired_shards);
+    let live_requests =
+        Vec::from_iter(requests.iter().copied().filter(|(shard, _)| !network.is_retired(*shard)));
+    let mut all_books = read_books(client, &live_requests)?;
+    let epoch = all_books.first().map(|books| books.header.epoch).unwrap_or_default();
+    for books in &mut all_books {
+        for shard in retired_shards.keys() {
+            books
+                .channels
+                .get_mut(shard.index())
+                .into_iter()
+                .for_each(|channel| *channel = Default::default());
+        }
+    }
+    for (index, (shard, _)) in requests.iter().enumerate() {
+        if let Some(&mojave_types::Retirement { shard, height, totals }) = retired_shards.get(shard) {
+            let header = mojave_types::BlockHeader { shard, height, epoch, totals, ..Default::default() };
+            all_books.insert(index, ShardBooks { header, channels: Vec::new() });
+        }
+    }
+    Ok(all_books)
 }
 
 fn read_books(client: &Client, requests: &[cut::BooksRequest]) -> Result<Vec<ShardBooks>, AuditError> {

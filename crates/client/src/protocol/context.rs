@@ -132,7 +132,11 @@ impl Context {
             Answer::Control(view) => &view.ownership.owners,
             _ => return,
         };
-        if owners.iter().any(|owner| owner.index() >= self.shards.len()) && !self.follow_added_shards() {
+        let has_buckets = |shard| owners.contains(&shard);
+        // A shard without buckets may have retired.
+        if (owners.iter().any(|owner| owner.index() >= self.shards.len()) && !self.follow_added_shards())
+            || matches!(read.answer, Answer::Control(_)) && !self.network.live_shards().all(has_buckets)
+        {
             self.routes.request_governance(read.shard);
         }
     }
@@ -391,7 +395,7 @@ impl Context {
 
     /// Requests the ownership map from any shard but `silent_shard`, in case a bucket has moved.
     pub fn refresh_routes(&mut self, silent_shard: Option<ShardId>) {
-        let shards = self.network.shards().filter(|shard| Some(*shard) != silent_shard);
+        let shards = self.network.live_shards().filter(|shard| Some(*shard) != silent_shard);
         let mut shards: Vec<_> = shards.collect();
         if let Some(first_index) = (0..shards.len()).choose(&mut self.rng) {
             shards.rotate_left(first_index);

@@ -79,7 +79,7 @@ impl OutcomeWait {
         let (network, epoch) = (&context.network, view.ownership.epoch);
         // A restore resets the counts.
         self.segment_counts.clear();
-        self.steps = network.shards().chain(network.shards()).map(AwaitSegments).collect();
+        self.steps = network.live_shards().chain(network.live_shards()).map(AwaitSegments).collect();
         self.steps.extend([CheckHeader(counterparty, epoch), AwaitSegments(counterparty)]);
         self.steps.extend([AwaitSegments(sender), CheckHeader(sender, epoch), ReadRecord]);
         self.start_read(0)

@@ -32,6 +32,7 @@ impl ControlState {
             | ShardEvent::DrawReceived { .. }
             | ShardEvent::TimerLeadChanged { .. }
             | ShardEvent::ProposalApplied(_)
+            | ShardEvent::ShardRetired(_)
             | ShardEvent::CommitteeEnded(_)
             | ShardEvent::EventCancelled { .. } => {}
         }

@@ -152,6 +152,18 @@ impl Channel {
         }
     }
 
+    /// Deletes every segment from and to `peer`, as if it had acknowledged all.
+    pub(super) fn discard_segments(&mut self, state: &mut State, peer: ShardId) {
+        let sent_keys =
+            (self.acknowledged_count..self.closed_count).map(|sequence| RowKey::for_segment(peer, sequence));
+        let early_keys =
+            self.early_sequences.iter().map(|sequence| RowKey::for_early_segment(peer, *sequence));
+        sent_keys.chain(early_keys).for_each(|key| state.write_unversioned_row(key, None));
+        let Self { closed_count, head, received_count, .. } = *self;
+        *self =
+            Self { closed_count, acknowledged_count: closed_count, head, received_count, ..Self::default() };
+    }
+
     pub(super) fn accept_segment(
         &mut self,
         state: &mut State,

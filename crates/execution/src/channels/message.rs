@@ -151,6 +151,13 @@ pub enum Message {
     /// They follow `Introduction`, and need no confirmation.
     KnownCancellations(Vec<EventId>),
     IntroductionEnd,
+    /// From a drained shard to every other.
+    DrainProbe,
+    DrainReply,
+    /// To the control shard, once nothing depends on the sender.
+    Drained(Box<mojave_types::Retirement>),
+    /// Replaces `Epoch` for the epoch in which a shard retires.
+    RetirementEpoch(Box<mojave_types::Retirement>),
 }
 
 impl Message {

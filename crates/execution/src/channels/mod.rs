@@ -28,6 +28,8 @@ pub struct Channels {
     /// Indexed by shard.
     peers: Vec<Channel>,
     pub parked_backlogs: ParkedBacklogs,
+    /// The retired shards. Nothing is sent to them or taken from them.
+    pub closed_peers: std::collections::BTreeSet<ShardId>,
     /// Control messages from this shard to itself. It is empty between commits.
     local_messages: VecDeque<Message>,
     /// The size of the segments that this commit took from the early windows.
@@ -54,6 +56,7 @@ impl Channels {
             parked_backlogs: ParkedBacklogs::default(),
             local_messages: VecDeque::new(),
             early_segment_bytes: 0,
+            closed_peers: Default::default(),
         }
     }
 
@@ -64,6 +67,10 @@ impl Channels {
 
     pub fn add_peer(&mut self) {
         self.peers.push(Channel::default());
+    }
+
+    pub fn discard_segments(&mut self, state: &mut State, peer: ShardId) {
+        self.peers[peer.index()].discard_segments(state, peer);
     }
 
     fn list_shards(&self) -> impl Iterator<Item = ShardId> + use<> {
@@ -116,7 +123,7 @@ impl Channels {
     pub fn send_message(&mut self, state: &mut State, destination: ShardId, message: Message) {
         if destination == self.shard {
             self.local_messages.push_back(message);
-        } else {
+        } else if !self.closed_peers.contains(&destination) {
             self.peers[destination.index()].send_message(
                 state,
                 destination,
@@ -128,7 +135,8 @@ impl Channels {
 
     /// Queues `message` for every other shard.
     pub fn broadcast_message(&mut self, state: &mut State, message: &Message) {
-        for peer in self.list_shards().filter(|peer| *peer != self.shard) {
+        for peer in self.list_shards().filter(|peer| *peer != self.shard && !self.closed_peers.contains(peer))
+        {
             self.peers[peer.index()].send_message(
                 state,
                 peer,
@@ -164,6 +172,7 @@ impl Channels {
         let is_current = bundle.certificate.header.epoch.get_generation() == self.epoch.get_generation();
         let is_valid = is_current
             && source != self.shard
+            && !self.closed_peers.contains(&source)
             && source.index() < self.peers.len()
             && bundle.state.peer == self.shard;
         if is_valid {

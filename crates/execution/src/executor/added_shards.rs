@@ -87,7 +87,7 @@ impl Executor {
         self.channels.start_epoch(&mut self.state, epoch, &Message::ProposalEpoch(Box::new(signed.clone())));
         self.set_governance(governance);
         self.system_config = config;
-        self.awaited_introductions = self.network.shards().filter(|peer| *peer != self.shard).collect();
+        self.awaited_introductions = self.list_live_peers();
         self.block.events.push(ShardEvent::EpochStarted { moves: Vec::new() });
         self.block.events.push(ShardEvent::ProposalApplied(Box::new(signed)));
         self.snapshots.require_snapshot();

@@ -75,6 +75,7 @@ impl Executor {
         let deadlines = [
             self.destination.get_staging_deadline_ms(),
             self.snapshots.get_deadline_ms(),
+            self.get_drain_deadline_ms(),
             self.cart_timeouts.get_next_deadline_ms(),
         ];
         let deadline_ms = deadlines

@@ -10,6 +10,7 @@ use mojave_types::{
 };
 
 use super::Executor;
+use super::proposals::GovernanceStep;
 use crate::block::ExecutionError;
 use crate::cancellations::store_cancellation;
 use crate::channels::{Message, parse_segment};
@@ -26,7 +27,9 @@ impl Executor {
         self.observe_peer_certificate(&bundle.certificate);
         let (source, run) = (bundle.source(), &bundle.run);
         for (sequence, segment) in (run.first_sequence..run.end_sequence()).zip(&run.segments) {
-            if self.channels.accept_segment(&mut self.state, source, sequence, segment) {
+            if !self.channels.closed_peers.contains(&source)
+                && self.channels.accept_segment(&mut self.state, source, sequence, segment)
+            {
                 self.execute_segment(source, segment)?;
                 self.execute_early_segments(source)?;
             }
@@ -130,10 +133,19 @@ impl Executor {
             Message::Epoch { .. }
             | Message::ConfiguredEpoch { .. }
             | Message::ProposalEpoch(_)
+            | Message::RetirementEpoch(_)
             | Message::Introduction(_)
                 if epoch <= self.block.header.epoch => {}
             Message::Epoch { moves } => self.start_epoch(epoch, moves, None, None)?,
-            Message::ProposalEpoch(signed) => self.start_epoch(epoch, Vec::new(), None, Some(&signed))?,
+            Message::ProposalEpoch(signed) => {
+                self.start_epoch(epoch, Vec::new(), None, Some(GovernanceStep::Proposal(&signed)))?
+            }
+            Message::RetirementEpoch(retirement) => {
+                self.start_epoch(epoch, Vec::new(), None, Some(GovernanceStep::Retirement(*retirement)))?
+            }
+            Message::DrainProbe => self.channels.send_message(state, sender, Message::DrainReply),
+            Message::DrainReply => self.count_drain_reply(sender),
+            Message::Drained(retirement) => self.retire_shard(*retirement)?,
             Message::ConfiguredEpoch { moves, config } => {
                 self.start_epoch(epoch, moves, Some(config), None)?
             }
@@ -231,21 +243,24 @@ impl Executor {
     }
 
     /// Ends the current block and starts the first one of `epoch`. That boundary is the cut of `moves`, and
-    /// `config` applies from it on. An epoch with a `proposal` has neither.
+    /// `config` applies from it on. An epoch with a `step` has neither.
     pub(super) fn start_epoch(
         &mut self,
         epoch: Epoch,
         moves: Vec<(MoveId, BucketMove)>,
         config: Option<SystemConfig>,
-        proposal: Option<&mojave_types::SignedProposal>,
+        step: Option<GovernanceStep<'_>>,
     ) -> Result<(), ExecutionError> {
         self.finish_block();
         let Self { state, channels, block, .. } = self;
         block.header.epoch = epoch;
         let ownership = Arc::make_mut(&mut self.ownership);
         ownership.epoch = epoch;
-        let marker = match (proposal, config.clone()) {
-            (Some(signed), _) => Message::ProposalEpoch(Box::new(signed.clone())),
+        let marker = match (&step, config.clone()) {
+            (&Some(GovernanceStep::Proposal(signed)), _) => Message::ProposalEpoch(Box::new(signed.clone())),
+            (&Some(GovernanceStep::Retirement(retirement)), _) => {
+                Message::RetirementEpoch(Box::new(retirement))
+            }
             (None, Some(config)) => Message::ConfiguredEpoch { moves: moves.clone(), config },
             (None, None) => Message::Epoch { moves: moves.clone() },
         };
@@ -271,8 +286,10 @@ impl Executor {
             block.events.push(ShardEvent::SystemConfigChanged(config.clone()));
             self.system_config = config;
         }
-        if let Some(signed) = proposal {
-            self.apply_proposal(signed);
+        match step {
+            Some(GovernanceStep::Proposal(signed)) => self.apply_proposal(signed),
+            Some(GovernanceStep::Retirement(retirement)) => self.apply_retirement(retirement),
+            None => {}
         }
         self.select_protocol()?;
         self.advance_order_rates();
@@ -302,7 +319,7 @@ impl Executor {
     }
 
     /// Like `update_control`, for a `transition` that has effects.
-    fn run_control(
+    pub(super) fn run_control(
         &mut self,
         transition: impl FnOnce(&mut ControlState, u64, &mut Vec<ControlEffect>),
     ) -> Result<(), ExecutionError> {

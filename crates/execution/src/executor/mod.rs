@@ -9,6 +9,7 @@ mod interface;
 mod messages;
 mod orders;
 mod proposals;
+mod retirement;
 mod snapshots;
 
 use std::collections::BTreeSet;
@@ -97,6 +98,7 @@ pub struct Executor {
     committees: CommitteeRegistry,
     /// On an added shard, the earlier shards whose introductions have not ended.
     awaited_introductions: BTreeSet<ShardId>,
+    drain_phase: retirement::DrainPhase,
     history: VersionHistory,
     preloads: PreloadQueue,
 
@@ -124,6 +126,7 @@ impl Executor {
         }
         let max_backlog_bytes = network.settings.parameters.max_channel_backlog_bytes;
         let mut channels = Channels::new(shard, ownership.epoch, max_backlog_bytes, channels);
+        channels.closed_peers = network.governance.retired_shards.keys().copied().collect();
         channels.parked_backlogs = load_optional_row(&*store, RowKey::for_parked_backlogs());
         let seals = Seals::load(&network, shard, &*store);
         let expiry_ticks = ExpiryTicks::load(&*store);
@@ -134,6 +137,7 @@ impl Executor {
             restored_receipts: load_optional_row(&*store, RowKey::for_restored_receipt_range()),
             checkpoints: load_optional_row(&*store, RowKey::for_checkpoints()),
             committees: load_optional_row(&*store, RowKey::for_committees()),
+            drain_phase: load_optional_row(&*store, RowKey::for_drain_phase()),
             awaited_introductions: load_optional_row(&*store, RowKey::for_awaited_introductions()),
             system_config: system.config,
             protocol: ProtocolVersion::LATEST.get_config(),
@@ -237,6 +241,7 @@ impl Executor {
         self.advance_moves();
         self.send_cart_timeouts();
         self.create_hop_executor().announce_order_rates();
+        self.advance_drain();
         self.send_reports();
         self.deliver_local_messages()?;
         self.switch_epoch()?;

@@ -14,6 +14,12 @@ use super::Executor;
 use crate::block::ExecutionError;
 use crate::system_row::{load_optional_row, write_optional_row};
 
+/// What an epoch changes in the governance.
+pub(super) enum GovernanceStep<'a> {
+    Proposal(&'a SignedProposal),
+    Retirement(mojave_types::Retirement),
+}
+
 impl Executor {
     /// Returns the result of the proposals up to the newest block.
     pub fn get_governance(&self) -> &Arc<Governance> {
@@ -45,7 +51,12 @@ impl Executor {
             && let Some(control) = &mut self.control
         {
             let epoch = Arc::make_mut(control).start_epoch();
-            self.start_epoch(epoch, Vec::new(), None, Some(signed))?;
+            self.start_epoch(epoch, Vec::new(), None, Some(GovernanceStep::Proposal(signed)))?;
+            for shard in self.network.governance.draining_shards.clone() {
+                self.run_control(|control, time_ms, effects| {
+                    control.abort_moves_to(shard, time_ms, effects)
+                })?;
+            }
         }
         self.deliver_local_messages()
     }
@@ -62,6 +73,7 @@ impl Executor {
 
     pub(super) fn set_governance(&mut self, governance: Governance) {
         self.network = Arc::new(self.network.with_governance(governance));
+        self.close_retired_channels();
         let parameters = &self.network.settings.parameters;
         self.channels.max_backlog_bytes = parameters.max_channel_backlog_bytes;
         if let Some(control) = &mut self.control {

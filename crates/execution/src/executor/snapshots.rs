@@ -31,6 +31,7 @@ impl Executor {
         self.start_checkpoint_if_due();
         self.write_governance_row();
         self.write_introduction_row();
+        write_optional_row(&mut self.state, RowKey::for_drain_phase(), &self.drain_phase);
         let (header, timer_ms) = (self.block.get_finished_header(), self.get_timer_ms());
         if self.protocol.leaves_residues {
             let (parameters, ages) = (&self.network.settings.parameters, &self.snapshots.id_ages);

@@ -193,6 +193,7 @@ impl Replay {
             | ShardEvent::DrawReceived { .. }
             | ShardEvent::TimerLeadChanged { .. }
             | ShardEvent::ProposalApplied(_)
+            | ShardEvent::ShardRetired(_)
             | ShardEvent::CommitteeEnded(_)
             | ShardEvent::EventCancelled { .. } => {}
         }

@@ -93,6 +93,39 @@ fn bundle_of_an_added_shard_is_valid_whether_or_not_a_validator_knows_the_shard(
 }
 
 #[test]
+fn drained_shard_retires_after_its_last_late_receipt_and_nothing_waits_for_it() {
+    let mut test =
+        TestNetwork::with_parameters(3, Parameters { max_concurrent_moves: 4096, ..Parameters::default() });
+    let ([_, _, payee], event) = (test.get_wallets(), test.get_genesis_event());
+    let is_retired =
+        |test: &mut TestNetwork, shard| test.get_executor(shard).get_network().is_retired(ShardId(2));
+    test.start_move(BucketId(0), 2);
+    test.propose_change(Change::RetireShard(ShardId(2)), &["operator"], 3).unwrap();
+    test.drain();
+    assert_eq!(test.find_active_shard(BucketId(0)), Some(0));
+    let route = |bucket| BucketMove { bucket: BucketId(bucket), source: ShardId(2), destination: ShardId(0) };
+    assert_eq!(test.decide_plan(PlanAction::Move((2..4096).step_by(3).map(route).collect())), None);
+    // Shard 1 hears of no move, and pays to the old owner.
+    test.drain_shards(&[0, 2]);
+    let payment = test.sign(test.get_wallet(1), Operation::Transfer { to: payee, amount: 7 });
+    test.submit(&payment).unwrap();
+    assert!(!is_retired(&mut test, 0));
+    test.drain();
+    assert_eq!(test.get_final_entry(payment.request.key).status, Status::Settled);
+    assert!(is_retired(&mut test, 0) && is_retired(&mut test, 1));
+
+    test.restart_secondary(1);
+    let added = test.add_shard();
+    let cancellation = test.sign(event.issuer, Operation::CancelEvent { event_number: event.number });
+    test.submit(&cancellation).unwrap();
+    test.start_move(payee.bucket(), added);
+    test.drain_shards(&[0, 1, added]);
+    assert_eq!(test.get_final_entry(cancellation.request.key).status, Status::Settled);
+    assert_eq!(test.find_active_shard(payee.bucket()), Some(added));
+    test.verify_history();
+}
+
+#[test]
 fn invalid_additions_and_drains_are_refused() {
     let mut test = TestNetwork::new(2);
     type Edit = fn(&mut ShardAddition);

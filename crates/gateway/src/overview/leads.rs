@@ -26,7 +26,7 @@ impl Leads {
     /// Follows the ledger times that `client` reads, until `runtime` stops.
     pub fn start(runtime: &Handle, client: Client, sampler: Arc<Sampler>) -> Self {
         let leads = Self::default();
-        for shard in client.network().shards() {
+        for shard in client.network().live_shards() {
             runtime.spawn(leads.clone().follow_shard(client.clone(), sampler.clone(), shard));
         }
         leads

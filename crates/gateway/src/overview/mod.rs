@@ -98,7 +98,7 @@ impl Monitor {
         });
         let genesis_ownership = client.network().build_genesis_ownership();
         monitor.lock_history().topology.record_ownership(&genesis_ownership);
-        for shard in client.network().shards() {
+        for shard in client.network().live_shards() {
             runtime.spawn(monitor.clone().fetch_ownership(shard));
             let monitor = monitor.clone();
             runtime.spawn(async move {
@@ -198,7 +198,20 @@ impl Monitor {
         self.first_sample.wait().await;
         let classify_index =
             |(timeline, indexed): (&ShardTimeline, _)| timeline.heights.classify_index(indexed, tolerance);
-        self.lock_history().timelines.iter().zip(shards).map(classify_index).collect()
+        let mut freshness: Vec<_> =
+            self.lock_history().timelines.iter().zip(shards).map(classify_index).collect();
+        self.list_completed_shards(shards).for_each(|index| freshness[index] = Freshness::Current);
+        freshness
+    }
+
+    /// Iterates over the indexes of the retired shards of which an index at `shards` has every entry.
+    fn list_completed_shards(&self, shards: &[ShardProgress]) -> impl Iterator<Item = usize> {
+        let retirements = self.client.network().governance.retired_shards.values();
+        retirements
+            .filter(|retirement| {
+                shards.get(retirement.shard.index()).is_some_and(|tip| tip.height >= retirement.height)
+            })
+            .map(|retirement| retirement.shard.index())
     }
 
     /// Returns for each shard how outdated an index at `shards` can be. It waits for the gateway's first sample.
@@ -225,7 +238,8 @@ impl Monitor {
                 matches!(read.await, Ok(Ok(read)) if read.height <= height)
             },
         );
-        let are_current = join_all(reads).await;
+        let mut are_current = join_all(reads).await;
+        self.list_completed_shards(shards).for_each(|index| are_current[index] = true);
         let measure_lag = |((timeline, indexed), is_current): ((&ShardTimeline, _), bool)| {
             if is_current { Duration::ZERO } else { timeline.heights.measure_lag(indexed) }
         };

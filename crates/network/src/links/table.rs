@@ -93,7 +93,10 @@ impl Links {
 
     /// `advance_dials` starts the dial after the link's backoff.
     pub fn request_dial(&mut self, key: LinkKey) {
-        if self.local_id == Some(key.0) || self.network.get_validator(key.0).is_none() {
+        if self.local_id == Some(key.0)
+            || self.network.get_validator(key.0).is_none()
+            || self.local_id.is_some() && self.network.is_retired(key.0.shard)
+        {
             return;
         }
         let link = self.links.entry(key).or_default();

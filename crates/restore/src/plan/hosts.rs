@@ -68,7 +68,7 @@ impl Hosts {
         let mut summaries = BTreeMap::<_, ValidatorSummary>::new();
         loop {
             let frame = encode_frame(SUMMARY_CALL_ID, &HostRequest::GetSummary);
-            let requests = network.validators().map(|id| (id, SUMMARY_CALL_ID, frame.clone()));
+            let requests = network.live_validators().map(|id| (id, SUMMARY_CALL_ID, frame.clone()));
             let mut running_ids = Vec::new();
             for (id, reply) in calls.call_all(requests, POLL_TIMEOUT) {
                 match reply {
@@ -96,7 +96,8 @@ impl Hosts {
                 "validators are running: {}. Stop all hosts first",
                 join_ids(&running_ids)
             );
-            let missing_ids: Vec<_> = network.validators().filter(|id| !summaries.contains_key(id)).collect();
+            let missing_ids: Vec<_> =
+                network.live_validators().filter(|id| !summaries.contains_key(id)).collect();
             let has_enough =
                 |shard| missing_ids.iter().filter(|id| id.shard == shard).count() <= max_missing_count;
             if missing_ids.is_empty()

@@ -172,8 +172,8 @@ pub fn rehearse_restore(options: &PlanOptions, progress: &RestoreProgress) -> Re
 /// Returns the genesis of a new network: the ledger of `source` with the name, the validators and the keys of `own`.
 fn derive_genesis(source: &Network, own: &Network) -> Result<Genesis> {
     ensure!(
-        source.governance.additions.is_empty(),
-        "a network with added shards cannot be copied to a new one yet"
+        source.governance.count_shard_changes() == 0,
+        "a network with added or retired shards cannot be copied to a new one yet"
     );
     ensure!(
         (own.shard_count(), own.committee_size) == (source.shard_count(), source.committee_size),
@@ -288,11 +288,12 @@ pub fn restore_network(
         let PlannedCut { cuts, recorder, mut report } =
             find_cut(&generations, (&archive, &survivors), recording, workspace, progress)?;
         let governance = cuts[0].replay.get_executor().get_governance();
-        let [actual, expected] = [&lost.governance, governance].map(|governance| governance.additions.len());
+        let [actual, expected] =
+            [&lost.governance, governance].map(|governance| governance.count_shard_changes());
         ensure!(
             actual == expected,
-            "proposals have added {expected} shards up to the cut, but genesis.json has {actual}; use the genesis.json that \
-             `mojave proposal submit` has written for the last of those, which the hosts of that shard have"
+            "{expected} shards were added or retired up to the cut, but genesis.json has {actual}; use one in which \
+             `mojave proposal install` has written exactly those"
         );
         let governance = (governance.get_version() > 0).then(|| (**governance).clone());
         report.generation = find_unused_generation(&archive, &lost)?;
@@ -348,7 +349,7 @@ pub fn restore_network(
     // The operator has consented to the missing hosts, which are at most f per committee, but to no failure.
     report.is_restored = failures.is_empty();
     failures.extend(
-        own.validators()
+        own.live_validators()
             .filter(|id| !hosts.summaries.contains_key(id))
             .map(|id| (id, "its host is missing".to_owned())),
     );

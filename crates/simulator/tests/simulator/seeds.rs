@@ -20,9 +20,15 @@ fn run_seed(seed: u64) -> RunSummary {
 fn first_seeds_pass_and_reach_every_counted_state() {
     let summary = (0..SEED_COUNT).par_bridge().map(run_seed).reduce(RunSummary::default, RunSummary::merge);
     for counter in Counter::ALL.iter().filter(|counter| {
-        ![&CLOCK_COUNTERS[..], &RESTORE_COUNTERS, &HANDOVER_COUNTERS, &PROPOSAL_COUNTERS]
-            .concat()
-            .contains(counter)
+        ![
+            &CLOCK_COUNTERS[..],
+            &RESTORE_COUNTERS,
+            &HANDOVER_COUNTERS,
+            &PROPOSAL_COUNTERS,
+            &[Counter::RetiredShards],
+        ]
+        .concat()
+        .contains(counter)
     }) {
         assert!(summary.get_count(*counter) > 0, "no seed reached {counter:?}:\n{summary}");
     }
@@ -42,6 +48,12 @@ fn first_seeds_with_clock_steps_pass() {
         CLOCK_COUNTERS.iter().all(|counter| summary.get_count(*counter) > 40),
         "too few steps:\n{summary}"
     );
+}
+
+#[test]
+fn first_seeds_with_retired_shards_pass() {
+    let summary = run_matching_seeds(10, |scenario| scenario.has_retired_shard());
+    assert!(summary.get_count(Counter::RetiredShards) > 0, "no shard has retired:\n{summary}");
 }
 
 #[test]

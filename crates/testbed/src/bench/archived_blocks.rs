@@ -25,7 +25,12 @@ impl ArchivedBlocks {
     pub fn wait_for_chain(local: &LocalNetwork, chain: &Chain, console: Console) -> Result<Self> {
         let (archive, started_at) = (local.open_archive()?, Instant::now());
         let heights = chain.shards.iter().map(|shard| shard.get_height());
-        let last_heights: Vec<_> = local.get_network().shards().zip(heights).collect();
+        // The archiver leaves out the later blocks of a retired shard.
+        let retired_shards = &local.get_network().get_known_governance().retired_shards;
+        let limit_height = |(shard, height)| {
+            (shard, retired_shards.get(&shard).map_or(height, |retirement| retirement.height))
+        };
+        let last_heights: Vec<_> = local.get_network().shards().zip(heights).map(limit_height).collect();
         for &(shard, height) in last_heights.iter().filter(|(_, height)| *height > Height(0)) {
             while archive.read_blocks(shard, height)?.is_none() {
                 ensure!(

@@ -150,6 +150,7 @@ impl Chain {
             | ShardEvent::DrawReceived { .. }
             | ShardEvent::TimerLeadChanged { .. }
             | ShardEvent::ProposalApplied(_)
+            | ShardEvent::ShardRetired(_)
             | ShardEvent::CommitteeEnded(_)
             | ShardEvent::EventCancelled { .. } => {}
         }

@@ -156,7 +156,9 @@ impl Validator {
             self.system_config = (executor.get_header().epoch, executor.get_system_config().clone());
             self.config.network.observe_governance(executor.get_governance());
         }
-        if executor.get_network().shard_count() > self.config.network.shard_count() {
+        if executor.get_governance().count_shard_changes()
+            > self.config.network.governance.count_shard_changes()
+        {
             let network = std::sync::Arc::new(
                 self.config.network.with_governance((**executor.get_governance()).clone()),
             );
@@ -166,7 +168,7 @@ impl Validator {
             let added_peers = self
                 .config
                 .network
-                .validators()
+                .live_validators()
                 .filter(|peer| self.config.network.is_added_shard(peer.shard));
             added_peers
                 .filter(|peer| peer.shard != self.config.id.shard)

@@ -126,7 +126,8 @@ pub fn show_governance(session: &Session) -> Result<()> {
         writeln!(text, "added     shard {}", addition.start.shard)?;
     }
     for shard in &governance.draining_shards {
-        writeln!(text, "draining  shard {shard}")?;
+        let state = if governance.retired_shards.contains_key(shard) { "retired" } else { "draining" };
+        writeln!(text, "{state:<10}shard {shard}")?;
     }
     for (key, announced) in &governance.addresses {
         writeln!(text, "address   {} of validator {key}", announced.address)?;

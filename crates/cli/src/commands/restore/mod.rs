@@ -180,7 +180,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         return require_complete_rehearsal(&report, arguments.max_discarded_blocks);
     }
     let network = load_network(options.directory.get_genesis_path())?;
-    if arguments.role.is_none() && options.directory.list_validators()?.len() < network.validators().count() {
+    if arguments.role.is_none()
+        && options.directory.list_validators()?.len() < network.live_validators().count()
+    {
         return arguments.run_host(&options);
     }
     let credential = arguments

@@ -18,7 +18,7 @@ pub fn wait_for_final_prices(client: &Client, index: &IndexReader, event: EventI
         "the index lacks the settled cancellation after {timeout:?}, so it may lack resales; nothing was refunded. Check \
          the indexer and the shards, and repeat the command"
     );
-    for shard in client.network().shards() {
+    for shard in client.network().live_shards() {
         let height = client.read_shard(shard, Query::Header).wait()?.height;
         wait_for_block(client, index, shard, height)
             .context("resales may be missing; nothing was refunded")?;

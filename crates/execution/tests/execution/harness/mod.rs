@@ -222,6 +222,8 @@ impl TestNetwork {
 
     /// Returns a bundle if `destination` lacks a segment or an acknowledgement of `source`.
     pub fn build_missing_bundle(&mut self, source: u16, destination: u16) -> Option<Item> {
+        (!self.get_executor(destination).get_network().is_retired(ShardId(source))).then_some(())?;
+        (!self.get_executor(source).get_network().is_retired(ShardId(destination))).then_some(())?;
         (usize::from(source) < self.get_executor(destination).get_network().shard_count()).then_some(())?;
         let sender = self.get_executor(source).get_channel_progress(ShardId(destination));
         let receiver = self.get_executor(destination).get_channel_progress(ShardId(source));

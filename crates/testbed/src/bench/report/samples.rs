@@ -90,7 +90,7 @@ impl SampleSummary {
             seconds: vec![SecondSummary::default(); second_count],
             scheduled_second_count: second_count,
             windows: vec![Default::default(); second_count.div_ceil(WINDOW_S)],
-            waiting_times: vec![TimeSet::default(); workload.network.shards],
+            waiting_times: vec![TimeSet::default(); workload.count_shards_at(f64::MAX)],
         }
     }
 
