@@ -58,3 +58,29 @@ a partial probe lowers the base itself instead of idling the path with a whole o
 | After | 7 s | 5.9 s | 16,625 |
 
 Taking the late latency as the base without a probe would save 3 s more. But if the capacity has fallen to a quarter instead, the window would grow fourfold. Not built.
+
+## Real processes
+
+32 AMD EPYC vCPUs without IFMA, one run per figure, with every history check passed. The scaled rows ran three or four side by side on disjoint CPUs. The build had the changes above,
+except that a growing backlog still stopped yielding. Earlier figures are from [the windows' journal](flow-control.md#real-processes), on another day.
+
+| Workload | Earlier | Now |
+|---|---|---|
+| A promoter steps to 70% of 24,750/s; 4 shards of 4, one CPU each | At 31,500/s: worst p99 21 s | 6.5 s, and moves of 4.7 s at the median. With the threads at nice 6: 8.4 s and 9.0 s. With the promoter spread beforehand: 2.2 s. |
+| 25,000/s on 10 validators, 3 down; from 10 s after a fourth got a 200 ms fsync | 17,425 and 19,731/s | About 25,000/s. The backlog of the first 10 s still had a p99 of 14 s. |
+| 6,000/s through a gateway on 4 validators, one down and one with a 200 ms fsync | 170 to 940/s, with another load | 2,000 to 4,000/s for 6 s, and then all |
+| 8,000/s, with 26,600/s for 20 s; 2 shards of 7, one CPU each | | Nothing unresolved. The backlog waited up to 46 s. |
+| The same with 69,000/s | 568,264 timeouts; a p99 of 3 s after 14 s | 644,722 refused or timed out; 3 s after 7 s |
+| `oversubscribed.toml` at half its rates, with a sale of 34 s | 125 to 250 moves | No move. The p99 is 0.5 s, but 1.0 s in the first second, and up to 2.4 s for 11 s after the 12 killed validators restart. |
+| The same at three quarters of its rates, with only the backlog's order and the priorities changed; two runs | At the full rate: 12,667 unresolved | Saturated: p50 2 s, worst-window p99 26 s, and 2.3 and 3.2 s for other transfers. Nothing unresolved; 362 and 488 `hold_not_found`. |
+
+The step at 31,500/s says nothing when five networks share that machine: even the spread promoter then has a p99 of 25 s. So its two rows above differ in rate, and only the priorities compare.
+
+## Left open
+
+- **The step misses 2.5 s.** Its plan comes after 2 s, and its moves take 4.7 s, most of it in hops through the saturated source. Its worst p99 is about their sum.
+- **Restarted validators take the capacity of a shared machine.** While 12 of 60 catch up on 18 s, validators use 25 cores instead of 18 and write 500 MB/s instead of 260. The disk then lags for 4 to 8 s.
+- **The opening.** With windows of three times the least size, its p99 was 0.6 s instead of 1.0 s, in one run that also had the low priorities. Such windows slowed the moves of the step, so they were not adopted. A larger initial size alone was not measured.
+- **Lost holds under saturation.** A refused confirmation used to wait in a send queue, and no longer does. That is tested in the client's model only, and may not be the whole cause.
+- **A rejection costs what a local transfer does,** about 130 µs over ten validators on that machine. Its own rule is under 1% of a profile; the rest is verifying, ordering, logging and recording it.
+  Only not ordering it would change that. A shard could certify, per interval of ids, a threshold on the hash of the account, and validators would then answer with that block. It needs a new kind of proof in every client and checker, and was not built.
