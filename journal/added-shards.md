@@ -25,6 +25,26 @@ once the issuer's shard is neither the source nor the control shard.
 | The last acknowledgement | The retirement is an epoch with the shard's final totals, at which each peer discards its channel | Waiting for it: the shard could never know that it may stop |
 | Its share of the sums | The audit uses the recorded totals | Moving them into the control shard's header, which would then no longer follow from its own entries |
 
+## Measurements
+
+One run of a reduced `elastic-on-sale`: 3 shards of 4, 100,000 wallets, 1,500 requests/s for 80 s, 50 ms round trips. The build had no LTO, and other work kept the machine's
+load average near 90 on 32 cores, so the latencies say little. The check passed with nothing unresolved.
+
+| Step | Duration | Longest time between two blocks |
+|---|---|---|
+| Add two shards, 4 s apart, until each has 819 buckets | 38 s and 34 s | 720 ms |
+| Replace a member of the hot shard, and of the control shard | 2.7 s and 2.5 s | 574 and 577 ms |
+| Drain a shard of about 820 buckets | 17 s | 168 ms |
+
+The planner waits for each batch of `max_concurrent_moves` before the next, and a move took 1.4 s at the median. The worst window, the first, had a p99 of 1,965 ms.
+On an idle network with 1,024 concurrent moves and a retention of 8 s, filling took about 7 s, draining 6 s, and the retirement 3 to 6 s more.
+
+## Not built
+
+- A copy to a new network (`--as-new-network`) would need the added committees and the retired totals rewritten under the copy's keys.
+- A restore takes the set of shards from `genesis.json`, and refuses a cut with another. It could read the additions from the archive instead.
+- The Python checker knows nothing of proposals.
+
 ## What failed
 
 - The new shard stalled in the simulator after an earlier handover: handovers are announced only to the validators that exist then. A validator now starts an exchange with each new peer.

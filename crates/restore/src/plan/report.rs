@@ -94,7 +94,8 @@ impl PlanReport {
                 archived_height,
                 known_height: known_heights.fold(archived_height.max(header.height), Height::max),
                 is_blocked: !cut.next_dependencies.is_empty(),
-                may_have_later_blocks: intact_validators.len() < network.committee_size.weak_quorum(),
+                may_have_later_blocks: intact_validators.len() < network.committee_size.weak_quorum()
+                    && !network.is_retired(shard),
                 intact_validators,
                 missing_volumes: Vec::new(),
             }
