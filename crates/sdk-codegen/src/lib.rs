@@ -23,6 +23,8 @@ const INTERNAL_ROOTS: &[&str] = &[
     "MerklePath",
     "CommitteeRecord",
     "Handover",
+    "ShardAddition",
+    "Approval",
     "ShardManifest",
     "HeaderPath",
 ];

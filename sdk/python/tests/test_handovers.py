@@ -50,6 +50,23 @@ def test_open_ledger_follows_handovers_and_then_resends_after_a_proof_of_retired
         assert verifier.verify_proof(bytes.fromhex(CURRENT_PROOF)).height == 46
 
 
+def test_added_shard_needs_a_quorum_of_a_control_committee_that_is_not_known_to_be_retired(
+    gateway: Any, tmp_path: Path
+) -> None:
+    added = VECTORS["added_shard"]
+    proof, handovers = bytes.fromhex(added["proof"]), [added["control_handover"], added["own_handover"]]
+    with mojave.Ledger(gateway.url, NETWORK.id) as ledger, mojave.Ledger(gateway.url, NETWORK.id) as informed:
+        gateway.network_fields = {"handovers": handovers, "shard_additions": [added["addition_without_quorum"]]}
+        with pytest.raises(mojave.LedgerError, match="shard 2 is unknown"):
+            informed.verify_proof(proof)
+        gateway.network_fields["shard_additions"] = [added["addition"]]
+        with pytest.raises(mojave.LedgerError, match="shard 2 is unknown"):
+            informed.verify_proof(proof)
+        assert ledger.verify_proof(proof).shard == 2
+    restored = load_network(tmp_path, added["restored_genesis_json"])
+    assert restored.verify_proof(bytes.fromhex(added["restored_proof"])).shard == 2
+
+
 def test_gateway_cannot_forge_or_skip_a_handover(gateway: Any) -> None:
     first, second = HANDOVERS["encoded"]
     with_other_member = first[:-1] + ("1" if first.endswith("0") else "0")

@@ -39,7 +39,8 @@ function markUnresolved(error: unknown, { request }: Submission): UnresolvedErro
 /** It never rejects, since the verification that follows reports what is wrong. */
 export async function fetchHandovers(transport: Transport, network: Network): Promise<void> {
   try {
-    network.addHandovers((await transport.fetchNetwork(HANDOVER_TIMEOUT_MS)).handovers);
+    const { handovers, additions } = await transport.fetchNetwork(HANDOVER_TIMEOUT_MS);
+    network.addHandovers(handovers, additions);
   } catch {
     // The proof then stays invalid.
   }

@@ -1,6 +1,6 @@
 /** The committee records that follow from a genesis.json and from handovers, and the headers that a restore has kept. */
 
-import { type Codec, decodeValue, defineList, encodeValue, viewBytes } from "./codec.js";
+import { type Codec, decodeValue, defineList, encodeValue, Reader, u64, viewBytes } from "./codec.js";
 import { buildSignedMessage, hashChildren, hashTagged, verifySignature } from "./crypto.js";
 import { LedgerError } from "./errors.js";
 import type { Digest } from "./operations.js";
@@ -9,6 +9,9 @@ import * as wire from "./wire.js";
 
 /** The start of a list whose only event is `CommitteeEnded`. */
 const COMMITTEE_ENDED_PREFIX = Uint8Array.of(1, 0, 0, 0, 12);
+/** The start of a list whose only change is `AddShard`. It follows a proposal's network id, number and expiry. */
+const ADD_SHARD_PREFIX = Buffer.of(1, 0, 0, 0, 7);
+const PROPOSAL_HEADER_BYTES = 48;
 
 export interface TrustedRestore {
   heights: bigint[];
@@ -57,6 +60,10 @@ function createTerm(record: wire.CommitteeRecord, handoverTimeMs = 0n): Term {
   return { committee: record.committee, signingId, firstHeight: record.first_height, handoverTimeMs };
 }
 
+function getQuorum(memberCount: number): number {
+  return 2 * Math.floor((memberCount - 1) / 3) + 1;
+}
+
 function createCommittee(members: readonly wire.Member[]): wire.Committee {
   return { validators: members.map(({ public_key, coin_key }) => ({ public_key, coin_key })) };
 }
@@ -64,7 +71,7 @@ function createCommittee(members: readonly wire.Member[]): wire.Committee {
 /** Returns whether the signatures are valid. Throws for any other defect. */
 function hasSigned({ committee: { validators }, signingId }: Term, certificate: wire.Certificate): boolean {
   const { header, descendants, signers, signatures } = certificate;
-  const quorum = 2 * Math.floor((validators.length - 1) / 3) + 1;
+  const quorum = getQuorum(validators.length);
   const members = validators.filter((_, index) => (signers >>> index) & 1);
   if (members.length !== quorum || signatures.length !== quorum || signers >= 2 ** validators.length) {
     throw new RangeError(`a certificate needs exactly ${quorum} signatures of distinct committee members`);
@@ -81,15 +88,63 @@ function hasSigned({ committee: { validators }, signingId }: Term, certificate: 
   );
 }
 
+/** A proposal that has added a shard. */
+interface Addition {
+  digest: Digest;
+  shard: wire.ShardAddition;
+  approvals: readonly wire.Approval[];
+}
+
+interface TrustedProposal {
+  network_id: Digest;
+  number: bigint;
+  expires_at_ms: bigint;
+  changes: [{ add_shard: wire.ShardAddition }];
+}
+
+function convertAddition({ network_id, number, expires_at_ms, changes: [change] }: TrustedProposal): Addition {
+  const numbers = [number, expires_at_ms].map((value) => encodeValue(u64, value));
+  const shard = encodeValue(wire.shardAddition, change.add_shard);
+  const data = Buffer.concat([Buffer.from(network_id, "hex"), ...numbers, ADD_SHARD_PREFIX, shard]);
+  return {
+    digest: hashTagged("mojave/proposal:", data),
+    shard: convertJson(wire.shardAddition, change.add_shard),
+    approvals: [],
+  };
+}
+
+/** Reads a `SignedProposal`. */
+export function decodeAddition(data: Buffer): Addition {
+  const start = PROPOSAL_HEADER_BYTES + ADD_SHARD_PREFIX.length;
+  if (!data.subarray(PROPOSAL_HEADER_BYTES, start).equals(ADD_SHARD_PREFIX)) {
+    throw new RangeError("a proposal in shard_additions adds no shard");
+  }
+  const reader = new Reader(data.subarray(start));
+  const shard = wire.shardAddition.read(reader);
+  const digest = hashTagged("mojave/proposal:", data.subarray(0, start + reader.offset));
+  return { digest, shard, approvals: defineList(wire.approval).read(reader) };
+}
+
+function isApprovedBy({ digest, approvals }: Addition, { validators }: wire.Committee, networkId: Digest): boolean {
+  const message = buildSignedMessage("mojave/proposal", networkId, digest);
+  const hasApproved = ({ public_key }: wire.ValidatorInfo) => {
+    const approval = approvals.find(({ key }) => key === public_key);
+    return approval && verifySignature(public_key, message, Buffer.from(approval.signature, "hex"));
+  };
+  return validators.filter(hasApproved).length >= getQuorum(validators.length);
+}
+
 /** What a genesis.json has beyond the network id. */
 export interface TrustedDocument {
   restores?: readonly TrustedRestore[];
   handovers?: readonly wire.Handover[];
+  governance?: { additions?: readonly { proposal: TrustedProposal }[] } | null;
 }
 
 export class Committees {
   /** A certificate that was valid before the last one may be invalid now. */
   handoverCount = 0;
+  readonly #networkId: Digest;
   readonly #genesisShardCount: number;
   #manifest: wire.ShardManifest[] = [];
   /** Indexed by generation, shard, and the number of earlier handovers. */
@@ -104,15 +159,18 @@ export class Committees {
       firstHeight: 1n,
       handoverTimeMs: 0n,
     });
+    const additions = (document.governance?.additions ?? []).map(({ proposal }) => convertAddition(proposal));
+    this.#networkId = networkId;
     this.#genesisShardCount = genesis.committees.length;
     this.#terms = [genesis.committees.map((committee) => [createFirstTerm(committee)])];
     for (let generation = 0; generation <= restores.length; generation++) {
+      for (const addition of additions) if (this.#isNextShard(addition)) this.#addShard(addition);
       for (const handover of handovers.map((value) => convertJson(wire.handover, value))) {
         const { header } = handover.certificate;
         const isKept = restores
           .slice(generation)
           .every(({ heights }) => header.height <= (heights[header.shard] ?? 0n));
-        if (getGeneration(header) === generation && isKept) this.addHandover(handover, true);
+        if (getGeneration(header) === generation && isKept) this.#addHandover(handover, true);
       }
       const restore = restores[generation];
       if (restore) this.#addRestore(restore);
@@ -134,11 +192,40 @@ export class Committees {
     this.#terms.push(lastTerms.map(continueTerm));
   }
 
-  /** Ignores a known one. Throws unless the newest known committee has certified it. */
-  addHandover({ certificate, members }: wire.Handover, isTrusted = false): void {
+  #isNextShard({ shard: { start } }: Addition): boolean {
+    return start.generation === this.#terms.length - 1 && start.shard === this.#terms.at(-1)?.length;
+  }
+
+  #addShard({ digest: link, shard: { start, members } }: Addition): void {
+    const record = {
+      shard: start.shard,
+      committee: createCommittee(members),
+      first_height: 1n,
+      previous: this.#networkId,
+      link,
+    };
+    this.#terms.at(-1)?.push([createTerm(record)]);
+  }
+
+  /** Verifies and adds what a gateway lists. */
+  addLinks(handovers: readonly wire.Handover[], additions: readonly Addition[]): void {
+    const controlTerms = this.#getTerms(0, this.#terms.length - 1);
+    // Keys that are known to be retired must not add a shard.
+    const firstIndex = controlTerms.length - 1;
+    for (const handover of handovers) this.#addHandover(handover);
+    for (const addition of additions) {
+      // Its approvers may be yet to take over, so a later call tries again.
+      const hasApproved = ({ committee }: Term) => isApprovedBy(addition, committee, this.#networkId);
+      if (this.#isNextShard(addition) && controlTerms.slice(firstIndex).some(hasApproved)) this.#addShard(addition);
+    }
+    for (const handover of handovers) this.#addHandover(handover);
+  }
+
+  /** Ignores a known one, and one of an unknown shard. Throws unless the newest known committee has certified it. */
+  #addHandover({ certificate, members }: wire.Handover, isTrusted = false): void {
     const { header, descendants } = certificate;
     if (getGeneration(header) !== this.#terms.length - 1) return;
-    const terms = this.#getTerms(header.shard, getGeneration(header));
+    const terms = this.#terms.at(-1)?.[header.shard] ?? [];
     const last = terms.at(-1);
     if (!last || header.height < last.firstHeight) return;
     const events = Buffer.concat([COMMITTEE_ENDED_PREFIX, encodeValue(defineList(wire.member), members)]);
@@ -171,7 +258,7 @@ export class Committees {
   /** No unknown restore may follow a manifest or a handover. */
   #getTerms(shard: number, generation: number): Term[] {
     const terms = (this.#terms[generation] ?? this.#terms.at(-1))?.[shard];
-    if (!terms) throw new RangeError(`shard ${shard} is not in genesis`);
+    if (!terms) throw new RangeError(`shard ${shard} is unknown; connect to a gateway, or load a newer genesis.json`);
     if (generation >= this.#terms.length && (this.#manifest.length > 0 || terms.length > 1)) {
       throw new RangeError(describeUnknownGeneration(generation));
     }

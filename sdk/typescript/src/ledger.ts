@@ -149,22 +149,22 @@ export class Ledger {
     }
     const expectedId = network instanceof Network ? network.id : network.toLowerCase();
     const transport = new Transport(parseEndpoint(url, token, headers), expectedId);
-    const { genesis, leads, restores, recordHashes, handovers } = await transport.fetchNetwork(timeoutMs);
+    const { genesis, leads, restores, recordHashes, handovers, additions } = await transport.fetchNetwork(timeoutMs);
     const actualId = computeNetworkId(genesis);
     if (actualId !== expectedId) {
       throw new LedgerError("wrong_network", `the gateway serves network ${actualId}, expected ${expectedId}`);
     }
     const pinned = network instanceof Network ? network : new Network(genesis);
     const ledger = new Ledger(transport, pinned.withReportedRestores(restores, recordHashes), timeoutMs);
-    ledger.network.addHandovers(handovers);
+    ledger.network.addHandovers(handovers, additions);
     ledger.#idClock.updateLeads(leads);
     return ledger;
   }
 
   async #updateIdClock(): Promise<void> {
     try {
-      const { leads, handovers } = await this.#transport.fetchNetwork(ID_CLOCK_TIMEOUT_MS);
-      this.network.addHandovers(handovers);
+      const { leads, handovers, additions } = await this.#transport.fetchNetwork(ID_CLOCK_TIMEOUT_MS);
+      this.network.addHandovers(handovers, additions);
       this.#idClock.updateLeads(leads);
     } catch {
       // The caller's result matters more, and a later call tries again.

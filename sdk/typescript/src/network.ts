@@ -1,7 +1,7 @@
 /** A pinned network, and the verification of outcomes against its committees. */
 
 import { decodeValue, encodeValue, Reader, viewBytes } from "./codec.js";
-import { Committees, getKeptHash, hashHeader } from "./committees.js";
+import { Committees, decodeAddition, getKeptHash, hashHeader } from "./committees.js";
 import { hashChildren, hashTagged } from "./crypto.js";
 import { computeSeed, type Draw } from "./draws.js";
 import { LedgerError } from "./errors.js";
@@ -137,10 +137,13 @@ export class Network {
     this.#verifiedSeeds.add(cacheKey);
   }
 
-  /** Verifies and adds the `handovers` of a gateway's /v1/network. */
-  addHandovers(handovers: readonly string[]): void {
+  /** Verifies and adds the `handovers` and the `shard_additions` of a gateway's /v1/network. */
+  addHandovers(handovers: readonly string[], additions: readonly string[] = []): void {
     try {
-      for (const text of handovers) this.#committees.addHandover(decodeValue(wire.handover, parseHex(text)));
+      this.#committees.addLinks(
+        handovers.map((text) => decodeValue(wire.handover, parseHex(text))),
+        additions.map((text) => decodeAddition(parseHex(text))),
+      );
     } catch (error) {
       throw new LedgerError("invalid_response", `the response to /v1/network is invalid: ${error}`);
     }

@@ -15,8 +15,8 @@ export type RestoreDocument = { heights: (number | bigint)[]; shard_times_ms?: (
 /** Reads the `restores` of a genesis.json or of a response to /v1/network. */
 export function parseCuts(restores: readonly RestoreDocument[], shardCount: number): Cut[] {
   return restores.map(({ heights, shard_times_ms: timesMs = [] }) => {
-    if (heights.length !== shardCount || ![0, shardCount].includes(timesMs.length)) {
-      throw new RangeError(`each of restores must have ${shardCount} heights and shard_times_ms, one per shard`);
+    if (!(heights.length >= shardCount) || ![0, heights.length].includes(timesMs.length)) {
+      throw new RangeError(`each of restores must have one height per shard, at least ${shardCount}`);
     }
     return { heights: heights.map(BigInt), timesMs: timesMs.map(BigInt) };
   });

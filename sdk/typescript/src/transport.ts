@@ -193,6 +193,7 @@ export class Transport {
     restores: RestoreDocument[];
     recordHashes: string[];
     handovers: string[];
+    additions: string[];
   }> {
     const timer = new RetryTimer(timeoutMs);
     const {
@@ -201,6 +202,7 @@ export class Transport {
       restores = [],
       committee_records: recordHashes = [],
       handovers = [],
+      shard_additions: additions = [],
     } = await repeatCall(timer, TRANSIENT_CODES, () =>
       this.#getDocument<{
         genesis?: unknown;
@@ -208,10 +210,11 @@ export class Transport {
         restores?: RestoreDocument[];
         committee_records?: string[];
         handovers?: string[];
+        shard_additions?: string[];
       }>("/v1/network", timer.getRemainingMs()),
     );
     if (typeof genesis === "string")
-      return { genesis: Buffer.from(genesis, "hex"), leads, restores, recordHashes, handovers };
+      return { genesis: Buffer.from(genesis, "hex"), leads, restores, recordHashes, handovers, additions };
     throw new LedgerError("invalid_response", "the response to /v1/network has no genesis");
   }
 

@@ -478,6 +478,26 @@ export const handover = codec.defineStruct({
 });
 export type Handover = codec.Decoded<typeof handover>;
 
+export const shardStart = codec.defineStruct({
+  shard: shardId,
+  generation: codec.u32,
+  protocol_version: protocolVersion,
+  records: codec.defineList(committeeRecord),
+});
+export type ShardStart = codec.Decoded<typeof shardStart>;
+
+export const shardAddition = codec.defineStruct({
+  members: codec.defineList(member),
+  start: shardStart,
+});
+export type ShardAddition = codec.Decoded<typeof shardAddition>;
+
+export const approval = codec.defineStruct({
+  key: publicKey,
+  signature: signature,
+});
+export type Approval = codec.Decoded<typeof approval>;
+
 export const headerPath = codec.defineStruct({
   height: height,
   header_hash: digest,

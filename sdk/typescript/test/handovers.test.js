@@ -53,6 +53,18 @@ test("open ledger follows handovers, and then resends after a proof of retired k
   assert.equal((await verifier.verifyProof(currentProof)).height, 46);
 });
 
+test("added shard needs a quorum of a control committee that is not known to be retired", async (context) => {
+  const { added_shard: added } = vectors;
+  const gateway = await startGateway(context, []);
+  const informed = await Ledger.connect(gateway.url, network.id);
+  for (const addition of [added.addition_without_quorum, added.addition]) {
+    gateway.networkFields = { handovers: [added.control_handover, added.own_handover], shard_additions: [addition] };
+    await assert.rejects(informed.verifyProof(added.proof), /shard 2 is unknown/);
+  }
+  assert.equal((await gateway.ledger.verifyProof(added.proof)).shard, 2);
+  assert.equal(loadNetwork(context, added.restored_genesis_json).verifyProof(added.restored_proof).shard, 2);
+});
+
 test("gateway cannot forge or skip a handover", async (context) => {
   const gateway = await startGateway(context, []);
   const [first, second] = handovers.encoded;

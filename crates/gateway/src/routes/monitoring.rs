@@ -26,6 +26,8 @@ pub struct Network {
     committee_records: Vec<Digest>,
     /// An encoded `Handover` for each committee that has ended since the last restore, each shard's in order. They verify by themselves.
     handovers: Vec<Encoded>,
+    /// An encoded `SignedProposal` for each shard that has been added, in order. The control shard's approvals prove it.
+    shard_additions: Vec<Encoded>,
 }
 
 /// The last block that a restore has kept of each shard. Certificates of later blocks of earlier generations are invalid.
@@ -69,6 +71,7 @@ pub async fn get_network(services: State) -> Json<Network> {
         fee_bps: governance.settings.parameters.fee_bps,
         genesis: Encoded::new(genesis),
         handovers: network.iter_handovers(&[]).map(Encoded::new).collect(),
+        shard_additions: governance.additions.iter().map(Encoded::new).collect(),
         ledger_leads: leads.collect(),
         restores: restores.collect(),
         committee_records: network

@@ -358,6 +358,59 @@ fn describe_handovers(original: &Network, old: &OutcomeProof) -> Json {
     })
 }
 
+/// Returns an added shard, proofs of it, and additions that must not count.
+fn describe_added_shard(original: &Network, old: &OutcomeProof) -> Json {
+    use mojave_types::testing::{build_handover, build_restore, certify_in_term, derive_validator_key, replace_member};
+    use mojave_types::{
+        CONTROL_SHARD, Change, Genesis, Governance, Proposal, ShardAddition, ShardId, ShardStart, SignedProposal,
+        ValidatorId, ValidatorIndex,
+    };
+    let (shard, size) = (ShardId(2), original.committee_size);
+    let derive_member_key = |shard, index| derive_validator_key(ValidatorId { shard, index });
+    let mut members = original.get_first_term(CONTROL_SHARD).committee.to_members();
+    for (member, index) in members.iter_mut().zip(size.members().iter()) {
+        member.public_key = derive_member_key(shard, index).public_key();
+    }
+    let protocol_version = mojave_types::ProtocolVersion::V5;
+    let start = ShardStart { shard, generation: 0, protocol_version, records: Vec::new() };
+    let changes = vec![Change::AddShard(ShardAddition { members, start })];
+    let approve = |count| {
+        let proposal = Proposal { network_id: original.id, number: 3, expires_at_ms: u64::MAX, changes: changes.clone() };
+        let mut signed = SignedProposal::new(proposal);
+        size.members().iter().take(count).for_each(|index| signed.add_approval(&derive_member_key(CONTROL_SHARD, index)));
+        signed
+    };
+    let mut short = approve(size.quorum() - 1);
+    short.approvals.extend(short.approvals.clone());
+    let governance = Governance { additions: vec![approve(size.quorum())], ..Governance::for_genesis(&original.genesis) };
+    let network = Network::new(Genesis { governance: Some(governance), ..original.genesis.clone() }).unwrap();
+    let header = BlockHeader { shard, ..old.certificate.header.clone() };
+    let hand_over = |shard| {
+        let members = replace_member(&network, ValidatorId { shard, index: ValidatorIndex(0) });
+        let last_header = BlockHeader { shard, height: header.height - 1, ..header.clone() };
+        let handover = build_handover(&network, last_header, members);
+        network.add_handover(&handover).unwrap();
+        encode_hex(&handover)
+    };
+    let (own_handover, control_handover) = (hand_over(shard), hand_over(CONTROL_SHARD));
+    let restores = vec![build_restore(&[0, 0, header.height.0 - 1], 1)];
+    let restored = Network::new(Genesis { restores, ..network.build_current_genesis() }).unwrap();
+    let encode_proof = |network: &Network| {
+        let header = BlockHeader { epoch: network.get_first_epoch(), ..header.clone() };
+        let certificate = certify_in_term(network, network.get_newest_term(shard), header);
+        encode_hex(&OutcomeProof { certificate, proven: old.proven.clone() })
+    };
+    json!({
+        "addition": encode_hex(&approve(size.quorum())),
+        "addition_without_quorum": encode_hex(&short),
+        "own_handover": own_handover,
+        "control_handover": control_handover,
+        "proof": encode_proof(&network),
+        "restored_genesis_json": serde_json::to_string(&restored.genesis).unwrap(),
+        "restored_proof": encode_proof(&restored),
+    })
+}
+
 /// Returns a genesis with two restores that have kept the block of `kept`, and proofs from before and after them.
 fn describe_restored_network(network: &Network, kept: &OutcomeProof) -> Json {
     let header = &kept.certificate.header;
@@ -471,6 +524,7 @@ fn build_vectors() -> Json {
         "entries": entries.iter().enumerate().map(describe_entry).collect::<Vec<_>>(),
         "other_valid_proofs": list_other_valid_proofs(&network, &proof),
         "handovers": describe_handovers(&network, &proof),
+        "added_shard": describe_added_shard(&network, &proof),
         "restored": describe_restored_network(&network, &proof),
         "invalid_proofs": list_invalid_proofs(&network, &proof),
     })

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 from typing import Any, Self
 
 from . import _wire
-from ._codec import convert_json, encode_value
+from ._codec import Reader, convert_json, encode_value, read_value
 from ._ed25519 import verify_signature
 from ._restores import get_generation
 from .errors import LedgerError
@@ -14,6 +14,9 @@ from .operations import Digest
 from .signing import build_signed_message
 
 _COMMITTEE_ENDED_TAG = b"\x0c"
+# The start of a list whose only change is `AddShard`. It follows a proposal's network id, number and expiry.
+_ADD_SHARD_PREFIX = b"\1\0\0\0\7"
+_PROPOSAL_HEADER_BYTES = 48
 
 
 @dataclass(frozen=True, slots=True)
@@ -42,6 +45,10 @@ def _hash_tagged(tag: bytes, data: bytes) -> Digest:
     return hashlib.sha256(tag + data).hexdigest()
 
 
+def _get_quorum(committee: _wire.Committee) -> int:
+    return 2 * ((len(committee.validators) - 1) // 3) + 1
+
+
 def _create_committee(members: Sequence[_wire.Member]) -> _wire.Committee:
     return _wire.Committee([_wire.ValidatorInfo(member.public_key, member.coin_key) for member in members])
 
@@ -64,7 +71,7 @@ class Term:
     def has_signed(self, certificate: _wire.Certificate) -> bool:
         """Returns whether the signatures are valid. Raises `ValueError` for any other defect."""
         members = self.committee.validators
-        quorum = 2 * ((len(members) - 1) // 3) + 1
+        quorum = _get_quorum(self.committee)
         signers = [member for index, member in enumerate(members) if certificate.signers >> index & 1]
         if not len(signers) == len(certificate.signatures) == quorum or certificate.signers >> len(members):
             raise ValueError(f"a certificate needs exactly {quorum} signatures of distinct committee members")
@@ -80,22 +87,64 @@ class Term:
         )
 
 
+@dataclass(frozen=True, slots=True)
+class Addition:
+    """A proposal that has added a shard."""
+
+    digest: Digest
+    shard: _wire.ShardAddition
+    approvals: Sequence[_wire.Approval] = ()
+
+    @classmethod
+    def from_json(cls, proposal: dict[str, Any]) -> Self:
+        shard = convert_json(_wire.ShardAddition, proposal["changes"][0]["add_shard"])
+        numbers = b"".join(proposal[name].to_bytes(8, "little") for name in ("number", "expires_at_ms"))
+        data = bytes.fromhex(proposal["network_id"]) + numbers + _ADD_SHARD_PREFIX + encode_value(shard)
+        return cls(_hash_tagged(b"mojave/proposal:", data), shard)
+
+    @classmethod
+    def decode(cls, data: bytes) -> Self:
+        """Reads a `SignedProposal`."""
+        reader = Reader(data)
+        if not reader.read_bytes(_PROPOSAL_HEADER_BYTES + len(_ADD_SHARD_PREFIX)).endswith(_ADD_SHARD_PREFIX):
+            raise ValueError("a proposal in shard_additions adds no shard")
+        shard = read_value(_wire.ShardAddition, reader)
+        digest = _hash_tagged(b"mojave/proposal:", data[: reader.offset])
+        count = int.from_bytes(reader.read_bytes(4), "little")
+        return cls(digest, shard, [read_value(_wire.Approval, reader) for _ in range(count)])
+
+    def is_approved_by(self, committee: _wire.Committee, network_id: Digest) -> bool:
+        message = build_signed_message(b"mojave/proposal", network_id, bytes.fromhex(self.digest))
+        signatures = {approval.key: bytes.fromhex(approval.signature) for approval in self.approvals}
+        keys = {member.public_key for member in committee.validators} & signatures.keys()
+        return sum(verify_signature(bytes.fromhex(key), message, signatures[key]) for key in keys) >= _get_quorum(
+            committee
+        )
+
+
 class Committees:
     """`document` must be the user's genesis.json. A gateway's list of restores could admit the blocks of a drill."""
 
     def __init__(self, genesis: _wire.Genesis, network_id: Digest, document: dict[str, Any] | None = None) -> None:
         restores = (document or {}).get("restores", [])
         handovers = [convert_json(_wire.Handover, value) for value in (document or {}).get("handovers", [])]
+        governance = (document or {}).get("governance") or {}
+        additions = [Addition.from_json(signed["proposal"]) for signed in governance.get("additions", [])]
+        self._network_id = network_id
         self._genesis_shard_count = len(genesis.committees)
         self._manifest: list[_wire.ShardManifest] = []
         # Indexed by generation, shard, and the number of earlier handovers.
         self._terms = [[[Term(committee, network_id)] for committee in genesis.committees]]
         for generation in range(len(restores) + 1):
+            for addition in filter(self._is_next_shard, additions):
+                self._add_shard(addition)
             for handover in handovers:
                 header = handover.certificate.header
+                if get_generation(header) != generation:
+                    continue
                 is_kept = all(header.height <= restore["heights"][header.shard] for restore in restores[generation:])
-                if get_generation(header) == generation and is_kept:
-                    self.add_handover(handover, is_trusted=True)
+                if is_kept:
+                    self._add_handover(handover, is_trusted=True)
             if generation < len(restores):
                 self._add_restore(restores[generation], network_id)
 
@@ -112,10 +161,32 @@ class Committees:
 
         self._terms.append([[create_term(shard, last)] for shard, last in enumerate(last_terms)])
 
-    def add_handover(self, handover: _wire.Handover, *, is_trusted: bool = False) -> bool:
+    def _is_next_shard(self, addition: Addition) -> bool:
+        start = addition.shard.start
+        return (start.generation, start.shard) == (len(self._terms) - 1, len(self._terms[-1]))
+
+    def _add_shard(self, addition: Addition) -> None:
+        shard, committee = addition.shard.start.shard, _create_committee(addition.shard.members)
+        record = _wire.CommitteeRecord(shard, committee, 1, self._network_id, addition.digest)
+        # Another thread may have added it meanwhile.
+        self._terms[-1][shard : shard + 1] = [[Term.from_record(record)]]
+
+    def add_links(self, handovers: Sequence[_wire.Handover], additions: Sequence[Addition]) -> bool:
+        """Verifies and adds what a gateway lists. Returns whether a handover was new."""
+        control_terms = self._terms[-1][0]
+        # Keys that are known to be retired must not add a shard.
+        first_index = len(control_terms) - 1
+        results = [self._add_handover(handover) for handover in handovers]
+        for addition in filter(self._is_next_shard, additions):
+            # Its approvers may be yet to take over, so a later call tries again.
+            if any(addition.is_approved_by(term.committee, self._network_id) for term in control_terms[first_index:]):
+                self._add_shard(addition)
+        return any(results + [self._add_handover(handover) for handover in handovers])
+
+    def _add_handover(self, handover: _wire.Handover, *, is_trusted: bool = False) -> bool:
         """Returns whether it was new. Raises `ValueError` unless the newest known committee has certified it."""
         certificate, header = handover.certificate, handover.certificate.header
-        if get_generation(header) != len(self._terms) - 1:
+        if get_generation(header) != len(self._terms) - 1 or header.shard >= len(self._terms[-1]):
             return False
         terms = self._get_terms(header.shard, get_generation(header))
         last = terms[-1]
@@ -146,7 +217,7 @@ class Committees:
         """No unknown restore may follow a manifest or a handover."""
         shards = self._terms[min(generation, len(self._terms) - 1)]
         if shard >= len(shards):
-            raise ValueError(f"shard {shard} is not in genesis")
+            raise ValueError(f"shard {shard} is unknown; connect to a gateway, or load a newer genesis.json")
         if generation >= len(self._terms) and (self._manifest or len(shards[shard]) > 1):
             raise ValueError(describe_unknown_generation(generation))
         return shards[shard]

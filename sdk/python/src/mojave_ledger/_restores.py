@@ -19,9 +19,9 @@ def parse_cuts(document: dict[str, Any], shard_count: int) -> list[Cut]:
     """Reads `restores` from a genesis.json or a response to /v1/network."""
     cuts = [Cut(restore["heights"], restore.get("shard_times_ms", [])) for restore in document.get("restores", [])]
     for heights, times_ms in cuts:
-        has_all_shards = len(heights) == shard_count and len(times_ms) in (0, shard_count)
+        has_all_shards = len(heights) >= shard_count and len(times_ms) in (0, len(heights))
         if not has_all_shards or not all(isinstance(value, int) for value in (*heights, *times_ms)):
-            raise ValueError(f"each of restores must have {shard_count} heights and shard_times_ms, one per shard")
+            raise ValueError(f"each of restores must have one height per shard, at least {shard_count}")
     return cuts
 
 
@@ -31,10 +31,12 @@ def get_generation(header: _wire.BlockHeader) -> int:
 
 def _is_outside_cuts(header: _wire.BlockHeader, cuts: Sequence[Cut]) -> bool:
     shard, generation = header.shard, get_generation(header)
-    if 0 < generation <= len(cuts) and header.height <= cuts[generation - 1].heights[shard]:
+    # A restore lists no shard that was added after it.
+    if 0 < generation <= len(cuts) and header.height <= sum(cuts[generation - 1].heights[shard : shard + 1]):
         return True
     return any(
-        header.height > heights[shard] or (bool(times_ms) and header.ledger_time_ms > times_ms[shard])
+        header.height > sum(heights[shard : shard + 1])
+        or any(header.ledger_time_ms > time_ms for time_ms in times_ms[shard : shard + 1])
         for heights, times_ms in cuts[generation:]
     )
 

@@ -672,6 +672,30 @@ class Handover:
 
 
 @dataclass(frozen=True, slots=True)
+class ShardStart:
+    """What the validators of an added shard start from. It must equal that of the control shard when the proposal applies."""
+    shard: ShardId
+    generation: U32
+    """The number of restores."""
+    protocol_version: ProtocolVersion
+    records: list[CommitteeRecord]
+    """The current records of the shards that have had a handover. Retired keys could otherwise send the new shard money."""
+
+
+@dataclass(frozen=True, slots=True)
+class ShardAddition:
+    members: list[Member]
+    start: ShardStart
+
+
+@dataclass(frozen=True, slots=True)
+class Approval:
+    key: PublicKey
+    signature: Signature
+    """Of [`Proposal::compute_digest`]."""
+
+
+@dataclass(frozen=True, slots=True)
 class HeaderPath:
     """The siblings of one header's leaf, lowest first."""
     height: Height

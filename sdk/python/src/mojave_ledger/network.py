@@ -12,7 +12,7 @@ from typing import Any, Self
 
 from . import _wire
 from ._codec import Reader, convert_json, decode_value, encode_value, read_value
-from ._committees import Committees, get_kept_hash, hash_header
+from ._committees import Addition, Committees, get_kept_hash, hash_header
 from ._restores import Cut, Restores, parse_cuts
 from .draws import Draw, compute_seed
 from .errors import LedgerError
@@ -98,11 +98,12 @@ class Network:
         return network
 
     def _add_handovers(self, document: dict[str, Any]) -> None:
-        """Verifies and adds those in a response to /v1/network."""
+        """Verifies and adds the handovers and the new shards in a response to /v1/network."""
         try:
-            for text in document.get("handovers", []):
-                if self._committees.add_handover(decode_value(_wire.Handover, bytes.fromhex(text))):
-                    self._get_signed_header.cache_clear()
+            handovers = [decode_value(_wire.Handover, bytes.fromhex(text)) for text in document.get("handovers", [])]
+            additions = [Addition.decode(bytes.fromhex(text)) for text in document.get("shard_additions", [])]
+            if self._committees.add_links(handovers, additions):
+                self._get_signed_header.cache_clear()
         except (TypeError, ValueError) as error:
             raise LedgerError("invalid_response", f"the response to /v1/network is invalid: {error}") from None
 

@@ -8,6 +8,7 @@ use mojave_types::{Committee, Genesis, Height, Query, ShardId, ValidatorId, Vali
 use serde::Serialize;
 use serde_json::json;
 
+use crate::commands::proposal::install_governance;
 use crate::logging::print_notice;
 use crate::session::{Session, locate_network};
 
@@ -166,6 +167,8 @@ pub fn require_spare_members(session: &Session, plan: &ReplacementPlan) -> Resul
 
 /// Adds the known handovers to genesis.json, with which later commands find the members even once all have been replaced.
 fn install_handovers(session: &Session) -> Result<()> {
+    // A verifier that knows of a handover takes no added shard from the committee before it.
+    install_governance(session, &session.client.require_governance()?.governance)?;
     let (stored, known) = (session.options.load_network()?, session.client.network());
     if known.iter_handovers(&stored.count_handovers()).next().is_some() {
         let genesis =

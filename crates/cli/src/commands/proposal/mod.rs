@@ -115,7 +115,7 @@ fn approve_proposal(options: &NetworkArguments, path: PathBuf, key_names: &[Stri
     options.print(text, show::build_json(&signed))
 }
 
-fn install_governance(session: &Session, governance: &Governance) -> Result<PathBuf> {
+pub(super) fn install_governance(session: &Session, governance: &Governance) -> Result<PathBuf> {
     let (_, path) = locate_network(&session.options.network);
     let network = session.options.load_network()?;
     if governance.get_version() > network.governance.get_version() {
