@@ -149,8 +149,14 @@ impl ValidatorKeys {
             })?;
             return Ok((id, keys));
         };
+        let has_coin_secret = keys.find_coin_secret(&info.coin_key).is_some();
         ensure!(
-            keys.find_coin_secret(&info.coin_key).is_some(),
+            has_coin_secret || network.get_newest_term(id.shard).index == 0,
+            "{path} lacks the coin share of validator {id} since its last handover; restore a backup from after \
+             `mojave member approve`, or replace this member"
+        );
+        ensure!(
+            has_coin_secret,
             "the coin_secret in {path} does not match the coin_key of validator {id} in genesis"
         );
         Ok((id, keys))

@@ -9,7 +9,6 @@ use mojave_types::archive::ArchiveReader;
 use mojave_types::{BlockHeader, HeaderPath, Network, OutcomeProof, ProofError};
 use serde_json::json;
 
-use crate::logging::print_notice;
 use crate::session::{NetworkArguments, describe_entry, read_proof};
 
 /// Check the proof of an outcome against genesis, offline
@@ -76,9 +75,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
         |path: &Option<HeaderPath>| proof.verify_with_path(&network, path.as_ref(), &mut rand::rng());
     let mut result = verify(&document.header_path);
     if result == Err(ProofError::BadSignature) {
-        if let Err(error) = fetch_handovers(&arguments, &network) {
-            print_notice(format_args!("warning: genesis.json may lack a handover, and {error:#}"));
-        }
+        fetch_handovers(&arguments, &network).context(
+            "cannot tell whether the proof is valid: it is NOT valid for the committees in genesis.json, and later \
+             handovers cannot be read; pass --archive, or use a newer genesis.json",
+        )?;
         result = verify(&document.header_path);
     }
     if result == Err(ProofError::MissingPath) {

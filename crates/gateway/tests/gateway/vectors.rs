@@ -360,10 +360,12 @@ fn describe_handovers(original: &Network, old: &OutcomeProof) -> Json {
 
 /// Returns an added shard, proofs of it, and additions that must not count.
 fn describe_added_shard(original: &Network, old: &OutcomeProof) -> Json {
-    use mojave_types::testing::{build_handover, build_restore, certify_in_term, derive_validator_key, replace_member};
+    use mojave_types::testing::{
+        build_handover, build_restore, certify_in_term, derive_validator_key, replace_member,
+    };
     use mojave_types::{
-        CONTROL_SHARD, Change, Genesis, Governance, Proposal, ShardAddition, ShardId, ShardStart, SignedProposal,
-        ValidatorId, ValidatorIndex,
+        CONTROL_SHARD, Change, Genesis, Governance, Proposal, ShardAddition, ShardId, ShardStart,
+        SignedProposal, ValidatorId, ValidatorIndex,
     };
     let (shard, size) = (ShardId(2), original.committee_size);
     let derive_member_key = |shard, index| derive_validator_key(ValidatorId { shard, index });
@@ -375,14 +377,23 @@ fn describe_added_shard(original: &Network, old: &OutcomeProof) -> Json {
     let start = ShardStart { shard, generation: 0, protocol_version, records: Vec::new() };
     let changes = vec![Change::AddShard(ShardAddition { members, start })];
     let approve = |count| {
-        let proposal = Proposal { network_id: original.id, number: 3, expires_at_ms: u64::MAX, changes: changes.clone() };
+        let proposal = Proposal {
+            network_id: original.id,
+            number: 3,
+            expires_at_ms: u64::MAX,
+            changes: changes.clone(),
+        };
         let mut signed = SignedProposal::new(proposal);
-        size.members().iter().take(count).for_each(|index| signed.add_approval(&derive_member_key(CONTROL_SHARD, index)));
+        size.members()
+            .iter()
+            .take(count)
+            .for_each(|index| signed.add_approval(&derive_member_key(CONTROL_SHARD, index)));
         signed
     };
     let mut short = approve(size.quorum() - 1);
     short.approvals.extend(short.approvals.clone());
-    let governance = Governance { additions: vec![approve(size.quorum())], ..Governance::for_genesis(&original.genesis) };
+    let governance =
+        Governance { additions: vec![approve(size.quorum())], ..Governance::for_genesis(&original.genesis) };
     let network = Network::new(Genesis { governance: Some(governance), ..original.genesis.clone() }).unwrap();
     let header = BlockHeader { shard, ..old.certificate.header.clone() };
     let hand_over = |shard| {

@@ -256,7 +256,22 @@ fn build_plan(
                 .map(plan_member)
                 .collect()
         });
+        ensure!(
+            members[id.index.index()].public_key != candidate.public_key,
+            "validator {id} has the key {} already; `mojave member status` shows its handover",
+            candidate.public_key
+        );
         members[id.index.index()] = candidate.clone();
+    }
+    for (id, PlannedMember { address, .. }) in candidates {
+        let get_address = |other: ValidatorId| match committees.get(&other.shard) {
+            Some(members) => Some(members[other.index.index()].address.clone()),
+            None => network.find_address(other),
+        };
+        let is_conflict = |other: &ValidatorId| other != id && get_address(*other).as_ref() == Some(address);
+        if let Some(other) = network.validators().find(is_conflict) {
+            bail!("the address {address} of the new validator {id} is that of validator {other}");
+        }
     }
     let (number, expires_at_ms) =
         (view.governance.get_next_number(None), view.ledger_time_ms + PLAN_LIFETIME_MS);
@@ -275,8 +290,13 @@ fn replace_members(
 ) -> Result<()> {
     let (options, network) = (&session.options, session.client.network());
     let keys: Vec<_> = key_names.iter().map(|name| load_secret_key(options, name)).collect::<Result<_>>()?;
+    let view = session.client.require_governance()?;
+    for (name, key) in key_names.iter().zip(&keys) {
+        let is_operator = view.governance.settings.operator_keys.contains(&key.public_key());
+        ensure!(is_operator, "--key {name} is not one of the operator keys");
+    }
     if !Replacement::get_plan_path(exchange).try_exists()? {
-        let plan = build_plan(network, &session.client.require_governance()?, candidates)?;
+        let plan = build_plan(network, &view, candidates)?;
         status::require_spare_members(session, &plan)?;
         Replacement::publish_plan(exchange, network, plan)?;
     }

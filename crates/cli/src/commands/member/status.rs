@@ -43,6 +43,7 @@ struct ShardReport {
     is_pending: bool,
     /// Whether the members that have left are no longer needed.
     is_complete: bool,
+    has_archive: bool,
     members: Vec<MemberReport>,
 }
 
@@ -92,6 +93,7 @@ fn build_report(session: &Session, shard: ShardId, approved: &Committee) -> Shar
         first_height: term.first_height,
         is_pending,
         is_complete,
+        has_archive,
         members,
     }
 }
@@ -219,6 +221,9 @@ pub fn show_status(session: &Session, should_wait: bool) -> Result<()> {
         );
     } else if is_complete && reports.iter().any(|report| report.handover_count > 0) {
         text += "The members that have left may be stopped. Delete their keys once no restore to an earlier time needs them.";
+        if reports.iter().any(|report| report.handover_count > 0 && !report.has_archive) {
+            text += "\nWithout an archive the new members lack the earlier blocks, as `mojave status` reports. Keep the former members' data directories.";
+        }
     }
     session.options.print(text, json!({ "is_complete": is_complete, "shards": reports }))
 }

@@ -51,9 +51,14 @@ fn all_hosts_are_replaced_under_load_and_the_last_ones_are_restored() {
     fixture.save_proof("old.proof", &prove(&fixture));
     let key = fixture.client.network().genesis.planner_key;
     let (first, second) = (format!("0-0={key}@host:1"), format!("0-1={key}@host:2"));
-    for (candidates, reason) in
-        [(format!("{first} {second}"), "at most 1 members"), (first, "is or was the key")]
-    {
+    let members = &fixture.client.network().genesis.committees[0].validators;
+    for (candidates, reason) in [
+        (format!("{first} {second}"), "at most 1 members"),
+        (format!("{first} --key planner"), "not one of the operator keys"),
+        (format!("0-0={key}@{}", members[1].address), "is that of validator 0-1"),
+        (format!("0-0={}@host:1", members[0].public_key), "has the key"),
+        (first, "is or was the key"),
+    ] {
         let line = format!("member replace {candidates} --network h1 --exchange refused");
         fixture.deployment.assert_command_fails(&line, reason);
     }
@@ -80,6 +85,7 @@ fn all_hosts_are_replaced_under_load_and_the_last_ones_are_restored() {
         fixture.deployment.run_command(&format!("verify {name} --network h1"));
         fixture.deployment.run_command(&format!("verify {name} --network original {archive_option}"));
     }
+    fixture.deployment.assert_command_fails("verify new.proof --network original", "cannot tell whether");
     fixture.deployment.run_command(&format!("archive verify --network h1 {archive_option}"));
 
     fixture.archiver = None;
