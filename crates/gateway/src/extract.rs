@@ -66,7 +66,10 @@ impl<S: Send + Sync, T: DeserializeOwned> FromRequest<S> for JsonBody<T> {
         // The guard has already received the body within its limit.
         let json = to_bytes(body, usize::MAX).await.map_err(|error| ApiError::new(Code::Internal, error))?;
         require_short_strings(&json)?;
-        let result = axum::Json::from_request(Request::from_parts(head, json.into()), state).await;
+        let mut request = Request::from_parts(head, json.into());
+        // The guard has applied its own limit, which is above axum's.
+        axum::extract::DefaultBodyLimit::disable().apply(&mut request);
+        let result = axum::Json::from_request(request, state).await;
         result.map(|json| Self(json.0)).map_err(|error| match error.status() {
             StatusCode::UNSUPPORTED_MEDIA_TYPE => {
                 ApiError::new(Code::UnsupportedMediaType, error.body_text())

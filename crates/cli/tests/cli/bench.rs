@@ -97,6 +97,18 @@ fn checkouts_pass_while_expiry_races_confirmation_across_a_move() {
 }
 
 #[test]
+fn carts_and_split_payments_pass_across_a_move() {
+    let directory = tempfile::tempdir().unwrap();
+    write_workload(directory.path(), 4, &[]);
+    append_to_workload(directory.path(), "[[moves]]\nat_s = 1\npromoter = 'a'\n");
+    replace_in_workload(directory.path(), "purchase = 55", "cart = 200, purchase = 55");
+    replace_in_workload(directory.path(), "transfer = 70", "split_payment = 30, transfer = 70");
+    let report = run_bench(directory.path(), "workload.toml");
+    assert!(report["latency_ms"]["cart"]["count"].as_u64() > Some(200), "{}", report["latency_ms"]);
+    assert_eq!(get_seat_counts(&report).iter().sum::<u64>(), 5000);
+}
+
+#[test]
 fn on_sale_small_passes_with_a_move_by_the_planner() {
     let report = run_bench(tempfile::tempdir().unwrap().path(), ON_SALE_SMALL);
     let get_count = |name: &str| report["requests"][name].as_u64().unwrap();
