@@ -45,3 +45,30 @@ With the wait for the certificate removed, the simulator's test saw 15 messages 
 
 A test of admission control failed at first because the row cache drops rows outside buckets after each snapshot. Validators then treat early orders as ordinary until the next commit
 has read the row again. That costs nothing but a slot in a window, so it stayed.
+
+## Measurements
+
+`stadium-draw.toml`, scaled down: 1.5 million wallets, 62,500 bots, 11,250 seats, holds of 10 s, half of each rate, and phases of 6, 20 and 10 s. The draw is at 5 s and admits for 21 s, and
+the kills last from 9 to 29 s. It ran on 40 validators and 6 gateways, on a quiet machine with 32 AMD EPYC cores, alternately with and without the two keys of the draw, with one executable from 906dffb2.
+Every check passed, and nothing was unresolved or sent late.
+
+| | Without a draw | With one |
+|---|---|---|
+| Bots' share of the sold seats, % | 10.2, 10.6, 10.5 | 11.1, 11.0, 10.8 |
+| Bots' share of the accounts that ordered, % | 21.9 | 23.0 |
+| Ratio of the two | 0.47 to 0.48 | 0.47 to 0.48 |
+| Seats sold, of 11,250 | 10,782 to 10,808 | 10,764 to 10,793 |
+| Worst-window p99, ms | 844, 552, 594 | 1,109, 763, 801 |
+| Validator CPU per request, µs | 445, 400, 406 | 406, 408, 413 |
+
+No fan, ordering 250 to 750 ms after its admission, was rejected as `before_admission`.
+
+The target was a ratio of at most 1.5, but this workload meets it without a draw too, which we had not expected. Its bots name one random seat, which is usually taken, while a fan holds 2.5 adjacent
+seats wherever they are free. So the run shows that the draw works under load and faults, and not that it helps. An executor test has bots that take any seats and always come first. They are 200 of
+1,000 accounts, and are 200 of the 250 winners without a draw and 51 with one.
+
+The worst window was about 200 ms slower with the draw in each pair, although the ranges overlap. The report attributes every worst window to the injected fault. We have not found the cause.
+
+## Not built
+
+An entry that reserves the price would make each further account cost capital. Without it, one balance can visit many accounts in the order of their admission.

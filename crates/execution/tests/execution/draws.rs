@@ -26,7 +26,7 @@ struct DrawnSale {
 
 impl DrawnSale {
     fn new() -> Self {
-        let (mut genesis, mut rng) = (build_test_genesis(3, 60), ChaCha20Rng::seed_from_u64(1));
+        let (mut genesis, mut rng) = (build_test_genesis(3, 1000), ChaCha20Rng::seed_from_u64(1));
         let secrets: Vec<_> = (0..3).map(|_| deal(4, 3, &mut rng)).collect();
         let validators = genesis.committees.iter_mut().flat_map(|committee| &mut committee.validators);
         for (validator, secret) in validators.zip(secrets.iter().flatten()) {
@@ -379,4 +379,48 @@ fn handover_of_the_control_shard_waits_for_the_seed_of_a_closed_draw() {
     assert!(sale.test.get_executor(0).has_ended_term());
     let seed = sale.read_draw(sale.test.get_wallet(0)).0.seed;
     assert_eq!(seed, DrawnSale::with_seed().read_seed());
+}
+
+/// Every fifth wallet is a bot, which orders in every step. A fan orders once: in the step after its admission, or without a
+/// draw at a uniform time. There are seats for 250 accounts. Returns the number of bots among them.
+fn count_winning_bots(mut sale: DrawnSale, draw: Option<Draw>) -> usize {
+    const STEP_MS: u64 = 20_000;
+    let rules = SaleRules { max_tickets_per_account: Some(8), ..SaleRules::default() };
+    sale.test.run(sale.event.issuer, Operation::SetSaleRules { event_number: 0, rules });
+    let (event, seats) = (sale.event, SeatChoice::Any(8));
+    let purchase = Operation::Purchase { seller: event.issuer, event, seats, max_total: 8 * PRICE };
+    let wallets = sale.test.get_wallets::<1000>();
+    let get_fan_step = |index: usize| match &draw {
+        Some(draw) => {
+            (draw.compute_admission_time_ms(wallets[index], 0) - SCHEDULE.starts_at_ms) / STEP_MS + 1
+        }
+        None => index as u64 / 20 + 1,
+    };
+    for step in 0..20 {
+        sale.test.now_ms = SCHEDULE.starts_at_ms + step * STEP_MS;
+        let (bots, fans) = ((0..1000).step_by(5), (0..1000).filter(|index| index % 5 != 0));
+        for indexes in [Vec::from_iter(bots), fans.filter(|index| get_fan_step(*index) == step).collect()] {
+            for shard in 0..3 {
+                let own = indexes.iter().filter(|index| *index % 3 == shard);
+                let items = own
+                    .map(|index| Item::Request(sale.test.sign(wallets[*index], purchase.clone())))
+                    .collect();
+                sale.test.commit(shard as u16, items);
+            }
+            sale.test.drain();
+        }
+    }
+    let winners: Vec<_> =
+        (0..1000).filter(|index| sale.test.get_balance(wallets[*index]) < INITIAL_BALANCE).collect();
+    assert_eq!(winners.len(), 250);
+    winners.into_iter().filter(|index| index % 5 == 0).count()
+}
+
+#[test]
+fn fast_bots_win_only_in_proportion_to_their_accounts() {
+    assert_eq!(count_winning_bots(DrawnSale::new(), None), 200);
+    let mut sale = DrawnSale::with_seed();
+    let (draw, _) = sale.read_draw(sale.event.issuer);
+    let bot_count = count_winning_bots(sale, Some(draw));
+    assert!(bot_count <= 75, "{bot_count} of 250 winners are bots, expected at most 1.5 times 50");
 }
