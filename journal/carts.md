@@ -56,3 +56,5 @@ Three alternating timed runs each varied more than that: 2.0 to 3.2 µs per tran
 No other request stores or sends a byte more.
 
 The first returned leg gives its event a sale row, as a recall does, so that event's later orders use the search tree.
+
+`carts.toml` has not been run at its full rate.
