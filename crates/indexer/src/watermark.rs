@@ -65,7 +65,7 @@ impl Display for OpenPeriod {
             (_, remaining_time) => {
                 write!(
                     formatter,
-                    "that time is {remaining_time:.1?} in the future; omit it for the entries so far"
+                    "that time is {remaining_time:.1?} in the future; use an earlier one, or for a statement none"
                 )
             }
         }

@@ -1,6 +1,6 @@
 //! A committee of endpoints on loopback, which one thread polls in turn.
 
-use std::net::TcpListener;
+use std::net::{TcpListener, UdpSocket};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,6 +10,11 @@ use mojave_types::{Genesis, Network, ShardId, ValidatorId, ValidatorIndex};
 
 /// Ends a test that hangs. No assertion depends on it.
 pub const TEST_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The kernel assigns TCP and UDP ports independently, and a validator needs the same number of both.
+fn is_free_for_udp(listener: &TcpListener) -> bool {
+    listener.local_addr().and_then(UdpSocket::bind).is_ok()
+}
 
 pub fn make_id(index: u8) -> ValidatorId {
     ValidatorId { shard: ShardId(0), index: ValidatorIndex(index) }
@@ -29,7 +34,10 @@ pub struct Fixture {
 
 impl Fixture {
     pub fn new() -> Self {
-        let listeners: Vec<_> = (0..4).map(|_| TcpListener::bind("127.0.0.1:0").expect("bind")).collect();
+        let listeners: Vec<_> = std::iter::repeat_with(|| TcpListener::bind("127.0.0.1:0").expect("bind"))
+            .filter(is_free_for_udp)
+            .take(4)
+            .collect();
         let mut genesis = build_genesis(1, 4);
         for (validator, listener) in genesis.committees[0].validators.iter_mut().zip(&listeners) {
             validator.address = listener.local_addr().expect("address").to_string();
