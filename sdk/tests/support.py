@@ -8,6 +8,8 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
+import httpx
+
 import mojave_ledger as mojave
 
 EXECUTABLE = os.environ["MOJAVE_EXECUTABLE"]
@@ -70,6 +72,11 @@ class Localnet:
         result = subprocess.run(command, capture_output=True, text=True, timeout=TEST_TIMEOUT_S)
         assert not check or result.returncode == 0, result.stderr
         return result
+
+    def wait_for_first_archived_blocks(self):
+        """The archiver may start after the validators are ready."""
+        url = f"{self.url}/v1/overview"
+        wait_until(lambda: all(s["archived_height"] for s in httpx.get(url, timeout=TEST_TIMEOUT_S).json()["shards"]))
 
     def find_processes(self, text: str) -> list[int]:
         return [child for child, command in list_child_processes(self.process_id).items() if text in command]

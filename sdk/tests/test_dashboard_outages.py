@@ -35,6 +35,7 @@ def test_dead_archiver_and_long_outage_are_shown_until_they_end(page: Page, tmp_
     page.set_viewport_size({"width": 390, "height": 600})
     with start_localnet(tmp_path / "network", "--shards", 1) as localnet:
         send_transfers(localnet, 1)
+        localnet.wait_for_first_archived_blocks()
         page.goto(localnet.url)
         expect(summary).to_contain_text("ArchiveCurrent0 blocks to store")
         version = httpx.get(f"{localnet.url}/v1/overview").json()["control"]["protocol_version"]

@@ -22,6 +22,7 @@ def test_only_the_proofs_of_kept_and_new_blocks_verify_after_a_restore(tmp_path)
     with start_localnet(production, "--shards", 1) as localnet:
         original = localnet.ledger.network
         first = settle_payment(localnet)
+        localnet.wait_for_first_archived_blocks()
     for copy in (drill, fork):
         shutil.copytree(production, copy)
     with start_localnet(fork) as localnet:

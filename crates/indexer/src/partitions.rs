@@ -30,13 +30,14 @@ impl Partitions {
             Some(&(start, end)) if sequence < end => (start, end),
             _ => {
                 let end = sequence.saturating_add(entry_count).min(i64::MAX as u64);
-                connection.execute_statement(
-                    &format!(
-                        "CREATE TABLE entries_{sequence} (LIKE entries INCLUDING INDEXES, \
-                         CHECK (sequence >= {sequence} AND sequence < {end})) INHERITS (entries)"
-                    ),
-                    &[],
-                )?;
+                // `INHERITS` in the first statement would log a notice for each column.
+                let sql = format!(
+                    "CREATE TABLE entries_{sequence} (LIKE entries INCLUDING INDEXES, \
+                     CHECK (sequence >= {sequence} AND sequence < {end}))"
+                );
+                connection.execute_statement(&sql, &[])?;
+                connection
+                    .execute_statement(&format!("ALTER TABLE entries_{sequence} INHERIT entries"), &[])?;
                 self.0.push((sequence, end));
                 (sequence, end)
             }
@@ -44,10 +45,14 @@ impl Partitions {
         Ok((format!("entries_{start}"), end))
     }
 
-    /// Drops the children that end by `sequence`. It keeps the newest, and any that a reader has locked.
+    /// Returns the start of the oldest child, if it ends by `sequence` and is not the newest.
+    pub fn find_empty(&self, sequence: u64) -> Option<u64> {
+        if let [(start, end), _, ..] = self.0[..] { (end <= sequence).then_some(start) } else { None }
+    }
+
+    /// Drops the children that end by `sequence`, up to one that a reader has locked.
     pub fn drop_before(&mut self, connection: &mut Connection, sequence: u64) -> Result<(), IndexError> {
-        while let [(start, end), _, ..] = self.0[..]
-            && end <= sequence
+        while let Some(start) = self.find_empty(sequence)
             && connection.try_drop_table(&format!("entries_{start}"))?
         {
             self.0.remove(0);

@@ -95,7 +95,9 @@ impl Maintenance {
                 get_time_ms(progress),
             )?;
         }
-        Ok(self.builder.is_some() || self.has_pruned_rows || self.find_expired_snapshot(progress).is_some())
+        let has_empty_partition =
+            progress.books.partitions.find_empty(progress.books.deleted_count).is_some();
+        Ok(self.is_busy() || has_empty_partition || self.find_expired_snapshot(progress).is_some())
     }
 
     pub fn run_step(
@@ -127,7 +129,12 @@ impl Maintenance {
         if self.has_pruned_rows {
             self.has_pruned_rows = delete_pruned_rows(connection, progress)?;
         }
-        Ok(())
+        progress.books.partitions.drop_before(connection, progress.books.deleted_count)
+    }
+
+    /// Returns whether the next step should follow at once. A partition that a reader has locked can wait.
+    pub fn is_busy(&self) -> bool {
+        self.builder.is_some() || self.has_pruned_rows
     }
 }
 
@@ -146,7 +153,6 @@ fn delete_pruned_rows(connection: &mut Connection, progress: &mut Progress) -> R
         )?;
     }
     progress.books.deleted_count = end;
-    progress.books.partitions.drop_before(connection, end)?;
     // The key of a return starts with the time of its request's id.
     let sql = "DELETE FROM returns WHERE (request, sequence) IN \
                (SELECT request, sequence FROM returns WHERE request < $1 AND sequence < $2 LIMIT $3) RETURNING sequence";

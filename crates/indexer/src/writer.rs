@@ -56,7 +56,7 @@ impl IndexWriter {
         self.partition_entry_count = entry_count.get();
     }
 
-    /// Runs one step of a snapshot of the balances or of the retention. Returns false if neither has work.
+    /// Runs one step of a snapshot of the balances or of the retention. Returns whether another should follow at once.
     pub(crate) fn run_maintenance(&mut self, sequencer: &Sequencer) -> Result<bool, IndexError> {
         let has_work = self
             .connection
@@ -66,7 +66,7 @@ impl IndexWriter {
                 maintenance.run_step(connection, progress, &sequencer.requests)
             })?;
         }
-        Ok(has_work)
+        Ok(self.maintenance.is_busy())
     }
 
     /// Rebuilds the sequencer as it was at the last commit.
