@@ -19,6 +19,8 @@ pub struct PrefetchPlan {
     height: Height,
     evictable_height: Height,
     accounts: Vec<(Partition, AccountId)>,
+    /// Whether the cache would take further accounts.
+    has_account_room: bool,
     record_keys: Vec<RowKey>,
     copies: Vec<(BucketId, Partition)>,
     records_from_ms: u64,
@@ -48,6 +50,7 @@ impl PrefetchPlan {
             height: state.journal.get_open_height() - 1,
             evictable_height: state.get_evictable_height(),
             accounts: Vec::new(),
+            has_account_room: state.accounts.has_room(),
             record_keys: Vec::new(),
             copies: Vec::new(),
             records_from_ms: 0,
@@ -62,7 +65,7 @@ impl PrefetchPlan {
         items: impl Iterator<Item = &'a Item>,
     ) -> Self {
         let mut plan = Self::new(state);
-        if state.accounts.has_all_accounts(&state.buckets) || !state.accounts.has_room() {
+        if state.accounts.has_all_accounts(&state.buckets) {
             return plan;
         }
         let mut add_account = |id: AccountId| {
@@ -134,8 +137,9 @@ impl PrefetchPlan {
         self.record_keys.len()
     }
 
+    /// Returns how many reads of accounts this plan would save execution, which is 0 while the cache is full.
     pub fn count_account_reads(&self) -> usize {
-        self.accounts.len()
+        if self.has_account_room { self.accounts.len() } else { 0 }
     }
 
     /// Divides the accounts among at most `max_count` plans, which may run concurrently.
