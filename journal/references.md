@@ -18,6 +18,15 @@ its rejection is the id's outcome for good.
 With a reference, a request and each of its entries grow by 20 bytes. Its first receipt and its record also lose the implied digest, since their compact forms have no room for it.
 The cost is three codecs that are written by hand, which the SDK generator knows by name.
 
+A request without a reference is not quite free. Cachegrind counted the instructions of `transfer_benchmark 4 40000 2000`, as the difference between 30 and 10 blocks, so with the generation of requests:
+
+| Commit | Instructions per transfer before | After |
+|---|---|---|
+| References | 52,467 | 52,804 |
+| [Account controls](account-controls.md) | 52,819 | 52,874 |
+
+Five concurrent timed runs on a busy machine gave 1.9 to 2.4 µs of execution per transfer before references and 2.1 to 2.6 µs after. The 337 instructions have not been traced.
+
 ## Paying once
 
 | Option | Verdict |

@@ -97,9 +97,11 @@ pub enum RejectCode {
     Oversubscribed,
     #[error("the account has been granted the event's max_holds_per_account")]
     HoldLimitExceeded,
-    #[error("an earlier request with this unique reference has applied the same operation")]
+    #[error(
+        "an earlier request with the same operation has claimed this unique reference; it has settled or is in transit"
+    )]
     DuplicateReference,
-    #[error("an earlier request with this unique reference has applied another operation")]
+    #[error("an earlier request with another operation has claimed this unique reference")]
     ReferenceConflict,
     #[error("a seller or a payee of the cart has not answered in time; a new request may succeed")]
     LegTimedOut,

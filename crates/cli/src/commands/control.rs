@@ -155,6 +155,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
             (target, AccountAction::SetController { controller: resolve_controller(&session, &to)? })
         }
     };
+    ensure!(
+        !target.signer.unique_reference,
+        "--unique-reference applies only to a debit; the other actions may be repeated"
+    );
     let account = session.names.resolve_account(&target.account)?;
     target.signer.execute(&session, &target.from, Operation::ControlAccount { account, action })
 }

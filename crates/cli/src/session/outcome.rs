@@ -30,6 +30,10 @@ pub fn describe_entry(entry: &Entry, header: &BlockHeader) -> Result<(String, Va
         writeln!(text, "leg       {leg_index}, counted from 0")?;
         json["leg_index"] = json!(leg_index);
     }
+    if let mojave_types::Step::Receipt(mojave_types::ReceiptBody::Debited { amount }) = entry.step {
+        writeln!(text, "debited   {amount}")?;
+        json["debited"] = json!(amount.to_string());
+    }
     if let Some(reference) = entry.reference {
         writeln!(text, "reference {}, code {}", reference.id.to_text(), reference.code)?;
         json["reference"] = json!(reference);
