@@ -222,14 +222,22 @@ fn requests_that_wait_for_a_handoff_leave_the_window_to_other_buckets() {
     let client_config = ClientConfig { timeout: 600_000_000, ..Default::default() };
     let fixture = Fixture::connect(network, client_config, GatewayConfig::default()).unwrap();
     wait_for_ownership(&fixture);
-    let open_batch = |sender, count| {
-        let requests = (0..count).map(|_| fixture.sign_operation(sender, Operation::FreezeAccount)).collect();
-        open_admitted_batch(&fixture, requests, "settled")
-    };
-    let _streams: Vec<_> = (0..8).map(|_| open_batch(moved, 999)).collect();
-    let queued_count = count_queued_requests(&fixture);
-    assert!(queued_count > 0.0);
-    let _stream = open_batch(unmoved, 999);
+    let [moved_requests, unmoved_requests] = [moved, unmoved].map(|sender| {
+        (0..999).map(|_| fixture.sign_operation(sender, Operation::FreezeAccount)).collect::<Vec<_>>()
+    });
+    // A late request leaves the window, so a slow machine needs more batches to fill it.
+    let (mut streams, mut queued_count) = (Vec::new(), 0.0);
+    wait_until(|| {
+        let batch = format_streamed_batch(&[&moved_requests[..], &[String::new()]].concat());
+        let new_streams: Vec<_> = (0..8).map(|_| open_stream(&fixture, &batch)).collect();
+        for stream in &new_streams {
+            assert!(BufReader::new(stream).lines().any(|line| line.unwrap().contains("malformed")));
+        }
+        queued_count = count_queued_requests(&fixture);
+        streams = new_streams;
+        queued_count > 0.0
+    });
+    let _stream = open_admitted_batch(&fixture, unmoved_requests, "settled");
     assert!(count_queued_requests(&fixture) <= queued_count, "a request of another bucket is queued");
 }
 
