@@ -113,6 +113,7 @@ key, limit = mojave.SecretKey(bytes.fromhex(sys.argv[1])), pathlib.Path(sys.argv
 for line in sys.stdin:
     remaining_count = int(limit.read_text())
     if remaining_count == 0:
+        limit.write_text("99")
         sys.exit(1)
     limit.write_text(str(remaining_count - 1))
     print(key.sign_message(bytes.fromhex(line)).hex(), flush=True)
@@ -145,6 +146,7 @@ def test_command_pays_with_an_external_key_and_resumes_after_its_failure(localne
     result = localnet.run_command(*payout, external, check=False)
     assert result.returncode == 1 and "has exited" in result.stdout + result.stderr
     assert ledger.get_account(payer.account).balance == 88
-    limit.write_text("99")
+    with pytest.raises(ValueError, match="secret_key"):
+        mojave.Signer.load(external)
     localnet.run_command(*payout, external)
     assert [ledger.get_account(wallet.account).balance for wallet in [payer, *payees]] == [70] + [103] * 10

@@ -23,7 +23,7 @@ export async function requestSignature(key: AsyncKey, message: Uint8Array): Prom
   if (!PUBLIC_KEY_PATTERN.test(key.publicKey)) {
     throw new RangeError(`publicKey must be 64 hexadecimal digits, got ${key.publicKey}`);
   }
-  const signature = await key.signMessage(message);
+  const signature = await key.signMessage(Buffer.from(message));
   if (!(signature instanceof Uint8Array && signature.length === 64)) {
     throw new RangeError("signMessage must return a Uint8Array of 64 bytes");
   }

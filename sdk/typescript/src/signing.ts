@@ -58,8 +58,8 @@ export function createSigner(): Signer {
 /** Reads a key file that the `mojave` command wrote. */
 export function loadSigner(path: string): Signer {
   const document = JSON.parse(readTextFile(path));
-  if (document.format_version !== 1 || !document.account) {
-    throw new RangeError(`${path} must be a key file of format_version 1 with an account`);
+  if (document.format_version !== 1 || !document.account || !document.secret_key) {
+    throw new RangeError(`${path} must be a key file of format_version 1 with an account and a secret_key`);
   }
   return { account: document.account, key: new SecretKey(Buffer.from(document.secret_key, "hex")) };
 }

@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use super::index_wait::{wait_for_answer, wait_for_block};
 use super::indexer::DatabaseArgument;
 use crate::escaping::escape_cell;
+use crate::logging::print_notice;
 use crate::session::{NetworkArguments, parse_request_id};
 use crate::standard_output::ignore_closed_pipe;
 
@@ -148,6 +149,13 @@ pub fn run(
     let read = session.client.read(Query::Account(account)).wait()?;
     ensure!(read.answer != Answer::Account(None), "account {account} does not exist");
     wait_for_block(&session.client, &index, read.shard, read.height)?;
+    let retained = index.get_status()?.retained;
+    if range.since_ms.is_none() && retained.first_sequence > 0 {
+        print_notice(format_args!(
+            "the index's retention has deleted entries before ledger time {}",
+            retained.since_ms
+        ));
+    }
     let read_page = |cursor| {
         wait_for_answer(&session.client, || match (request, reference) {
             (Some(id), _) => index.list_request_entries(RequestKey { account, id }),

@@ -2,10 +2,12 @@
 
 use std::io::{BufRead, BufReader, Read, Write};
 use std::path::Path;
-use std::process::{Child, ChildStdout, Command, Stdio};
+use std::process::{Child, Command, Stdio};
+use std::sync::mpsc::{Receiver, sync_channel};
 use std::sync::{Mutex, PoisonError};
+use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use mojave_client::{Client, KeyFile};
 use mojave_crypto::{Digest, PublicKey, SecretKey, Signature};
 use mojave_types::{AccountId, DOCUMENT_VERSION, Network, Operation, Request, RequestKey, SignedRequest};
@@ -13,6 +15,8 @@ use serde::{Deserialize, Serialize};
 
 /// A signature in hexadecimal has 128 bytes.
 const MAX_LINE_BYTES: u64 = 1024;
+/// It leaves time to enter a PIN.
+const SIGNER_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A key file without a secret.
 #[derive(Serialize, Deserialize)]
@@ -28,7 +32,7 @@ pub struct ExternalKeyFile {
 /// It ends when its standard input closes.
 pub struct SignerProcess {
     child: Child,
-    output: BufReader<ChildStdout>,
+    lines: Receiver<std::io::Result<String>>,
 }
 
 impl SignerProcess {
@@ -36,15 +40,24 @@ impl SignerProcess {
         let (program, arguments) = command.split_first().context("signer_command is empty")?;
         let mut child =
             Command::new(program).args(arguments).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
-        let output = BufReader::new(child.stdout.take().context("it has no standard output")?);
-        Ok(Self { child, output })
+        let mut output = BufReader::new(child.stdout.take().context("it has no standard output")?);
+        let (sender, lines) = sync_channel(0);
+        let mut read_line = move || {
+            let mut line = String::new();
+            (&mut output).take(MAX_LINE_BYTES).read_line(&mut line).map(|_| line)
+        };
+        std::thread::spawn(move || while sender.send(read_line()).is_ok() {});
+        Ok(Self { child, lines })
     }
 
     fn request_signature(&mut self, message: &[u8]) -> Result<Signature> {
         let input = self.child.stdin.as_mut().context("it has no standard input")?;
         input.write_all(format!("{}\n", hex::encode(message)).as_bytes()).context("it has exited")?;
-        let mut line = String::new();
-        (&mut self.output).take(MAX_LINE_BYTES).read_line(&mut line)?;
+        let Ok(line) = self.lines.recv_timeout(SIGNER_TIMEOUT) else {
+            self.child.kill()?;
+            bail!("it printed no line within {SIGNER_TIMEOUT:?}; it must flush its output");
+        };
+        let line = line?;
         ensure!(!line.is_empty(), "it has exited without a signature");
         let mut signature = [0; 64];
         hex::decode_to_slice(line.trim(), &mut signature)
@@ -55,8 +68,8 @@ impl SignerProcess {
 
 pub enum AccountKey {
     Secret(Box<SecretKey>),
-    /// The process starts with the first signature.
-    External(ExternalKeyFile, Mutex<Option<SignerProcess>>),
+    /// The process starts with the first signature. After an error, every later signature fails with it.
+    External(ExternalKeyFile, Mutex<Option<Result<SignerProcess>>>),
 }
 
 impl AccountKey {
@@ -93,16 +106,23 @@ impl AccountKey {
             Self::Secret(secret_key) => return Ok(secret_key.sign(domain, digest)),
             Self::External(file, process) => (file, process),
         };
-        let sign = || {
-            let mut slot = process.lock().unwrap_or_else(PoisonError::into_inner);
-            let mut process = slot.take().map_or_else(|| SignerProcess::start(&file.signer_command), Ok)?;
-            let signature = process.request_signature(&domain.encode_message(digest))?;
-            let is_valid = file.public_key.verify(domain, digest, &signature);
-            ensure!(is_valid, "it printed no Ed25519 signature of the message by key {}", file.public_key);
-            *slot = Some(process);
-            Ok(signature)
-        };
-        sign().with_context(|| format!("the signer {:?} has failed", file.signer_command.join(" ")))
+        let mut slot = process.lock().unwrap_or_else(PoisonError::into_inner);
+        let result = slot.take().unwrap_or_else(|| SignerProcess::start(&file.signer_command)).and_then(
+            |mut process| {
+                let signature = process.request_signature(&domain.encode_message(digest))?;
+                let is_valid = file.public_key.verify(domain, digest, &signature);
+                ensure!(
+                    is_valid,
+                    "it printed no Ed25519 signature of the message by key {}",
+                    file.public_key
+                );
+                Ok((process, signature))
+            },
+        );
+        let signature = (result.as_ref().map(|(_, signature)| *signature))
+            .map_err(|error| anyhow!("the signer {:?} has failed: {error:#}", file.signer_command.join(" ")));
+        *slot = Some(result.map(|(process, _)| process));
+        signature
     }
 
     /// Signs under a new id.

@@ -81,8 +81,8 @@ class Signer:
     def load(cls, path: str | os.PathLike[str]) -> Self:
         """Reads a key file that the `mojave` command wrote."""
         document = json.loads(Path(path).read_bytes())
-        if document.get("format_version") != 1 or not document.get("account"):
-            raise ValueError(f"{path} must be a key file of format_version 1 with an account")
+        if document.get("format_version") != 1 or not document.get("account") or "secret_key" not in document:
+            raise ValueError(f"{path} must be a key file of format_version 1 with an account and a secret_key")
         return cls(document["account"], SecretKey(bytes.fromhex(document["secret_key"])))
 
 
