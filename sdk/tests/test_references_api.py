@@ -4,7 +4,7 @@ import csv
 import json
 import uuid
 
-from support import wait_until
+from support import start_server, wait_until
 
 import mojave_ledger as mojave
 
@@ -53,3 +53,14 @@ def test_payout_file_passes_its_column(localnet, tmp_path):
         row["amount"]: (row["reference"], row["reference_code"]) for row in read_statement(localnet, wallet.account)
     }
     assert [cells[amount] for amount in "123"] == [("INV-1", "3"), ("", ""), ("'=a,b", "3")]
+
+
+def test_postgres_finds_a_request_by_id_and_by_reference(localnet, postgres):
+    treasury, text = localnet.treasury, str(uuid.uuid4())
+    transfer = mojave.Transfer(treasury.account, 1)
+    outcome = localnet.ledger.submit(localnet.ledger.sign(treasury, transfer, reference=mojave.create_reference(text)))
+    options = ["--network", localnet.directory, "--database", postgres.url, "--listen", "127.0.0.1:0"]
+    with start_server("indexer", *options) as indexer, mojave.Ledger(indexer.url, localnet.ledger.network) as ledger:
+        hops = wait_until(lambda: ledger.list_request_entries(treasury.account, outcome.request_id))
+        assert [hop.kind for hop in hops] == ["transfer", "credit"]
+        assert list(ledger.list_reference_entries(treasury.account, text)) == hops[::-1]
