@@ -16,13 +16,20 @@ const FOLLOW_INTERVAL: Duration = Duration::from_secs(1);
 #[derive(Debug, thiserror::Error)]
 pub enum ProposalError {
     #[error("the proposal is refused, and nothing has changed: {0}")]
-    Refused(#[from] ProposalRejection),
+    Refused(ProposalRejection),
     #[error("proposals need protocol 5; see `mojave protocol show`")]
     Unsupported,
     #[error("the proposal was not applied within the timeout, but may still be; submit it again")]
     Timeout,
     #[error(transparent)]
     Client(#[from] ClientError),
+}
+
+/// The message has the reason, so it is not the source too.
+impl From<ProposalRejection> for ProposalError {
+    fn from(rejection: ProposalRejection) -> Self {
+        Self::Refused(rejection)
+    }
 }
 
 impl Client {

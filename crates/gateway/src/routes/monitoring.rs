@@ -76,6 +76,7 @@ pub async fn get_network(services: State) -> Json<Network> {
         restores: restores.collect(),
         committee_records: network
             .shards()
+            .filter(|shard| !network.is_added_shard(*shard))
             .filter_map(|shard| network.get_first_term(shard).record_hash)
             .map(Digest)
             .collect(),
