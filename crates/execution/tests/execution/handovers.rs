@@ -101,7 +101,9 @@ fn payment_in_transit_arrives_once_and_only_under_the_record_that_its_destinatio
     test.commit(1, vec![Item::Tick]);
     assert!(!test.get_executor(1).has_ended_term());
 
-    let Some(Item::Bundle(bundle)) = test.build_missing_bundle(1, 0) else { panic!("expected a bundle") };
+    let Some(Item::RecordedBundle(bundle, _)) = test.build_missing_bundle(1, 0) else {
+        panic!("expected a bundle")
+    };
     let record = test.get_executor(1).get_committees().find_record(ShardId(1)).unwrap().clone();
     let forged_record = std::sync::Arc::new(CommitteeRecord { link: test.network.id, ..(*record).clone() });
     let order = |signers| Item::Handover(Box::new(OrderedHandover { signers, handover: handover.clone() }));
