@@ -141,7 +141,7 @@ fn check_statement(shell: &Shell) {
         csv.lines().map(|line| line.split(',').map(str::to_owned).collect()).collect()
     };
     let rows = list_rows(&[]);
-    assert!(rows.iter().all(|row| row.len() == 16), "{rows:?}");
+    assert!(rows.iter().all(|row| row.len() == 19), "{rows:?}");
     let resale = rows.iter().find(|row| row[3] == "order").unwrap();
     let [proceeds, gross, fee, royalty] = [6, 8, 9, 10].map(|column| resale[column].parse::<u64>().unwrap());
     assert_eq!((gross, proceeds + fee + royalty), (250, 250));
