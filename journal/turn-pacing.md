@@ -52,6 +52,29 @@ In every run above, the windows with a flush had 59 to 95% of I/O pressure, and 
 A flush paused for 30 times each piece's write, and for 5 s in all. On a saturated disk that lasted for about three pieces of nine, so all 160 validators wrote the rest together.
 A pause now takes at most a tenth of what remains of the flush interval. The next flush, a rollback and a stop end the pauses.
 
+## The full on-sale
+
+One run per commit on the same machine, the new one first, after a warm-up. Both checks passed. `906dffb2` has all changes here, [AVX2 verification](signature-verification.md#four-lanes-with-avx2), and other work on
+execution and flow control. So only the turn interval and the verification have a gain by themselves; the flushes and the later hashing do not.
+
+| | `0979c1c` | `906dffb2` | Goal |
+|---|---|---|---|
+| Validator CPU per request, µs | 378 | 361 | Half |
+| Protocol and execution threads | 318 | 269 | |
+| Bulk thread | 11 | 39 | |
+| Disk writes per request, kB | 7.00 | 7.54 | 4.8 |
+| Worst-window p99, s | 15.5 | 12.0 | 0.9 |
+| p50 / p99 of all requests, s | 1.18 / 7.7 | 1.08 / 8.6 | |
+| p99 of the first five windows, ms | 930, 927, 1,184, 1,336, 1,882 | 610, 686, 1,183, 801, 806 | |
+| Of those, windows with over 50% of I/O pressure | 4 | 1 | |
+| Unresolved | 0 | 0 | |
+
+**The regression in CPU time and latency is gone, and every goal is missed.**
+
+- From 50 s on, nearly every window of either build has over 60% of I/O pressure, and the CPUs are up to 30% idle. The disk is the limit, so the bytes must fall before the latency can.
+- The validators write 2.9 kB of log, 1.6 of flushes, 1.4 of blocks and 0.6 on the bulk thread, in all within 0.1 kB of `0979c1c`. The other 0.5 kB of the increase is probably the archived inputs.
+- The bulk thread still takes 29 µs more. We had blamed the validators that hash needlessly, but did not count the scans, and f+1 of them may cost that much. A checkpoint per state size of inputs would halve it.
+
 ## Not built
 
 | Option | Estimated gain | Why not |
@@ -60,5 +83,5 @@ A pause now takes at most a tenth of what remains of the flush interval. The nex
 | Blocks wait in memory for their confirmation | 0.7 kB | A killed survivor [loses their certificates](restarted-survivor-loses-blocks.md), and the SDKs verify no proof from a block that a restore keeps without one. |
 | LZ4 for batches in the log | 0.3 kB | It needs a new disk version, which ends downgrades, and 5 µs on the protocol thread. |
 | Records only in checkpoints | Under 0.3 kB | A checkpoint comes about every minute and has all unsealed records, so most would be written anyway. |
-| Checkpoints a quarter as often | 12 µs | The logs would be four times as long, and would allocate files instead of recycling them. |
+| Checkpoints a quarter as often | 22 µs | The logs would be four times as long, and would allocate files instead of recycling them. |
 | Point additions in place, with IFMA | | Built. The microbenchmark showed nothing beyond its noise. |
