@@ -14,8 +14,6 @@ pub enum PlantedBug {
     LateOfferDropped,
     /// A validator goes on executing the commits of a committee that has ended, until it starts the next one.
     CommitsAfterHandover,
-    /// A validator that has lost its log votes at once in the next committee.
-    HandoverForgetsLostLog,
 }
 
 #[cfg(feature = "planted-bugs")]

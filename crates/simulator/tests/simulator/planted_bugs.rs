@@ -71,6 +71,12 @@ fn records_left_behind_execute_a_resend_again() {
 }
 
 #[test]
+fn commit_of_a_former_committee_after_its_last_block_is_found() {
+    // Any violation counts, since these seeds pass without the bug.
+    expect_violation_in_matching_seeds(Types(CommitsAfterHandover), Scenario::has_handovers, "");
+}
+
+#[test]
 fn one_request_per_batch_lets_a_faulty_vertex_stop_the_shard() {
     let is_match = |scenario: &Scenario| scenario.disturbance == Disturbance::ShadowedBatches;
     expect_violation_in_matching_seeds(Consensus(OneRequestPerBatch), is_match, "round rate:");

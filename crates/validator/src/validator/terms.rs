@@ -9,7 +9,6 @@ use mojave_consensus::{Consensus, TermLog, decode_position_round, encode_term_pr
 use mojave_crypto::PublicKey;
 use mojave_crypto::coin::CoinSecret;
 use mojave_execution::Executor;
-use mojave_types::planted_bugs::{PlantedBug, is_selected};
 use mojave_types::storage::{DiskCondition, Log, allow_blocking_reads};
 use mojave_types::{
     Certificate, Handover, Height, Item, Micros, Network, OrderedHandover, Round, ShardEvent, ShardId, Term,
@@ -255,8 +254,7 @@ impl Validator {
         // A recovery that ended before the last commit of the old term also precedes every vote of the new one.
         let may_have_signed = self.consensus.get_recovery_round() > self.terms.decided_round;
         self.log.set_term(term.index);
-        let is_lost =
-            may_have_signed && !self.log.has_records() && !is_selected(PlantedBug::HandoverForgetsLostLog);
+        let is_lost = may_have_signed && !self.log.has_records();
         let mut consensus = Consensus::open(
             create_consensus_config(&self.config, term, coin_secret, self.terms.rng.random()),
             find_position(self.pipeline.executor(), term),
