@@ -33,7 +33,7 @@ The receiver of a bundle attaches the record, and execution compares its hash wi
 
 ## Limits
 
-- No test covers the fence that carries over to the next committee. With it removed, none of 96 seeds signed twice, since few wipe a disk just before a handover.
+- No test covers the fence that carries over to the next committee. With it removed, a search of the seeds found nothing in its first minute or more, and was not completed. It needs a wiped disk just before a handover.
 - The switch waits for the flush of the last block, so a slow disk lengthens the pause. Without that wait, a restart would have to replay the logs of two terms.
 - 2f+1 leaked keys of a former committee can forge an offline proof that is dated before its handover. Closing that needs a path from each old header to a newer certificate, as proofs from before a restore have.
 - A shard accepts bundles under the former record until it has ordered the handover. `member status` does not show which shards have.
