@@ -63,6 +63,7 @@ def check_execution(history: History) -> None:
         for value in (history.accounts[name], history.tickets[name]):
             if not matches_state(value, state):
                 raise ViolationError(f"the final state of {name}: expected {state}, got {value}")
+    require_equal(history.controls, model.controls.by_account, "the controls")
     expected_seats = {event: sorted(state.unsold_seats) for event, state in model.events.items()}
     require_equal(history.unsold_seats, expected_seats, "the unsold seats")
     for event, event_state in model.events.items():

@@ -98,6 +98,7 @@ class History:
     draws: dict[mojave.EventId, mojave.Draw] = field(default_factory=dict)
     statements: dict[str, list[mojave.Entry]] = field(default_factory=dict)
     rebuilt_statements: dict[str, list[mojave.Entry]] = field(default_factory=dict)
+    controls: dict[str, mojave.AccountControls] = field(default_factory=dict)
     request_entries: dict[RequestKey, list[mojave.Entry]] = field(default_factory=dict)
     # By sender and reference id.
     reference_entries: dict[tuple[str, str], list[mojave.Entry]] = field(default_factory=dict)
@@ -141,7 +142,15 @@ class History:
 
 def is_failed_hop(entry: mojave.Entry) -> bool:
     """Returns whether the entry says that its receipt goes back to the sender."""
-    return entry.status == "rejected" and entry.kind in ("credit", "ticket", "order", "refund_claim", "recall")
+    return entry.status == "rejected" and entry.kind in (
+        "credit",
+        "ticket",
+        "order",
+        "refund_claim",
+        "recall",
+        "debit",
+        "capture",
+    )
 
 
 def get_key(item: mojave.Entry | mojave.Outcome) -> RequestKey:

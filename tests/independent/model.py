@@ -9,6 +9,7 @@ import mojave_ledger as mojave
 
 from cart_model import Carts, Offer, find_ordered_events, get_account, sum_max_totals
 from cluster import SHARD_COUNT
+from control_model import Controls
 from draw_model import Draws
 from history import History, RequestKey, Submission, ViolationError, get_key, is_failed_hop, require_equal
 from reference_model import ReferenceClaims
@@ -16,7 +17,7 @@ from sale_model import OrderRates, RejectionError, SaleState, reject_if
 
 BASIS_POINTS = 10_000
 MAX_PAYOUT_ROWS = 10_000_000
-KEY_OPERATIONS = (mojave.RotateKey, mojave.FreezeAccount, mojave.UnfreezeAccount)
+KEY_OPERATIONS = (mojave.RotateKey, mojave.FreezeAccount, mojave.UnfreezeAccount, mojave.AcceptController)
 TicketOperation = (
     mojave.ListTicket
     | mojave.ListTicketForBuyer
@@ -121,6 +122,7 @@ class Model:
         self.events: dict[mojave.EventId, EventState] = {}
         self.versions = {name: [Version(0, 0, state, 0.0)] for name, state in self.accounts.items()}
         self.sold_seats: dict[RequestKey, list[int]] = {}
+        self.controls = Controls()
         self.claims = ReferenceClaims()
         self._history = history
         self._cancellations = Cancellations(history)
@@ -233,10 +235,14 @@ class Model:
         if state is None or submission.public_key not in (state.key, state.recovery_key):
             raise ViolationError(f"key {submission.public_key} does not control the sender of {submission.body}")
         reject_if(expiry_ms is not None and entry.ledger_time_ms > expiry_ms, "expired")
+        self.controls.check_open(sender)
         if not isinstance(operation, KEY_OPERATIONS):
             reject_if(state.is_frozen, "account_frozen")
             reject_if(submission.public_key != state.key, "not_authorized")
+        self.controls.check_restrictions(sender, operation)
         self.claims.check_request(submission.body)
+        if isinstance(operation, mojave.Transfer):
+            reject_if(state.balance - self.controls.sum_holds(sender) < operation.amount, "insufficient_funds")
         is_restricted = state.recovery_key not in (None, submission.public_key)
         match operation:
             case mojave.OpenAccount():
@@ -255,6 +261,22 @@ class Model:
                     self._draws.check_order(event_id, False, entry)
                 self._order_rates.check_cart(find_ordered_events(legs), entry)
                 self._carts.start_cart(legs, entry)
+            case mojave.OpenControlledAccount():
+                reject_if(sender != self._history.registrar, "not_authorized")
+                return Receipt("open_controlled", operation.account)
+            case mojave.AcceptController():
+                reject_if(is_restricted, "not_authorized")
+                reject_if(sender in self.controls.by_account, "invalid_argument")
+                self.controls.add_controller(sender, self._history.registrar, mojave.Restrictions())
+                self.controls.lock_disputed_freeze(sender, state.is_frozen)
+            case mojave.DebitAccount():
+                return Receipt("debit", operation.account)
+            case mojave.ControlAccount():
+                return Receipt("control", operation.account)
+            case mojave.HoldFunds():
+                self.controls.add_hold(sender, state.balance, submission.body.request_id, operation)
+            case mojave.CaptureFunds():
+                return Receipt("capture", operation.payer)
             case mojave.Payout():
                 return self._apply_payout(sender, operation)
             case mojave.HoldSeats(event=event_id, max_total=max_total):
@@ -278,8 +300,9 @@ class Model:
                 self._get_sale(sender, number).set_rows(first_seat, list(row_lengths))
             case mojave.FreezeAccount():
                 self.accounts[sender] = replace(state, is_frozen=True)
+                self.controls.lock_disputed_freeze(sender, True)
             case mojave.UnfreezeAccount():
-                reject_if(is_restricted, "not_authorized")
+                reject_if(is_restricted or self.controls.is_locked(sender), "not_authorized")
                 self.accounts[sender] = replace(state, is_frozen=False)
             case mojave.RotateKey(key, recovery_key):
                 reject_if(is_restricted and (state.is_frozen or recovery_key is not None), "not_authorized")
@@ -407,10 +430,17 @@ class Model:
 
     def _apply_receipt(self, receipt: Receipt, submission: Submission, entry: mojave.Entry) -> Receipt | None:
         sender, operation = submission.body.sender, submission.body.operation
-        if isinstance(operation, mojave.OpenAccount):
+        if isinstance(operation, mojave.OpenAccount | mojave.OpenControlledAccount):
             reject_if(receipt.account in self.accounts, "account_exists")
             self.accounts[receipt.account] = AccountState(0, operation.key, operation.recovery_key)
+            if isinstance(operation, mojave.OpenControlledAccount):
+                self.controls.add_controller(receipt.account, operation.controller, operation.restrictions)
             self._draws.open_account(entry)
+            return None
+        if isinstance(operation, mojave.ControlAccount):
+            state = self.accounts[receipt.account]
+            is_frozen = self.controls.apply_action(sender, operation, state.is_frozen)
+            self.accounts[receipt.account] = replace(state, is_frozen=is_frozen)
             return None
         if isinstance(operation, mojave.RecallTicket):
             return self._continue_recall(receipt, operation.ticket)
@@ -423,6 +453,10 @@ class Model:
             return None
         try:
             reject_if(receipt.account not in self.accounts, "unknown_recipient")
+            if receipt.kind in ("credit", "ticket"):
+                self.controls.check_open(receipt.account)
+            if receipt.kind in ("debit", "capture"):
+                return self._take_funds(receipt.account, sender, operation)
             if receipt.kind == "order" and isinstance(operation, mojave.Purchase):
                 return self._apply_order(submission.key, operation, entry)
             if receipt.kind == "refund_claim":
@@ -436,6 +470,16 @@ class Model:
                 self._free_slot(sender, operation.slot)
             raise RejectionError(receipt.rejection)
         return None
+
+    def _take_funds(self, account: str, sender: str, operation: mojave.Operation) -> Receipt:
+        state = self.accounts[account]
+        if isinstance(operation, mojave.CaptureFunds):
+            receipt = Receipt("captured", sender, self.controls.capture_hold(sender, operation, state.is_frozen))
+        else:
+            assert isinstance(operation, mojave.DebitAccount)
+            receipt = Receipt("debited", sender, self.controls.compute_debit(sender, operation, state.balance))
+        self._update_account(account, -receipt.amount)
+        return receipt
 
     def _apply_refund_claim(self, holder: str, ticket: mojave.Ticket) -> Receipt:
         issuer, price = ticket.id.event.issuer, ticket.terms.face_price

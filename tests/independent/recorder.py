@@ -254,6 +254,8 @@ class Recorder:
         for name in {entry.account for entry in history.feed}:
             if account := ledger.get_account(name):
                 history.accounts[name] = account
+                if controls := ledger.get_controls(name):
+                    history.controls[name] = controls
                 history.tickets[name] = list(ledger.list_tickets(name))
                 history.statements[name] = list(ledger.list_statement(name, page_size=PAGE_SIZE))
         bodies = [submission.body for submission in self._created]

@@ -4,7 +4,14 @@ import mojave_ledger as mojave
 
 from sale_model import reject_if
 
-UNSUPPORTED_OPERATIONS = (mojave.OpenAccount, mojave.HoldSeats, mojave.ReleaseSeats, mojave.ScanTicket)
+UNSUPPORTED_OPERATIONS = (
+    mojave.OpenAccount,
+    mojave.OpenControlledAccount,
+    mojave.ControlAccount,
+    mojave.HoldSeats,
+    mojave.ReleaseSeats,
+    mojave.ScanTicket,
+)
 
 
 def find_claim_key(body: mojave.Request) -> tuple[str, str, int] | None:

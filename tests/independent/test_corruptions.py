@@ -175,6 +175,17 @@ def drop_a_reference_from_a_hop(history: History) -> None:
     history.feed = [replace(entry, reference=None) if entry.kind == "credit" else entry for entry in history.feed]
 
 
+def credit_a_closed_account(history: History) -> None:
+    keys = {get_key(entry) for entry in history.feed if (entry.kind, entry.rejection) == ("return", "account_closed")}
+    history.feed = [
+        replace(e, status="settled") if e.kind == "credit" and get_key(e) in keys else e for e in history.feed
+    ]
+
+
+def invert_every_closure(history: History) -> None:
+    history.controls = {name: replace(item, is_closed=not item.is_closed) for name, item in history.controls.items()}
+
+
 def omit_a_hop_from_a_lookup(history: History) -> None:
     history.request_entries = {key: entries[1:] for key, entries in history.request_entries.items()}
 
@@ -211,6 +222,8 @@ def omit_a_hop_from_a_lookup(history: History) -> None:
         (omit_final_sale_amounts, checks.check_statements),
         (pay_a_duplicate_top_up, checks.check_execution),
         (drop_a_reference_from_a_hop, checks.check_execution),
+        (credit_a_closed_account, checks.check_execution),
+        (invert_every_closure, checks.check_execution),
         (omit_a_hop_from_a_lookup, checks.check_references),
         (forget_a_request, checks.check_lookups),
         (read_a_stale_balance, checks.check_linearizability),

@@ -55,6 +55,7 @@ def test_history_has_the_hard_cases(history: History) -> None:
     expected |= {"schedule_draw", "before_admission"}
     expected |= {"duplicate_reference", "reference_conflict"}
     expected |= {"cart_settlement", "cart_rejection", "leg_payment", "leg_return", "list_ticket_for_buyer"}
+    expected |= {"debited", "captured", "account_closed", "account_restricted"}
     assert expected - set(+counts) == set()
 
 

@@ -8,6 +8,7 @@ from dataclasses import replace
 import mojave_ledger as mojave
 
 from cluster import LARGE_BUCKET_ACCOUNT
+from control_workload import ControlWorkload
 from history import SEALED_AGE_MS, Submission, SubmissionKind
 from sale_workload import SaleWorkload
 
@@ -50,6 +51,7 @@ class Workload:
         self._sales = SaleWorkload(self.wallets, self._promoters[1], self._random)
         self._payout_count = 0
         self._charge_count = 0
+        self._controls: ControlWorkload | None = None
         self._range_count = 0
         self._holdings: deque[tuple[mojave.Signer, mojave.TicketId]] = deque(maxlen=HINT_COUNT)
         self._listings: deque[tuple[mojave.Signer, mojave.TicketId]] = deque(maxlen=HINT_COUNT // 5)
@@ -73,6 +75,7 @@ class Workload:
         return Submission(signed, body, signer.key.public_key, kind, time.monotonic(), id_age_ms)
 
     def create_openings(self, registrar: mojave.Signer) -> list[Submission]:
+        self._controls = ControlWorkload(registrar, self.wallets[20:26], self._random)
         keys = {signer.account: signer.key.public_key for signer in self.recovery_signers}
         operations = [mojave.OpenAccount(w.account, w.key.public_key, keys.get(w.account)) for w in self.wallets]
         return [self.sign_request(registrar, operation) for operation in operations]
@@ -82,6 +85,8 @@ class Workload:
 
     def observe_settlement(self, body: mojave.Request, seats: list[int]) -> None:
         self._sales.observe_settlement(body, seats)
+        if self._controls:
+            self._controls.observe_settlement(body)
         match body.operation:
             case mojave.Purchase(event=event):
                 self._holdings.extend((self._signers[body.sender], mojave.TicketId(event, seat)) for seat in seats)
@@ -110,6 +115,8 @@ class Workload:
             return [self.sign_request(holder, self._create_ticket_operation(ticket)) for _ in range(2)]
         if draw < 0.19 and self.is_payout_enabled:
             return self._create_top_ups()
+        if draw < 0.25 and self.is_payout_enabled and self._controls:
+            return [self.sign_request(*self._controls.create_operation())]
         expires_at_ms = get_time_ms() + self._random.randrange(-200, 500) if draw > 0.95 else None
         reference = None
         if self.is_payout_enabled and self._random.random() < 0.1:
