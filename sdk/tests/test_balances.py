@@ -67,5 +67,9 @@ def test_retention_drops_partitions_and_keeps_the_balances(localnet, postgres):
         assert list(ledger.list_balances(time.time_ns() // 1_000_000)) == expected
         with pytest.raises(mojave.LedgerError, match="retention"):
             ledger.get_past_balance(wallets[0].account, ledger.network.created_at_ms)
+        start_ms = time.time_ns() // 1_000_000
         localnet.settle_operations(wallets[0], [mojave.Transfer(wallets[1].account, 2)])
-        assert [entry.balance for entry in ledger.list_statement(wallets[0].account)] == [5]
+        balances = [entry.balance for entry in ledger.list_statement(wallets[0].account)]
+        # The retention is under two seconds, so it may have passed the transfer too.
+        retained_since_ms = httpx.get(f"{indexer.url}/v1/index").json()["retained_since_ms"]
+        assert balances == [5] or (balances == [] and retained_since_ms > start_ms)

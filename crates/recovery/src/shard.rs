@@ -215,9 +215,8 @@ impl<'a> ShardReplay<'a> {
         if self.limits.last_height != Some(executor.get_height()) {
             self.next_commit = commits.read_commit(executor, &self.limits.refuted_digests, rng)?;
         }
-        let list_sources = |(commit, _): &(VerifiedCommit, _)| {
-            commit.list_source_blocks(executor.get_protocol(), self.generation)
-        };
+        let list_sources =
+            |(commit, _): &(VerifiedCommit, _)| commit.list_source_blocks(executor, network, self.generation);
         self.dependencies = self.next_commit.as_ref().map(list_sources).unwrap_or_default();
         Ok(true)
     }

@@ -91,7 +91,9 @@ impl Executor {
         self.block.events.push(ShardEvent::EpochStarted { moves: Vec::new() });
         self.block.events.push(ShardEvent::ProposalApplied(Box::new(signed)));
         self.snapshots.require_snapshot();
-        self.select_protocol()
+        self.select_protocol()?;
+        self.advance_order_rates();
+        Ok(())
     }
 
     pub(super) fn write_introduction_row(&mut self) {

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::{
-    BlockHeader, Bundle, Committee, CommitteeRecord, Member, Network, OrderedHandover, ShardEvent, ShardId,
+    BlockHeader, BlockId, Bundle, Committee, CommitteeRecord, Item, Member, Network, OrderedHandover,
+    ShardEvent, ShardId,
 };
 
 use super::Executor;
@@ -38,6 +39,17 @@ impl CommitteeRegistry {
     /// The manifest of a restore makes each shard's last committee the first of the next generation.
     pub(super) fn begin_generation(&mut self) {
         self.records.clear();
+    }
+
+    fn is_current(
+        &self,
+        network: &Network,
+        generation: usize,
+        shard: ShardId,
+        signers: Option<&Arc<CommitteeRecord>>,
+    ) -> bool {
+        let first_term = network.find_first_term(shard, generation);
+        first_term.is_ok_and(|term| self.find_record(shard).or(term.get_carried_record()) == signers)
     }
 
     fn append_record(&mut self, network: &Network, last_header: &BlockHeader, members: &[Member]) {
@@ -83,20 +95,50 @@ impl Executor {
 
     /// Starts the registry of an added shard with the records that its proposal names.
     pub(super) fn adopt_first_records(&mut self) {
-        if let Some(addition) = self.network.governance.find_addition(self.shard)
-            && self.get_height().0 == 0
-            && !self.awaits_first_block()
-        {
-            let records = addition.start.records.iter();
-            self.committees.records =
-                records.map(|record| (record.shard, Arc::new(record.clone()))).collect();
+        if let Some(records) = self.find_first_records() {
+            self.committees.records = records;
         }
     }
 
+    fn find_first_records(&self) -> Option<BTreeMap<ShardId, Arc<CommitteeRecord>>> {
+        let is_new = self.get_height().0 == 0 && !self.awaits_first_block();
+        let addition = self.network.governance.find_addition(self.shard).filter(|_| is_new)?;
+        Some(addition.start.records.iter().map(|record| (record.shard, Arc::new(record.clone()))).collect())
+    }
+
     fn is_current_committee(&self, shard: ShardId, signers: Option<&Arc<CommitteeRecord>>) -> bool {
-        let first_term = self.network.find_first_term(shard, self.ownership.epoch.get_generation());
-        first_term
-            .is_ok_and(|term| self.committees.find_record(shard).or(term.get_carried_record()) == signers)
+        self.committees.is_current(&self.network, self.ownership.epoch.get_generation(), shard, signers)
+    }
+
+    /// Returns the blocks of `generation` on which a next commit of `items` depends. Any validator can order a bundle or
+    /// a handover under a record of its own, which execution ignores. `network` must have the shards that the commit adds.
+    pub fn list_source_blocks<'a>(
+        &self,
+        network: &Network,
+        generation: usize,
+        items: impl Iterator<Item = &'a Item>,
+    ) -> Vec<BlockId> {
+        let records = self.find_first_records().unwrap_or_else(|| self.committees.records.clone());
+        let mut registry = CommitteeRegistry { records, successors: VecDeque::new() };
+        let find_source = |item: &Item| {
+            let (header, signers) = match item {
+                Item::Handover(ordered) => (&ordered.handover.certificate.header, ordered.signers.as_ref()),
+                Item::RecordedBundle(bundle, record) => (&bundle.certificate.header, Some(record)),
+                item => (&item.get_bundle()?.certificate.header, None),
+            };
+            if header.epoch.get_generation() != generation
+                || !registry.is_current(network, generation, header.shard, signers)
+            {
+                return None;
+            }
+            if let Item::Handover(ordered) = item
+                && header.shard != self.shard
+            {
+                registry.append_record(network, header, &ordered.handover.members);
+            }
+            Some(header.compute_id())
+        };
+        items.filter_map(find_source).collect()
     }
 
     /// Ignores a bundle unless `signers` are the current committee of its source. Retired keys could otherwise create money.

@@ -54,6 +54,23 @@ fn added_shard_takes_buckets_and_serves_requests() {
 }
 
 #[test]
+fn added_shard_whose_clocks_lag_takes_an_order_rate_with_its_introduction() {
+    let mut test = TestNetwork::new(1);
+    let (event, holder) = (test.get_genesis_event(), test.get_wallet(2));
+    let limits = OrderLimits { orders_per_s: Some(40), max_holds_per_account: None };
+    assert_eq!(
+        test.run(event.issuer, Operation::SetOrderLimits { event_number: 0, limits }),
+        Status::Settled
+    );
+    let added = test.add_shard();
+    test.clock_lags_ms[usize::from(added)] = 200;
+    test.drain();
+    test.move_bucket(holder.bucket(), added);
+    test.buy_ticket(holder, 0);
+    test.verify_history();
+}
+
+#[test]
 fn added_shard_takes_no_bucket_before_every_shard_has_introduced_it() {
     let mut test = TestNetwork::new(3);
     let (event, holder) = (test.get_genesis_event(), test.get_wallet(2));

@@ -108,6 +108,16 @@ fn payment_in_transit_arrives_once_and_only_under_the_record_that_its_destinatio
     let forged_record = std::sync::Arc::new(CommitteeRecord { link: test.network.id, ..(*record).clone() });
     let order = |signers| Item::Handover(Box::new(OrderedHandover { signers, handover: handover.clone() }));
     let current = Item::RecordedBundle(bundle.clone(), record);
+    // A restore must not wait for the source block of an item that execution ignores.
+    let network = test.network.clone();
+    let forged =
+        [order(Some(forged_record.clone())), Item::RecordedBundle(bundle.clone(), forged_record.clone())];
+    assert_eq!(test.get_executor(0).list_source_blocks(&network, 0, forged.iter()), []);
+    let items = [order(None), Item::Bundle(bundle.clone()), current.clone()];
+    assert_eq!(
+        test.get_executor(0).list_source_blocks(&network, 0, items.iter()),
+        [&handover.certificate, &bundle.certificate].map(|certificate| certificate.header.compute_id())
+    );
     for items in [
         vec![current.clone()],
         vec![order(Some(forged_record.clone())), current.clone()],

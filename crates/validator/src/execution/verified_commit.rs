@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use mojave_consensus::{Batch, Commit};
-use mojave_types::{BlockId, Item, ItemVerifier, ProtocolConfig, VerifiedItem, VerifiedItems};
+use mojave_execution::Executor;
+use mojave_types::{BlockId, ItemVerifier, Network, ProtocolConfig, VerifiedItem, VerifiedItems};
 use rand_chacha::ChaCha20Rng;
 
 use crate::prepared_batch::{Preparation, PreparedBatch, are_decodable};
@@ -32,20 +33,19 @@ impl VerifiedCommit {
         &self.commit
     }
 
-    /// Returns the blocks of `generation` whose bundles execution applies under `protocol`.
-    pub fn list_source_blocks(&self, protocol: &ProtocolConfig, generation: usize) -> Vec<BlockId> {
-        let find_source = |item: &VerifiedItem| {
-            let header = match item.item() {
-                Item::Handover(ordered) => &ordered.handover.certificate.header,
-                item => &item.get_bundle()?.certificate.header,
-            };
-            (header.epoch.get_generation() == generation).then(|| header.compute_id())
-        };
-        self.list_valid_items(protocol)
-            .iter()
-            .flat_map(|items| items.iter())
-            .filter_map(find_source)
-            .collect()
+    /// See [`Executor::list_source_blocks`].
+    pub fn list_source_blocks(
+        &self,
+        executor: &Executor,
+        network: &Network,
+        generation: usize,
+    ) -> Vec<BlockId> {
+        let batches = self.list_valid_items(executor.get_protocol());
+        executor.list_source_blocks(
+            network,
+            generation,
+            batches.iter().flat_map(|items| items.iter()).map(VerifiedItem::item),
+        )
     }
 
     /// Returns the items to execute of each batch under `protocol`.
