@@ -41,3 +41,6 @@ The longest scan for 30 million accounts has 120 million entries. Extrapolated f
 Of about 11 µs per entry, 6.3 were the `COPY` of `entries`, 2.3 the postings and 1.5 the snapshot's read. We guessed that the library's writer, which sends 4 kB at a time, limited the `COPY`.
 Our own encoder with 64 kB messages gave 52,000 to 71,000 transfers/s against 52,000 to 66,000, run at the same time. So the server's parsing of 18 columns is the limit, and we removed that encoder.
 Not tried: feeding the snapshot from the commits instead of reading them again, which could save the 1.5 µs.
+
+Before these changes, 8 million transfers were indexed at 182,000/s in SQLite and 92,000/s in PostgreSQL, with 370 and about 640 bytes each, on a less busy machine.
+SQLite then followed 4 shards at 65,000 transfers/s with half a core, at most 0.6 s behind.
