@@ -121,10 +121,11 @@ impl Executor {
         let records = self.find_first_records().unwrap_or_else(|| self.committees.records.clone());
         let mut registry = CommitteeRegistry { records, successors: VecDeque::new() };
         let find_source = |item: &Item| {
-            let (header, signers) = match item {
-                Item::Handover(ordered) => (&ordered.handover.certificate.header, ordered.signers.as_ref()),
-                Item::RecordedBundle(bundle, record) => (&bundle.certificate.header, Some(record)),
-                item => (&item.get_bundle()?.certificate.header, None),
+            let (header, signers) = if let Item::Handover(ordered) = item {
+                (&ordered.handover.certificate.header, ordered.signers.as_ref())
+            } else {
+                let record = if let Item::RecordedBundle(_, record) = item { Some(record) } else { None };
+                (&item.get_bundle()?.certificate.header, record)
             };
             if header.epoch.get_generation() != generation
                 || !registry.is_current(network, generation, header.shard, signers)
