@@ -71,3 +71,9 @@ the replay, and the 10-minute archive had deleted its first checkpoint, but no r
 - Between the activation of protocol 5 and the first archived checkpoints, a loss of every disk leaves only the replay of entries, which knows no operation of protocol 5.
 - Plan and hosts each verify every signature of the replayed commits, although an archived commit has a certificate.
 - The simulator has no archiver, and no restore that loses blocks.
+
+## A restore just after the activation
+
+`restored_network_opens_and_is_restored_again_before_and_after_an_activation` failed intermittently with "no source has a checkpoint", and a script did so in 4 of 8 runs. The archiver needs several seconds for the first checkpoint,
+and the survivors, which had its rows, offered none: a validator stores a checkpoint's proof with its next flush, and an idle shard makes none. Until a second checkpoint, nothing older could replace it.
+A host now reads that proof from its stored blocks. All four failed directories then restored. Waiting for the archiver in the test would have hidden a window in which every disk survives and no restore works.

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use mojave_types::checkpoint::{CertifiedCheckpoint, Manifest};
+use borsh::BorshDeserialize;
+use mojave_types::checkpoint::{CertifiedCheckpoint, Manifest, RootProof};
+use mojave_types::storage::BlockReader;
 use mojave_types::{Height, MoveId};
 
 use crate::certified::CertifiedRoots;
@@ -48,6 +50,22 @@ impl StoredInputs {
             }
         }
         Self { roots: CertifiedRoots::load(&**store), snapshots, buckets }
+    }
+
+    /// Takes the proof of the first checkpoint from `blocks`. Only the next flush stores it, and an idle shard makes none.
+    pub fn recover_first_proof(&mut self, blocks: &dyn BlockReader) {
+        let mut height = self.snapshots.keys().next().copied();
+        while self.get_checkpoint().is_none()
+            && let Some(next) = height.and_then(|height| blocks.find_next_height(height))
+        {
+            // A proof is the start of an encoded block.
+            if let Some(proof) =
+                blocks.read(next).and_then(|block| RootProof::deserialize(&mut &block[..]).ok())
+            {
+                self.roots.insert_proof(proof);
+            }
+            height = Some(next);
+        }
     }
 
     /// Returns the newest one. The disk has the log and the staged buckets from it on. Without one, a network that has

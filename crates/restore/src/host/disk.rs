@@ -60,7 +60,10 @@ impl StateAndLog {
             && directory.condition == DiskCondition::Intact
             && mojave_consensus::find_recovery_round(&directory.log, u32::MAX)
                 .is_none_or(|(_, round)| round.0 == 0);
-        let inputs = StoredInputs::open(&directory.store);
+        let mut inputs = StoredInputs::open(&directory.store);
+        if executor.get_protocol().has_checkpoints && !network.is_genesis_checkpoint() {
+            inputs.recover_first_proof(&*directory.archive.get_reader());
+        }
         let summary = DiskSummary {
             generation: network.get_generation() as u64,
             is_intact,
