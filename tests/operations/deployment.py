@@ -6,6 +6,7 @@ import json
 import os
 import random
 import signal
+import socket
 import subprocess
 import threading
 import time
@@ -40,15 +41,24 @@ def fetch_text(url: str) -> str | None:
         return None
 
 
+def reserve_subnet(cleanup: contextlib.ExitStack) -> str:
+    """Concurrent tests use the same ports, so each holds a socket in its subnet."""
+    while True:
+        subnet = f"127.{random.randint(1, 254)}.{random.randint(0, 255)}"
+        with contextlib.suppress(OSError):
+            cleanup.enter_context(socket.create_server((f"{subnet}.254", FIRST_METRICS_PORT)))
+            return subnet
+
+
 class Deployment:
     def __init__(self, root: Path) -> None:
         self.root = root
-        self.subnet = f"127.{random.randint(1, 254)}.{random.randint(0, 255)}"
         self.shard_count = 1
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         # The address of each process's metrics.
         self.targets: set[str] = set()
         self.cleanup = contextlib.ExitStack()
+        self.subnet = reserve_subnet(self.cleanup)
 
     def close(self) -> None:
         for name in list(self.processes):
