@@ -85,3 +85,16 @@ execution and flow control. So only the turn interval and the verification have 
 | Records only in checkpoints | Under 0.3 kB | A checkpoint comes about every minute and has all unsealed records, so most would be written anyway. |
 | Checkpoints a quarter as often | 22 µs | The logs would be four times as long, and would allocate files instead of recycling them. |
 | Point additions in place, with IFMA | | Built. The microbenchmark showed nothing beyond its noise. |
+
+## Side effects of all speed changes together
+
+Three alternating runs of `0979c1c` and `2ba15e0b` on a quiet machine of 32 cores. Every check passed, with nothing unresolved.
+
+| Workload | Build | p50, ms | Worst window's p99, ms | CPU per request, µs |
+|---|---|---|---|---|
+| `hot-shard-pause`, 0.4 of its rate for 30 s | `0979c1c` | 292 to 300 | 5,756 to 6,864 | 247 to 282 |
+| | `2ba15e0b` | 314 to 319 | 5,323 to 5,592 | 231 to 242 |
+| `bots`, 0.25 of its rate, with a second phase of 20 s | `0979c1c` | 311 to 315 | 718 to 772 | 2,706 to 2,818 |
+| | `2ba15e0b` | 327 to 329 | 748 to 786 | 1,910 to 1,943 |
+
+The median is 15 to 20 ms higher. Longer turn intervals on a shared host are the likely cause, which we did not isolate.
