@@ -33,6 +33,10 @@ fn append_transfers(harness: &Harness) {
                 vec![Entry { key, account, balance_change, balance: *balance, ..entry }],
             );
         }
+        // The order of the shards' entries varies between runs, but none crosses this point.
+        if number == 28 {
+            harness.index_until(&[0, 1].map(|shard| harness.get_newest_header(shard).height.0));
+        }
     }
     harness.append_ticks(500);
 }
@@ -123,7 +127,7 @@ fn retention_keeps_opening_balances_and_refuses_what_it_has_deleted() {
     let (feed, old_cursor) = (harness.list_feed(), reader.list_changes(None, 1).unwrap().next_cursor);
     let old_balances = Vec::from_iter((0..500).map(|time_ms| reader.find_balance(account, time_ms).unwrap()));
 
-    let indexer = harness.start_indexer_with(|writer| writer.set_retention(Some(Duration::from_millis(240))));
+    let indexer = harness.start_indexer_with(|writer| writer.set_retention(Some(Duration::from_millis(150))));
     let query_count =
         |sql: &str| harness.open_sqlite().query_row(sql, [], |row| row.get::<_, i64>(0)).unwrap() as u64;
     // The last snapshot is complete only after the retention has passed all earlier ones.
@@ -132,7 +136,7 @@ fn retention_keeps_opening_balances_and_refuses_what_it_has_deleted() {
     });
     drop(indexer);
     let RetainedRange { first_sequence, since_ms } = reader.get_status().unwrap().retained;
-    assert!((200..=260).contains(&since_ms), "{since_ms}");
+    assert!((296..=350).contains(&since_ms), "{since_ms}");
     assert_eq!(query_count("SELECT min(sequence) FROM entries"), first_sequence);
     assert_eq!(query_count("SELECT min(end_sequence) FROM balance_pages"), first_sequence);
 
