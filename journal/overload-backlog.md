@@ -84,3 +84,14 @@ The step at 31,500/s says nothing when five networks share that machine: even th
 - **Lost holds under saturation.** A refused confirmation used to wait in a send queue, and no longer does. That is tested in the client's model only, and may not be the whole cause.
 - **A rejection costs what a local transfer does,** about 130 µs over ten validators on that machine. Its own rule is under 1% of a profile; the rest is verifying, ordering, logging and recording it.
   Only not ordering it would change that. A shard could certify, per interval of ids, a threshold on the hash of the account, and validators would then answer with that block. It needs a new kind of proof in every client and checker, and was not built.
+
+## The whole workloads
+
+One run each of `f1607a29`, unscaled, on a quiet machine of 32 cores with AVX-512 IFMA. Both passed the check with nothing unresolved, and sold over 95% of the seats.
+
+| Workload | Worst window's p99 | The same for `background` | Validator CPU per request |
+|---|---|---|---|
+| `stadium-small` | 575 ms | 604 ms | 260 µs |
+| `oversubscribed` | 3,692 ms | 1,236 ms | 237 µs |
+
+`oversubscribed` has a p99 of 632 to 869 ms in each 5 s of its sale until the 12 killed validators restart. They take 16 s to catch up, on a machine that then uses 25 cores, and the p99 rises to 4 s.
