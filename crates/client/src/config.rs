@@ -21,7 +21,7 @@ pub struct ClientConfig {
     /// The least time by which an answer may be later than usual before it is considered lost.
     pub min_retry_timeout: Micros,
     /// Whether a second validator watches the last hop of each request. It keeps lost replies and silent validators out
-    /// of the tail latency, for one more watch and proof per request. See `journal/client-retries.md`.
+    /// of the tail latency, for one more watch and proof per request. See `journal/decisions/client-retries.md`.
     pub sends_backup_watches: bool,
     /// Whether each connection reports the wall clock, which confirms a validator's after a long stop. Turn it off in an
     /// unattended service on the hosts of validators, which would confirm their wrong clocks too.

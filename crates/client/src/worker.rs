@@ -18,7 +18,7 @@ pub type Handler = Box<dyn FnMut(Result<ClientEvent, ClientError>) + Send>;
 
 const MAX_IDLE_WAIT: Duration = Duration::from_secs(60);
 /// With this many calls in progress, turns start at least `MIN_TURN_INTERVAL` apart, so that one wake-up and one write
-/// serve several calls. See `journal/gateway-single-writes.md`.
+/// serve several calls. See `journal/decisions/gateway-single-writes.md`.
 const MIN_PACED_CALL_COUNT: usize = 32;
 const MIN_TURN_INTERVAL: Micros = 1000;
 

@@ -104,7 +104,7 @@ impl Timeouts {
     }
 
     /// Returns the shortest timeout for a batch or for rounds. When this validator's own link is full, all replies are
-    /// late, and asking another peer would only queue another copy on that link. See `journal/congestion.md`.
+    /// late, and asking another peer would only queue another copy on that link. See `journal/decisions/congestion.md`.
     pub fn compute_fetch_timeout(&self, now: Micros) -> Micros {
         let replies = self.peers.iter().filter_map(|peer| peer.newest_reply);
         let recent = replies.filter(|(arrival, _)| now.saturating_sub(*arrival) < self.get_max_fetch_delay());

@@ -5,7 +5,7 @@
 //!
 //! The base latency is the lowest mean. Only a probe raises it, which holds the window at `min_size` for one round trip.
 //! Probes start at multiples of an interval of the wall clock, so that competing windows drain together and none takes
-//! the load of the others for its base. See `journal/flow-control.md`.
+//! the load of the others for its base. See `journal/decisions/flow-control.md`.
 
 use mojave_types::Micros;
 

@@ -1,7 +1,7 @@
 //! Runs a connection and all its HTTP/2 calls as one task, in turns.
 //!
 //! With a task per call, threads spend more time on waking each other and on the connection's locks than on the calls.
-//! See `journal/gateway-single-writes.md`.
+//! See `journal/decisions/gateway-single-writes.md`.
 
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, Ordering};

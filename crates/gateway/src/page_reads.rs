@@ -1,5 +1,5 @@
 //! Counts each caller's reads of pages. A validator serves one connection's reads in order, so a caller's excess needs a
-//! connection that no other read uses (`journal/page-reads-blocked-other-callers.md`).
+//! connection that no other read uses (`journal/bugs/page-reads-blocked-other-callers.md`).
 
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;

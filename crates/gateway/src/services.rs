@@ -25,10 +25,10 @@ use crate::routes::balance_sheet::SheetCache;
 use crate::signatures::SharedVerifier;
 
 /// Requests that need no slot in a window have clients of their own, since a client's backlog and a validator's limits
-/// apply to a whole connection (`journal/gateway-fairness.md`).
+/// apply to a whole connection (`journal/decisions/gateway-fairness.md`).
 pub const LIGHT_CLIENT_COUNT: usize = 2;
 /// A block's results arrive all at once, and each client verifies its share on its own thread
-/// (`journal/gateway-latency.md`).
+/// (`journal/decisions/gateway-latency.md`).
 pub const BUSY_CLIENT_COUNT: usize = 4;
 /// Consecutive single requests go to one client, so that one wake-up of its thread serves several.
 const REQUESTS_PER_CLIENT_TURN: u64 = 64;

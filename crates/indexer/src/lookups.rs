@@ -1,7 +1,8 @@
 //! Finds entries by their request's id or reference.
 //!
-//! A posting per request id would add half to the postings of every request (`journal/references.md`). But ids start with
-//! a time, and neighboring entries have similar ones. So one posting says that a span of entries has ids of an interval.
+//! A posting per request id would add half to the postings of every request (`journal/decisions/references.md`). But
+//! ids start with a time, and neighboring entries have similar ones. So one posting says that a span of entries has ids
+//! of an interval.
 
 use foldhash::HashMap;
 use mojave_types::{RequestId, RequestKey, encode};

@@ -1,7 +1,7 @@
 //! The index from an account, ticket or event to its entries: sorted runs of postings, packed into rows.
 //!
-//! A B-tree index on the account would dirty one random page per entry (`journal/indexer-storage.md`). Here each
-//! commit appends one sorted run, and runs of similar size are merged a key range at a time. Every merge step is
+//! A B-tree index on the account would dirty one random page per entry (`journal/decisions/indexer-storage.md`). Here
+//! each commit appends one sorted run, and runs of similar size are merged a key range at a time. Every merge step is
 //! part of a commit, so a reader's snapshot has each posting in at least one listed run.
 
 use std::collections::BTreeSet;

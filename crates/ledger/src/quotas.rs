@@ -1,7 +1,7 @@
 //! Daily limits on the permanent state that an account creates without paying, and on the tickets that it is sent.
 //!
 //! Seats are charged when they are issued. That bounds the rows of their tickets too, at any price, and adds nothing to a
-//! purchase (`journal/state-quotas.md`).
+//! purchase (`journal/decisions/state-quotas.md`).
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::{AccountId, Amount, MAX_SEATS_PER_ISSUE, Operation, RejectCode, Request};

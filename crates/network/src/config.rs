@@ -51,9 +51,9 @@ pub struct Limits {
     /// when it ends a new connection.
     pub dead_peer_timeout: Duration,
     /// Arriving frames and timeouts end a wait no sooner than this after the previous turn began. It trades
-    /// latency for fewer wake-ups; see `journal/transport-wake-ups.md`.
+    /// latency for fewer wake-ups; see `journal/decisions/transport-wake-ups.md`.
     pub min_turn_interval: Duration,
-    /// Whether frames take UDP where the peer and the network allow it; see `journal/datagram-streams.md`.
+    /// Whether frames take UDP where the peer and the network allow it; see `journal/decisions/datagram-streams.md`.
     pub uses_datagrams: bool,
 }
 

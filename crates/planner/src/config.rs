@@ -1,4 +1,4 @@
-//! The planner's thresholds. `journal/planner.md` has the measurements behind the defaults.
+//! The planner's thresholds. `journal/decisions/planner.md` has the measurements behind the defaults.
 
 #[derive(Clone, Debug)]
 pub struct PlannerConfig {

@@ -1,7 +1,8 @@
 //! Plans and replays a restore by ordinary execution. It does no I/O but through [`InputSource`] and the stores that it is
 //! given.
 //!
-//! It trusts only genesis, so a faulty source can only withhold. `journal/restore-by-execution.md` has the design.
+//! It trusts only genesis, so a faulty source can only withhold. `journal/decisions/restore-by-execution.md` has the
+//! design.
 
 mod commits;
 mod first_rows;

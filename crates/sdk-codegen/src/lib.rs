@@ -1,4 +1,4 @@
-//! Generates the SDKs' types and codecs from the Rust declarations (`journal/sdk-codegen.md`).
+//! Generates the SDKs' types and codecs from the Rust declarations (`journal/decisions/sdk-codegen.md`).
 
 mod declarations;
 mod python;

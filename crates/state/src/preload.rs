@@ -14,7 +14,7 @@ pub const MAX_PRELOADED_ROWS: usize = 1 << 18;
 const PAGE_BYTES: usize = 8 << 10;
 
 /// Rows in allocations of one small size. A vector that doubles would touch fresh memory in every size class of the
-/// allocator, which costs more than the scan (journal/bulk-transfer.md).
+/// allocator, which costs more than the scan (journal/decisions/bulk-transfer.md).
 pub struct RowList<T> {
     pub pages: Vec<Vec<T>>,
     pub row_count: usize,

@@ -1,7 +1,7 @@
 //! The order in which a committee flushes and scans a snapshot that moves export.
 //!
 //! A move waits for only f+1 validators. If all started at once, the whole quorum of a hot shard would be slowed by work
-//! that most of it need not do (journal/move-latency.md).
+//! that most of it need not do (journal/decisions/move-latency.md).
 
 use mojave_types::{CommitteeSize, Micros, ValidatorIndex, ValidatorSet};
 

@@ -1,7 +1,7 @@
 //! Paces all bulk traffic of a validator by the queueing delay that consensus sees, as LEDBAT does.
 //!
 //! During a transfer it probes its committee on the lane of votes. A round trip includes the queues of both links and
-//! of both protocol threads, whichever process or peer fills them. See `journal/bulk-pacing.md`.
+//! of both protocol threads, whichever process or peer fills them. See `journal/decisions/bulk-pacing.md`.
 
 use mojave_types::{Micros, RateLimiter, ValidatorId};
 

@@ -1,7 +1,7 @@
 //! Answers a load generator as many shards would, without running them, to measure what a client costs.
 //!
 //! Connections, certificates and Merkle proofs are real. There is no consensus and no state: every transfer settles after
-//! a fixed delay, in a block that is padded with the entries of other clients. See `journal/client-cost.md`.
+//! a fixed delay, in a block that is padded with the entries of other clients. See `journal/decisions/client-cost.md`.
 //!
 //! Usage: `mock_shards HOSTS_FILE GENESIS_FILE ENTRIES_PER_BLOCK`, with the files of `mojave cluster-bench prepare`. Run
 //! `mojave cluster-bench load` against it with a `--part` above 0.

@@ -25,7 +25,9 @@ function importDer(seed: Uint8Array): KeyObject {
   return createPrivateKey({ key: Buffer.concat([PKCS8_PREFIX, seed]), format: "der", type: "pkcs8" });
 }
 
-/** Node.js 20 is nine times slower with DER, and 24 refuses a JWK without its public key (journal/signers.md). */
+/**
+ * Node.js 20 is nine times slower with DER, and 24 refuses a JWK without its public key (journal/decisions/signers.md).
+ */
 function selectImporter(): (seed: Uint8Array) => KeyObject {
   try {
     importJwk(new Uint8Array(32));

@@ -8,7 +8,7 @@ use mojave_simulator::CountingAllocator;
 use self::thread_cache::ThreadCache;
 pub use self::thread_cache::enable_thread_cache;
 
-/// The count lets `mojave simulate` check its bounds on memory. See `journal/simulated-cost.md`.
+/// The count lets `mojave simulate` check its bounds on memory. See `journal/decisions/simulated-cost.md`.
 #[global_allocator]
 static ALLOCATOR: CountingAllocator<ThreadCache<MiMalloc>> = CountingAllocator(ThreadCache(MiMalloc));
 

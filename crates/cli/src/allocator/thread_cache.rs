@@ -2,7 +2,7 @@
 //!
 //! mimalloc reuses a freed block only after all other free blocks of its page, and reads each block that it hands out.
 //! A validator's thread runs for a millisecond at a time, so most allocations then miss the CPU cache. See
-//! `journal/execution-cost.md`.
+//! `journal/decisions/execution-cost.md`.
 
 #![allow(unsafe_code)]
 

@@ -66,7 +66,7 @@ pub struct Settings {
     allow_no_archive: bool,
     /// How long a block stays on the validator after it was read back from --archive. It is then read again, and
     /// stored again if it is lost. 0 saves that read and the disk space, but makes any loss by the store final.
-    // See journal/archive.md.
+    // See journal/decisions/archive.md.
     #[arg(long, value_name = "SECONDS", env = "MOJAVE_DELETION_DELAY_S", default_value_t = Tuning::default().deletion_delay_ms / 1000)]
     deletion_delay_s: u64,
     /// How long certified blocks are kept for indexers and auditors, if there is no --archive.
@@ -75,13 +75,13 @@ pub struct Settings {
     /// Archives certificates but no entries, which saves a quarter of the disk writes. It is off because indexers
     /// and auditors need at least f+1 validators per committee without it. Use it on the others when many
     /// validators share a disk.
-    // See journal/one-machine-on-sale.md.
+    // See journal/decisions/one-machine-on-sale.md.
     #[arg(long)]
     archive_certificates_only: bool,
     /// Faults in this much heap at the start, so that the first burst of load does not stall on page faults [default:
     /// at the first start, 300 bytes per account of the shard, up to 512 MiB and this validator's share of a quarter
     /// of the memory; later 0].
-    // See journal/automatic-tuning.md.
+    // See journal/decisions/automatic-tuning.md.
     #[arg(long, value_name = "MIB")]
     prefault_heap_mib: Option<u16>,
     /// Writes this much log space at the start, so that syncs are cheap before the first segments are recycled
@@ -91,7 +91,7 @@ pub struct Settings {
     /// The most memory for cached accounts. An uncached one costs two reads of the store, so allow 100 MiB per
     /// million active accounts of the shard [default: a quarter of the memory, divided by the host's validators in
     /// genesis, from 256 to 4096].
-    // See journal/large-state.md.
+    // See journal/decisions/large-state.md.
     #[arg(long, value_name = "MIB")]
     account_cache_mib: Option<u32>,
     /// The most client connections.
@@ -99,12 +99,12 @@ pub struct Settings {
     max_clients: usize,
     /// The shortest time between wake-ups for messages. It saves CPU, and adds half its value to each hop [default:
     /// 3000 to 24000, by the wait for a CPU, if genesis places more validators on this host than it has CPUs, otherwise 0].
-    // See journal/turn-pacing.md.
+    // See journal/decisions/turn-pacing.md.
     #[arg(long, value_name = "MICROSECONDS")]
     min_turn_interval_us: Option<u32>,
     /// Sends everything over TCP, which is much slower under packet loss. Validators fall back to TCP by themselves
     /// where UDP is blocked, so use it only if a network forbids UDP or treats it badly.
-    // See journal/packet-loss.md.
+    // See journal/decisions/packet-loss.md.
     #[arg(long, env = "MOJAVE_NO_DATAGRAMS", value_parser = clap::builder::BoolishValueParser::new())]
     no_datagrams: bool,
     /// Acts as a release that supports no higher protocol version, to rehearse an upgrade. Test networks only.

@@ -87,7 +87,7 @@ fn compute_window_percent(delays: &[Micros], max_delay: Micros) -> f64 {
 }
 
 #[test]
-#[ignore = "prints the table in journal/client-retries.md"]
+#[ignore = "prints the table in journal/decisions/client-retries.md"]
 fn print_delay_table() {
     let warm = Conditions { withholding_start: 1_000_000, ..Conditions::default() };
     let cold = Conditions { is_cold: true, ..Conditions::default() };

@@ -93,7 +93,7 @@ fn late_vertices_of_an_ineligible_author_share_the_ballots_of_the_next_round() {
 }
 
 #[test]
-#[ignore = "prints the table in journal/consensus-latency.md"]
+#[ignore = "prints the table in journal/decisions/consensus-latency.md"]
 fn print_latency_table() {
     let mut scenarios = Vec::new();
     for (crashed_count, withholder_count) in [(0, 0), (0, 2), (3, 0)] {

@@ -2,7 +2,7 @@
 //!
 //! Eight points are decoded and get their small multiples together, one per lane. After a transposition, the lanes hold
 //! the multiples of one point, so that one permutation looks up eight digits of its scalar. Each digit position has an
-//! accumulator. See `journal/signature-verification.md`.
+//! accumulator. See `journal/decisions/signature-verification.md`.
 
 use std::arch::x86_64::*;
 

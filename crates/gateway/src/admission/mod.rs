@@ -2,7 +2,8 @@
 //!
 //! The request of a light sender is sent at once while its route has a free slot. The others share a window per route, in turns by the rank of their
 //! sender, caller, counterparty and account. The window holds what the route drains at a nearly normal latency, so the excess waits
-//! here, where callers are known, and not in the clients that all callers share (`journal/gateway-fairness.md`).
+//! here, where callers are known, and not in the clients that all callers share
+//! (`journal/decisions/gateway-fairness.md`).
 
 mod connection_shares;
 mod granted_holds;

@@ -1,4 +1,4 @@
-//! libpq's TLS parameters. OpenSSL verifies the server, as it does for libpq (`journal/indexer-tls.md`).
+//! libpq's TLS parameters. OpenSSL verifies the server, as it does for libpq (`journal/decisions/indexer-tls.md`).
 
 use std::fmt::Display;
 use std::net::IpAddr;

@@ -2,7 +2,7 @@
 //!
 //! A path continues the byte stream of its TCP connection, so frames stay in order and arrive once, whichever way they
 //! take. The stream travels in blocks, each a burst of packets of one size with Reed-Solomon parity. When the path
-//! fails, the unacknowledged bytes are repeated over TCP. See `journal/datagram-streams.md`.
+//! fails, the unacknowledged bytes are repeated over TCP. See `journal/decisions/datagram-streams.md`.
 
 mod block;
 mod cipher;

@@ -1,4 +1,4 @@
-//! A Reed-Solomon engine for codes of few fragments. See `journal/cpu-per-request.md`.
+//! A Reed-Solomon engine for codes of few fragments. See `journal/decisions/cpu-per-request.md`.
 
 use reed_solomon_simd::engine::{
     DefaultEngine, Engine, GF_MODULUS, GF_ORDER, GfElement, ShardsRefMut, tables,

@@ -113,8 +113,8 @@ pub(super) fn has_long_backoff(socket: &Socket) -> io::Result<bool> {
 
 fn configure_socket(socket: &Socket, syn_retry_count: i32) -> io::Result<()> {
     socket.set_tcp_nodelay(true)?;
-    // CUBIC carries only 400 kB/s at 0.5% loss and a 50 ms round trip; see journal/many-machines.md. If the kernel
-    // lacks BBR or does not allow it for this user, the socket keeps the system's default.
+    // CUBIC carries only 400 kB/s at 0.5% loss and a 50 ms round trip; see journal/decisions/many-machines.md. If the
+    // kernel lacks BBR or does not allow it for this user, the socket keeps the system's default.
     let _ = socket.set_tcp_congestion(b"bbr");
     set_option(socket, libc::IPPROTO_TCP, libc::TCP_SYNCNT, &syn_retry_count)
 }

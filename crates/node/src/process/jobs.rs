@@ -1,7 +1,7 @@
 //! One thread per ordered job queue, several for computation, and a pool for the jobs that read the archive.
 //!
 //! All have the protocol thread's priority: the moves that relieve a saturated shard wait for them. See
-//! `journal/overload-backlog.md`.
+//! `journal/decisions/overload-backlog.md`.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

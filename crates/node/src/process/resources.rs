@@ -1,5 +1,5 @@
 //! The defaults that follow from the host's memory and CPUs, and from how many validators share them. See
-//! journal/large-state.md and journal/automatic-tuning.md.
+//! journal/decisions/large-state.md and journal/decisions/automatic-tuning.md.
 
 use std::path::Path;
 

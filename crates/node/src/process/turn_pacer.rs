@@ -1,7 +1,7 @@
 //! Lengthens the interval between the protocol thread's turns while it has to wait for a CPU.
 //!
 //! Rounds follow each other as fast as messages arrive, so validators that share CPUs use all of them at any load, and the
-//! requests then queue. Fewer turns make fewer and larger rounds. See `journal/turn-pacing.md`.
+//! requests then queue. Fewer turns make fewer and larger rounds. See `journal/decisions/turn-pacing.md`.
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;

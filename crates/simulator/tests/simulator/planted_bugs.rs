@@ -1,4 +1,4 @@
-//! The seeds must find each planted bug. `journal/simulator.md` has the share of seeds that does.
+//! The seeds must find each planted bug. `journal/decisions/simulator.md` has the share of seeds that does.
 
 use mojave_consensus::planted::PlantedBug::*;
 use mojave_simulator::PlantedBug::{Consensus, Types};

@@ -1,7 +1,7 @@
 //! The old records that a move leaves on its source, so that it copies only those of the last seconds.
 //!
 //! They are frozen at the move's snapshot. The handoff declares them sealed, so the new owner refuses their ids until the
-//! source has really sealed them and has sent it the range. See `journal/move-size.md`.
+//! source has really sealed them and has sent it the range. See `journal/decisions/move-size.md`.
 
 use std::collections::BTreeMap;
 

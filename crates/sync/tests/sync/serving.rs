@@ -155,7 +155,7 @@ fn a_peer_that_has_paused_after_reading_most_of_a_snapshot_downloads_it_with_its
     assert_sync_is_not_throttled_after_scan(&Vec::from_iter((1..100).map(Partition)), 120 * SECOND);
 }
 
-/// See journal/flooder-downloads-slowly.md.
+/// See journal/bugs/flooder-downloads-slowly.md.
 #[test]
 #[should_panic(expected = "the download is throttled")]
 fn a_peer_that_has_read_most_of_a_snapshot_downloads_it_with_its_whole_budget() {

@@ -1,7 +1,8 @@
 //! Ranks each request by how often its sender has appeared among the recent ones.
 //!
 //! The classes of a fair queue tell senders apart only while their jobs wait. Thousands of bots each have at most one
-//! job in a short queue, just as a single buyer has, so the class must come from their history (`journal/bots.md`).
+//! job in a short queue, just as a single buyer has, so the class must come from their history
+//! (`journal/decisions/bots.md`).
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 

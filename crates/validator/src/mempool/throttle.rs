@@ -2,7 +2,7 @@
 //!
 //! Requests of light senders always pass. Those of busy ones share a window that follows their latency, and wait for it
 //! in a short fair queue whose overflow is refused. Orders have a window per seller's shard, and keep their slot until
-//! that shard has acknowledged them, so a hot seller slows down no other request (`journal/bots.md`).
+//! that shard has acknowledged them, so a hot seller slows down no other request (`journal/decisions/bots.md`).
 
 use std::collections::BTreeMap;
 

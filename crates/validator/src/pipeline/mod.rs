@@ -175,7 +175,7 @@ impl Pipeline {
     }
 
     /// Returns whether to leave all stages for a later turn. A proposal or vote that waits for its log sync would
-    /// otherwise wait for that work too, and the whole committee with it. See `journal/consensus-latency.md`.
+    /// otherwise wait for that work too, and the whole committee with it. See `journal/decisions/consensus-latency.md`.
     pub fn postpone(&mut self, pending_commit_count: usize, outbox: &Outbox, now: Micros) -> bool {
         let backlog = pending_commit_count + usize::from(self.has_commit());
         let until = self.postponed_until.unwrap_or(now.saturating_add(self.config.tuning.max_pipeline_delay));

@@ -4,7 +4,8 @@
 //! segments in any batch, and again when they are not executed.
 //!
 //! A second proposal of a segment waits for a time and also for a number of own vertices. When full links make rounds
-//! slow, timeouts alone would fill each vertex with copies, and keep the links full. See `journal/congestion.md`.
+//! slow, timeouts alone would fill each vertex with copies, and keep the links full. See
+//! `journal/decisions/congestion.md`.
 
 use std::borrow::Borrow;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

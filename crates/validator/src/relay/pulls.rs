@@ -1,7 +1,8 @@
 //! The pulls that this validator sends to the validators of one other shard.
 //!
 //! A busy shard asks for segments only after some rounds without a new one. If its rounds are slow, the segments are
-//! probably waiting on a full link or in a vertex, and copies would slow it further. See `journal/congestion.md`.
+//! probably waiting on a full link or in a vertex, and copies would slow it further. See
+//! `journal/decisions/congestion.md`.
 //!
 //! Whatever a validator of the other shard can change is kept per validator, so that f of them cannot use it up.
 

@@ -1,5 +1,5 @@
 //! What the protocol thread does while a job executes a large commit: it votes, proposes and verifies, and defers the
-//! inputs that need the executor. See `journal/execution-thread.md`.
+//! inputs that need the executor. See `journal/decisions/execution-thread.md`.
 
 use mojave_types::storage::allow_blocking_reads;
 use mojave_types::{ClientId, ClientMessage, Micros, ValidatorId};

@@ -101,7 +101,7 @@ class Waiter(Generic[T]):
     """Passes one result from the loop to a thread.
 
     Threads that are woken together spend more time on passing the GIL around than on their work. So the loop wakes
-    the first of `ready_waiters`, and each thread wakes the next (journal/sdk-batching.md).
+    the first of `ready_waiters`, and each thread wakes the next (journal/decisions/sdk-batching.md).
     """
 
     __slots__ = ("_is_abandoned", "_lock", "_ready_waiters", "_result")

@@ -1,7 +1,7 @@
 """Combines concurrent submissions into batch calls, and returns each result as it arrives.
 
 A submission that is alone is sent at once. Calls are further apart the more of them are open, so their number grows
-only with the square root of the ledger's latency (journal/sdk-batching.md).
+only with the square root of the ledger's latency (journal/decisions/sdk-batching.md).
 """
 
 import asyncio

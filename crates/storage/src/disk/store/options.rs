@@ -1,4 +1,4 @@
-//! The RocksDB options. journal/state-store.md has the measurements behind them.
+//! The RocksDB options. journal/decisions/state-store.md has the measurements behind them.
 
 use std::ffi::CStr;
 use std::sync::{Arc, LazyLock, Mutex};

@@ -1,5 +1,5 @@
 //! How much time and CPU a table's writer spends to keep the disk free for log syncs, which wait behind whatever else
-//! the device has queued. See `journal/disk-contention.md`.
+//! the device has queued. See `journal/decisions/disk-contention.md`.
 
 use std::sync::{Arc, Condvar, Mutex};
 use std::time::Duration;

@@ -291,7 +291,7 @@ fn returned_row_is_paid_after_a_machine_without_the_manifest_reordered_its_file(
     repeat_last_file_after_return(&[&[1, 2], &[1, 2, 2], &[2, 2, 1, 3], &[2, 2, 1, 3, 4]]);
 }
 
-/// The bug is open: `journal/reordered-batch-refused-after-return.md`.
+/// The bug is open: `journal/bugs/reordered-batch-refused-after-return.md`.
 #[test]
 #[should_panic(expected = "is refused")]
 fn returned_row_is_paid_after_two_machines_without_the_manifests_reordered_its_file() {
