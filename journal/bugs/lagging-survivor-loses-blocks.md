@@ -5,7 +5,7 @@
   transfers, although two correct validators had kept their disks and ran in step 1.
 - **Cause:** A block without a certificate was kept only if f+1 survivors had executed it. The validator that was stopped could not: its peer had deleted the log that it needed, and a snapshot counts only
   if f+1 peers offer it. The other survivor had signed the block, but had received no other signature, so it could not be told from a faulty validator that invents one.
-- **Fix:** A validator with a lagging peer signs a block only after it has logged 2f+1 [prepare signatures](../../docs/validator.md#while-a-peer-lags) on it. The archiver accepts that proof from one survivor.
+- **Fix:** A validator with a lagging peer signs a block only after it has logged 2f+1 [prepare signatures](../../docs/versions.md#the-prepare-phase) on it. The archiver accepts that proof from one survivor.
 - **Cost:** One network delay and one log sync per block while a validator of the committee is down or more than a snapshot behind, and for the first block after a start or with a moved bucket. A faulty validator can cause that at will.
   With one of four validators stopped and an emulated round trip of 100 ms, a transfer's median latency rose from 369 to 421 ms, in three runs each. There is also a new peer message, a reply to the archiver and a log record.
 - **Tests:** `certified_block_is_stored_although_one_of_two_survivors_is_behind_the_log`, `settled_transfers_are_restored_from_one_survivor_if_the_other_is_behind_its_log`,

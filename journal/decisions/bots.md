@@ -81,3 +81,43 @@ call of its own class only. With new calls of any class, the longest latency in 
 | **The gateway gives those of busy senders its smallest window** | Each still gets a certified result, and the excess costs validators nothing |
 
 The fixed thresholds of this entry were replaced by [measured windows](flow-control.md#the-second-attempt).
+
+## The rules in release 0.2.0
+
+A connection is **wasteful** while over two thirds of its recent requests had no effect: bad signatures, unknown keys, unusable ids and replays.
+Its requests are then counted apart, none is light, and they share no rank with those of other connections. The wasteful connections of a credential share one limit of 500 bad signatures per second.
+
+### Windows
+
+Light requests need no slot. Busy ones share a window per **lane**:
+
+| Lane | A request holds its slot until | Initial window |
+|---|---|---|
+| Orders and refund claims, per shard of the seller | That shard has acknowledged it, which takes about as long as a purchase | 512 divided by the number of shards; a third of that for the own shard |
+| All other requests | Its commit | 512 |
+
+| State of a lane | Slots for busy requests |
+|---|---|
+| No occasional user had a request committed in the last 6 s | No limit, so a bulk sender gets the whole throughput |
+| At most half of the requests are busy | No limit |
+| More are | The initial window, and three per light request in flight |
+| Flooded: from when 90% of the requests are busy, until under 50% are | The window, and one per light request in flight |
+
+In a flood, the window follows the latency. It aims at 1.2 times the lowest mean, and at least 30 ms more, and does not fall below an eighth of its
+initial size. So bots get the spare capacity, and a bulk sender beside other traffic gets somewhat less than an idle network would give it.
+
+Requests without a slot wait in a fair queue: in turns by rank, then by credential and then by connection. It holds what half a commit frees, and its
+longest class loses the overflow, as `overloaded`. The validator's [windows](../../docs/flow-control.md#a-validators-windows) apply afterwards, and a request that they refuse does not count for its sender's rank.
+
+### A hot seller
+
+When a shard is late, the [window of its channel](../../docs/flow-control.md#who-is-refused) refuses the requests for hot accounts as `channel_backlog`, light ones too. That covers orders,
+seat holds and payments, and any number of sellers. Requests for the other accounts of that shard go on.
+
+### Limits
+
+- The first request of each bot account at each validator is light. So a flood starts with a burst of ten requests per account.
+- Until the bots' ranks have risen, returning fans share ranks with them. Beside 30,000 bot requests/s in one gateway, that lasts 1.5 s, in which such a purchase takes up to 2.1 s.
+- Bots that spread over more than about 15,000 accounts per shard look like fans. Only the validator's windows apply to them.
+- A bulk sender that starts within 6 s of other traffic is held to the window until then.
+- Receiving and refusing a request still takes CPU time. A gateway needs about 2.6 cores for that flood, and with one it delays all callers by seconds.

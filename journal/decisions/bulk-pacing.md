@@ -67,3 +67,30 @@ The rate began at 100 MB/s, and fell only when replies to probes arrived. On 40 
 buckets stopped all commits on the source's machines for 10 to 24 s, and the network did not recover. The on-sale at 300,000 requests/s failed in the same way.
 Each transfer now starts at 12 MB/s and gains 30% per adjustment until its first decrease. Overdue replies halve the rate.
 With that, the on-sale at 300,000/s ran to its end, but a plan of 52 buckets still gave one window a p99 of 9.3 s.
+
+## The rules in release 0.2.0
+
+A download first hashes its own rows in each chunk's key range, and requests only the chunks that differ. That is also how it resumes
+after a restart. It verifies every chunk, never asks a corrupt source again, and avoids a silent one for up to 16 s. A request times out
+after 500 ms plus three times the median reply time of the (f+1)-th fastest source, and a reply counts however late it is. Consecutive chunks become tables of 16 MiB.
+
+Sources and destinations work on moves in the order of their ids, so the first move of a plan finishes first.
+
+One rate limits all chunks that a validator sends, and all that it requests. Each transfer starts at 12 MB/s, and the rate stays between 4 and 500 MB/s.
+During a transfer the validator probes its committee 100 times per second on the lane of votes. It lowers the rate when the round trips
+exceed their minimum and jitter by 4 ms or the replies are overdue, and otherwise raises it. That delay includes the queues that other processes on the machine
+cause, on the link and on the CPU.
+
+Source validators attest that they export the bucket as soon as their flush starts, and [the move](../../docs/moves.md) names the first f+1 to the
+destination. Its validators ask those for the manifest and the chunks. They also ask the other sources for chunks if they have
+over 8 MiB to download, and for the manifest if an exporter fails, disagrees, or falls 2 s behind a scan rate of 20 MB/s. They ingest the chunks into
+the move's own partition of the live store, keep a checkpoint of it, and attest.
+
+From protocol 3 the source sends the first 8 MiB of a bucket only once. For each chunk, a hash ranks the destination's eligible validators. The first fetches it and
+**relays** it to the others, whose requests wait there for up to 250 ms. The next in rank takes over at once if a relay times out or sends a corrupt chunk, and otherwise
+after 2 s. A refusal by a busy source restarts those 2 s, and brings in the other sources.
+
+Buckets of up to 4 MiB wait up to 100 ms for each other and share one table. Their checkpoint is a link to that table alone.
+
+A validator that lacks the bucket when its shard reports `Ready` keeps voting but stops executing. It downloads that bucket before any
+other, also from any one member of its own committee. If its sources refuse for 5 s, it syncs past the move. That wait doubles each time, unless 2f members refuse, which shows that the bucket is deleted. A shard whose quorum needs this validator certifies nothing meanwhile.

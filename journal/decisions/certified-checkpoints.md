@@ -49,7 +49,7 @@ A bucket that is being staged at the activation has no root. The first checkpoin
 
 ## The prepare phase
 
-A validator whose disk has a checkpoint needs neither the [prepare phase](../../docs/validator.md#while-a-peer-lags) nor reports of uncertified blocks. Each validator decides that alone, since a block signature counts as a prepare signature.
+A validator whose disk has a checkpoint needs neither the [prepare phase](../../docs/versions.md#the-prepare-phase) nor reports of uncertified blocks. Each validator decides that alone, since a block signature counts as a prepare signature.
 The protocol version would be the wrong condition: no disk has a checkpoint just after an activation or a restore.
 
 In the simulator, with 2 shards of 10, 2 of each stopped and a base delay of 20 ms, 200 sequential transfers between the shards took:
@@ -76,3 +76,20 @@ Timing a request from its source's last reply was rejected on paper: a faulty so
 
 The cost of hashing, the longer log and the time of a sync with a large state were not measured. A sync now hashes all of its own rows, where it skipped unchanged tables, and replays
 up to 512 MiB of log. It cannot read the archive, so one that outlasts its peers' leases is still repeated.
+
+## The rules in release 0.2.0
+
+1. A snapshot becomes a checkpoint once the inputs since the last one have half the size of the state, but at least that of 48 empty rounds and at most 512 MiB.
+   The inputs are batches, staged buckets, and 1.5 KiB per validator and round. An [activation](../../docs/versions.md) or a restore forces one,
+   and so does a peer whose execution has stalled after the last one.
+2. The first f+1 eligible validators hash it in the background, and order an attestation of the root. The others start after 1 s per 10 MB of state, between 2 and 20 s, or up to twice that, if it is still needed.
+3. At f+1 equal attestations, a block emits `CheckpointCertified`. No commit waits for that. If it does not happen, the next checkpoint follows after twice the inputs.
+4. The next flush stores that block's certificate and events. Only then does the validator delete the previous checkpoint, with its log, staged buckets and blocks.
+
+The attestation of a staged bucket has its root too, and the commit that reports `Ready` emits it as `BucketStaged`.
+
+So a validator's disk alone reproduces every block that it has signed, for someone who trusts only genesis. `StoredInputs` reads its checkpoint and buckets, `LogReplay` derives
+the commits from the signed records of its log, and `Replay` executes them. For that, a signature waits until the batches of its commit and of all earlier ones are durable. The [simulator](../../docs/simulator.md) checks this on synced bytes.
+
+A peer that has later blocks but no later checkpoint orders one when it is asked for an offer, at most once per snapshot, so that a validator of an idle shard passes a batch that it cannot get.
+If the peers lose the snapshot or the validator restarts, it continues with a newer one and keeps the rows that still match. If they refuse it and its own log has every commit, it executes the log instead.

@@ -143,3 +143,44 @@ adds a reply to every write, and a timeout of little over one round trip would d
 A request avoids the validators that it has tried. One that polled a moving bucket had tried all seven honest ones after 385 ms, and then went to each
 withholder, with a doubling timeout. In the model it settled 8.8 s after the bucket's activation. It now cycles through those that reply, and settles within
 a round trip of the earliest possible time. Requests that an overloaded shard refused had the same fault.
+
+## The rules in release 0.2.0
+
+A request goes to one validator of the sender's shard, among those that consensus marks as eligible and that answer. If
+the last hop is on another shard, a `Watch` goes there at the same moment, so that shard answers directly. Validators
+take turns, and each turn is one write of up to 32 messages. A validator answers with one message per block, which has
+the certificate, the watched entries and one Merkle proof for all of them.
+
+A client that gets 8 or more entries in one reply asks that validator for **tentative replies**: when the validator signs a block, it sends the header, its signature and the
+final entries. The client assembles and verifies the certificate from 2f+1 of those, one delay before the usual reply arrives.
+
+Once a request is saved, a **backup watch** for its last hop goes to a second validator, so that one lost reply or silent validator
+costs nothing. It only joins a write that happens anyway, within a third of the usual save latency, and is omitted under overload.
+The first concurrent requests to a shard ping all of its validators, which opens the connections and finds the silent ones.
+
+| Event | Reaction |
+|---|---|
+| A validator with two unanswered messages is silent for a third of the usual save latency | A ping goes with its next message. It gets no new messages while the ping is late. |
+| It misses a block with which 2f others have replied | It gets a ping at once, and no new messages until it replies |
+| The ping is unanswered for two round trips, and 2f others have replied since | All its requests and watches are sent elsewhere |
+| An answer is later than usual, and the shard has answered later requests | Resend to another validator, after about 1.6 times the usual latency |
+| The same, and 2f others have answered while this validator has not | It becomes a suspect. Unless it answers within another half of the usual latency, all its requests are resent. |
+| A closed connection or an invalid reply | It becomes a suspect, and all its requests are resent at once |
+| The whole shard is silent | At most 100 resends per second, until the first answer. The first also reads the ownership map from the other shards in turn, until one has a newer map, in case the account has moved. |
+| `overloaded` | Another validator at once, then the validator's hint within an exponential backoff of up to 5 s. Once f+1 validators refuse its class, that gets a [send queue](../../docs/flow-control.md#clients). |
+| `wrong_shard`, `migrating` | That call follows the hint: at once, then 11 times after 5 ms, then with backoff. It cycles through the validators that reply. The routing table changes only by a quorum read. |
+
+At a 50 ms round trip, a silent validator is replaced about 160 ms after it stops. One that answers pings and drops
+requests costs each of them one resend timeout, until it is a suspect.
+
+No call depends on a suspect while f+1 other validators remain. A suspect is tested with a duplicate, at intervals that
+grow from 0.5 s to 16 s.
+
+Concurrent reads share a probe that starts after they do, and up to 256 queries share one message. A read takes two
+round trips. Look-ups of records may need a shard that is down, so they share a message only within one bucket, and only in their first attempt.
+
+An answer of the wrong kind, or about another ticket, bucket or shard, counts as an invalid reply. TLS binds each connection to the network.
+
+Before it reports `outcome_unknown` for a saved request, the client waits for a returned outcome: 3 s or 20 round trips, and until the id is 10 s old. It then reads
+`Query::SEGMENT_COUNTS` until the addressee's shard has executed all that the sender's had sent it, and then the reverse. If the record is still not final, it waits for all
+other channels and for parked receipts too, since a former owner may have to forward the receipt or the outcome.

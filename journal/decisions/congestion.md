@@ -128,3 +128,12 @@ took 3.3 s in 9 of 12 seeds. A request now keeps the timer that it started with,
   [catch-up-needed-twice-the-bandwidth.md](../bugs/catch-up-needed-twice-the-bandwidth.md).
 - Delays above 16 s are not measured, so a fetch is repeated at least that often.
 - Votes have no priority over batches in a shared queue outside the machine.
+
+## The rules in release 0.2.0
+
+| Repeated | Waits for |
+|---|---|
+| A relayed segment, proposed by its backup | A timeout, and 2 own vertices |
+| A segment that is proposed but not executed | A timeout, and 6 own vertices |
+| A pull of segments by a busy shard | 4 rounds without a new segment, plus one per validator earlier in turn; then n rounds |
+| A fetch of batches or rounds | Twice the time that f+1 peers have recently taken to reply, up to 16 s. For rounds also their share of 1 s, which 128 rounds get. |

@@ -29,3 +29,19 @@ limit would let one slow reader starve all others. So each class has a total, an
 
 Known gap: handshakes from more addresses than the limit, within one round trip, evict a validator's inbound handshake.
 The dial in the other direction still succeeds unless both ends are flooded.
+
+## The rules in release 0.2.0
+
+- Either end may dial, and the connection carries both directions. If both dial at once, both send on the connection
+  that the lower validator id dialed, and the other stays open and idle. Any later connection replaces the old one.
+- A validator dials its committee and its relay peers at start, and any other validator on the first frame for it.
+  Frames wait for the dial and are dropped if it fails. The backoff between dials is at most 250 ms.
+- Host names are resolved on other threads at each dial, so a changed DNS record takes effect on reconnection.
+- A dial keeps its oldest attempt while it starts another every 5 s, so it succeeds on a slow path and soon after an outage.
+- The kernel detects a dead peer, by keepalive probes or unacknowledged data. An idle process does not wake.
+  [timeouts.md](../../docs/timeouts.md) lists every timeout.
+- TCP retransmits at least once per second, or per 4 round trips, so traffic resumes that soon after an outage. A kernel before Linux 6.15
+  cannot limit that. There a connection is dialed again when its peer answers over UDP while TCP still waits.
+- A timeout or a misconfiguration is logged as `no connection` at once, and a refused connection after 15 s. The warning
+  repeats at doubling intervals of up to 16 minutes.
+- Sockets request BBR congestion control, and keep the system's default if the kernel refuses it. Above a round trip of 2 s they use CUBIC.

@@ -138,3 +138,32 @@ on 20 CPUs, offered 135,000 transfers/s; the first row includes a backlog that i
 
 **Not built: sending a proposal before its sync.** A restarted validator could skip the round after its last durable one. But if a whole
 committee restarts, everyone skips the same round, and it never gets a quorum.
+
+## The rules in release 0.2.0
+
+A vote waits until all proposals of its round have arrived, or for `max_vote_delay` after a quorum has, or for a third of a round trip. A vertex of an ineligible author that is too late
+for a strong link waits for the next round's ballot, for at most two round trips. Received ballots stay unverified until they would complete a quorum.
+
+With 2f+1 certified vertices of round r, a validator proposes round r+1 as soon as one of these holds:
+
+- Every uncertified vertex of round r has had its wait, by the table below.
+- f+1 proposals of round r+1 omit each of those that has not.
+
+The **grace period** is 1.75 measured round trips, which outlasts one TCP retransmission.
+
+| Author | Wait after the quorum |
+|---|---|
+| Has sent an invalid message, or uses more than a fifth of the grace period on average | None |
+| Not [eligible](../../docs/consensus.md#eligibility), or has missed a round that is still undecided | A sixteenth of the grace period if the vertex has f+1 votes, otherwise none |
+| Eligible, and no peer has voted for the vertex | Half the grace period |
+| Eligible, and a peer has voted | The grace period, and at least half of it after the own vote |
+
+The proposal **abstains** from each eligible author whose vertex is uncertified and lacks this validator's vote. An author whose
+vertex meets abstentions proposes its batches again in its next vertex.
+
+Until f+1 validators have proposed round r+1, `min_round_interval` must also have passed. A validator that is behind jumps to the newest round.
+
+An idle committee has no rounds, and writes only one [heartbeat](../../docs/ledger-time.md#clock-jumps) per minute. A validator proposes only while it has payload, while a certified
+vertex with payload is uncommitted, or when a peer needs the round.
+On becoming idle it tells its peers its newest commit, and repeats that
+until each has confirmed it. A peer that is down thus costs one small message per second.

@@ -46,3 +46,16 @@ There are 18 to 19 commits in 20 round trips. Fault-free latency at 50 ms is unc
 One request per missing certificate was shared by all proposers that link it. Faulty ones linked an invented digest first, and used up the
 rotation and the backoff before the only honest holder proposed: 11 to 16 rounds in 20 s instead of 353. With one request per linker there are 173, the same
 as without invented links. The rest is the one round trip per round that fetches the hidden certificate.
+
+## The rules in release 0.2.0
+
+| Missing | Noticed by | Repair |
+|---|---|---|
+| A vote for an own vertex | A timeout | Repeat the proposal to that peer |
+| A vertex or batch | f+1 votes, a certificate or a decision; for a leader's batch, one vote | Fetch it from a voter, and then from each other peer if it has f+1 votes. Each vertex that names a batch has its own timer and sources. The batches of a missing vertex come in the same round trip. Votes cause no fetch of a vertex over 6 rounds above the newest complete vertex. |
+| A certificate | A proposal that links it | Fetch it from each proposer that links it, with a separate timer for each |
+| More than 4 rounds | f+1 peers are that far ahead | Fetch up to 128 rounds per request, with one more request open to that peer per 250 ms of round trip. Missing batches of commits are fetched once the rounds are level, 4 to 4,096 at a time: as many as keep the replies within twice their lowest delay plus 20 ms. |
+| Something unknown | No new quorum within a timeout | Repeat the own ballots, exchange progress, and fetch the newest rounds |
+| Rounds that f+1 peers have deleted | Their replies | Ask the validator for a state sync |
+
+Replies come from the log when the data has left memory.

@@ -55,3 +55,31 @@ The cost is that a move's flush can queue behind a paused one. That was not meas
 - **Compressing the archive:** an estimated 3% of the on-sale's bytes, on the protocol thread.
 
 Later measurements [spread a flush over its whole interval](turn-pacing.md#flushes).
+
+## The rules in release 0.2.0
+
+The protocol thread only appends to a buffer. A writer thread syncs all waiting records together, and writes large appends ahead of
+the sync. It overwrites zeros or recycled segments, so a sync rarely allocates blocks. A sync of more than 4 KiB is padded to a page
+boundary, so that the next one does not write that page again. A round has two syncs, which its decision shares. An append blocks only when the disk is
+256 MiB behind. An idle validator writes nothing.
+
+Certified blocks wait in a queue of up to 256 MiB, in which they are readable, for a thread that compresses and writes them. Their sync
+starts within 200 ms, or when the validator stops. A flush waits until all earlier blocks are durable, and notes that position in
+`archive/durable-end`, so that damage before it never looks like a torn tail.
+
+State changes only by flushes, at heights that execution chooses alike on all validators. A flush is one sorted table, ingested
+atomically with its height, certificate and log position. RocksDB's memtable and WAL are unused.
+Compaction is size-tiered, starts at 32 to 56 sorted runs (a random number per process), writes LZ4 at up to 64 MiB/s, and drops
+request records that have expired. Each flush leaves a directory of hard links, the **snapshot** of that height.
+
+Deletion happens at a flush, after a state sync and when a lease ends. Staged buckets are also deleted 15 s after a start, and as soon as the disk has no room for a move.
+
+A table's writer waits for the disk after each MiB and then pauses, so that a log sync never queues behind a whole table.
+
+| Table | Pause | LZ4 |
+|---|---|---|
+| A periodic flush | 30 times the wait, but at most a tenth of what remains of the time since the previous one, or of 15 s | If that time is at least 8 s |
+| A flush that a move exports, or small downloaded buckets | As long as the wait | No |
+| Other downloaded chunks | As long as the wait | Yes |
+
+Flushes run one at a time. The pauses of a periodic flush end as soon as another flush, a move, a state sync, a rollback or a stop waits for it.

@@ -186,7 +186,7 @@ Each run had an 8-core machine (Zen 5, 32 GiB) to itself, on `95d7e6e`. The spee
 | 3 | 27,656 | 34,678 | 311 | 360 to 382 | 17% | 580 |
 
 In each run the overload is the best window. Against the neighbouring run near capacity, its goodput is 85%, 119% and 80%. The backlog
-[yields to new requests](../../docs/clients.md#overload), so it drains at only 5,000 to 10,000/s and the rest of it times out.
+[yields to new requests](../../docs/flow-control.md#clients), so it drains at only 5,000 to 10,000/s and the rest of it times out.
 
 #### Byzantine validators
 
@@ -391,7 +391,7 @@ median. These are 30 s of the on-sale's first phase on 3 shards, at 11,250 reque
 
 The emulated runs share one disk and 8 cores, which probably explains their median. Datagrams are lost in the emulation
 as they are on a network. **TCP under loss is still slower than its model**
-([network.md](../../docs/network.md#link-emulation)), which matters for clients, for bulk transfers, for the largest proposals and
+([network.md](../../docs/benchmarks.md#link-emulation)), which matters for clients, for bulk transfers, for the largest proposals and
 where UDP is blocked. With `--no-datagrams` on the real network, an earlier build had a median of 622 ms instead of 439.
 
 CUBIC at 0.5% loss carries about 400 kB/s per connection, which is too little for catching up. Sockets therefore request
@@ -408,7 +408,7 @@ BBR; check with `ss -ti` that they get it.
 | Bandwidth at 3,750/s per shard and 0.5% loss | About 16 Mbit/s in, 21 Mbit/s out and 2,000 packets/s each way, per validator |
 | Bandwidth at 19,000/s per shard | About 45 Mbit/s in and 55 Mbit/s out, and up to 95 on the busiest validator |
 | Bandwidth to clients | 0.8 to 1 kB per request in both directions together, with its certificates and packet headers |
-| Load generators | One machine of 4 cores per 37,000 requests/s is 54% busy at 48 shards. [clients.md](../../docs/clients.md#cost) has the cost without the tunnel. |
+| Load generators | One machine of 4 cores per 37,000 requests/s is 54% busy at 48 shards. [clients.md](../../docs/rust-client.md#cost) has the cost without the tunnel. |
 | The history check | 850 bytes of memory and 550 of disk per request, and 136 s on 8 cores for 33 million |
 
 Where packets are expensive, raise `--min-turn-interval-us` first.

@@ -132,3 +132,66 @@ waited for over 4 s, lost their order, and found no spare capacity after the mov
 The lanes for busy senders remain. They decide who gets spare capacity, and not how much load a shard takes.
 
 The order of a backlog, the priority of the threads that flush and copy, and the probes were [changed later](overload-backlog.md).
+
+## The rules in release 0.2.0
+
+| Quantity | Rule | Reason |
+|---|---|---|
+| Drain rate | The best of the last two periods, each of about one latency. It falls only in a period in which the window was full. | Low demand says nothing about the capacity |
+| Base latency | The lowest mean of a period. Only a probe raises it. | Otherwise the window takes its own queue for the base |
+| A whole probe | One round trip at the least size, after two periods that were a quarter late while the server's rate fell by a quarter | If load caused the delay, the rate would not have fallen. If the delay stays, the earlier rate applies again at the new base. |
+| A partial probe | Every 6 s while a window with a raised base is full: one round trip at three quarters of what that base needs. If the latency falls too, that is the new base and another follows. If it is far higher, a whole probe follows. | The cause may have ended |
+| Start of a probe | At a multiple of 2 s of the wall clock, or at once at twice the target latency | Competing windows drain together |
+
+A validator measures only its own requests and replicated state, so no peer can report a false rate or delay.
+
+### A validator's windows
+
+| Window | A request holds a slot until | Slack | Least size, per committee | Refusal |
+|---|---|---|---|---|
+| Pending requests | Its commit | The base latency, and at least 200 ms | 2,048 | `pending_requests` |
+| Each channel, for a request whose counterparty is behind it | The destination has [acknowledged](../../docs/channels.md#delivery) it | Half of the base latency, and at least 400 ms, plus twice the queueing delay of the pending window | 2,048 divided by the number of other shards | `channel_backlog` |
+
+Until a window has been both full and late, it has at least four times its least size, and more on a long round trip. It never has over 32,768 slots.
+
+Receipts go first in each vertex, and a channel has the larger slack. So a shard refuses its own new requests before others hold back what is for it, and
+a saved request finishes soon. The admitted requests of light senders, and of connections with at most 16 pending, go next. The windows also bound the work of a round, and what the messages of a move wait behind.
+
+#### Who is refused
+
+Requests are divided by the sender's [rank](../../docs/fairness.md#ranks), then by credential, then by whether the counterparty is hot, and then by connection.
+A counterparty is **hot** if 8 of the last 4,096 requests name it. A full window still admits a request whose class, at any level, holds less than half of what
+its larger siblings hold, up to twice the window's size. Requests for other accounts may hold three times the slots of those for hot ones.
+So the largest class pays for an overload, and the neighbors of a hot account pass without waiting. While the pending window is late, three quarters of its least size are not for hot accounts.
+
+#### A destination that does not answer
+
+| Without an acknowledgement for | Effect |
+|---|---|
+| One target latency | Orders and seat holds for hot accounts are refused beyond twice the least size, since most would lock their price for nothing |
+| Four | The window no longer applies. Requests are accepted up to the channel's [byte limit](../../docs/channels.md#when-the-destination-is-down). |
+
+### Clients
+
+The Rust client has a send queue per shard and class. The class is the sender's rank in this client, in steps of a factor of four, the counterparty's shard, whether
+it is hot, and whether the request is an order. A queue starts once f+1 validators have refused its class within a second, and the answers to that class pace it.
+Queued calls follow a moved bucket.
+
+| Rule | Value |
+|---|---|
+| Order | As they came, which gives the lowest p99. A call in the last sixteenth of its `timeout` is not sent. |
+| An answer releases | 9/8 of a call, or 2 after a round trip without refusals |
+| A refusal releases | 2/3 of a call, since another validator may have room |
+| New calls | Each releases the oldest call, up to 1,024 ahead of the answers that pay for them, and as many again after each round trip without refusals |
+| A queue that has waited an eighth longer than the shard's mean | Every answer of the shard releases a quarter of a call of such a queue, since validators ignore age |
+| A full backlog | A new call ends at once with `Refused(Overloaded)`, unsent, if its queue has waited for an eighth of `timeout` and the shard's queues hold over 16,384 calls and what it answers in half of `timeout` |
+| Without answers | 32 calls go every 20 ms. While the shard answers nothing, that interval grows to a sixteenth of the outage, at most 2 s. |
+
+The queued calls are the shard's **backlog**. It **yields** once the demand has been a quarter below its peak, and below 85% of the capacity, for `backlog_drain_time`, if a call has waited for 2 s.
+It also does once a call has waited for a third of `timeout`, if it can still meet its timeouts. New calls then go first, so that they do not pay for an earlier burst, until their rate nears the capacity. Unchanged demand keeps its order, as after a move or a short outage.
+
+A yielding backlog gets what keeps the mean latency within 1.15 times the lowest, and at least a part of the spare capacity, which is the rate of answers during the overload less that of new calls.
+That part is what meets its timeouts, between 30% and 75%, or all if that drains it within four times `backlog_drain_time`. What does not fit ends with `Timeout`.
+With `backlog_drain_time` at `u64::MAX`, a backlog never yields and is never full.
+
+A late request or watch is repeated once a later one on its route has been answered. Otherwise the whole route is slow, and both share a budget of 100 per second and shard.

@@ -67,3 +67,23 @@ period, so all transfers ended as `outcome_unknown`.
 
 A command pays one quorum read for it, on connections that it needs anyway. An account that moves from a shard that is ahead
 [takes its time along](../bugs/inherited-watermark.md).
+
+## The rules in release 0.2.0
+
+After a pause, the first rounds have parents from before it. Their blocks may get an old time, at which an expired request would settle
+and a new one would be `id_in_future`. A validator's estimate of that time is the **round time**: the timestamp of its own newest vertex below
+the round, or below the first undecided round if that is later.
+
+An author leaves payload out of its first vertex after an idle period or a start. It leaves it out of three vertices if the round time is
+older than the **stall duration**, three times the longest retry timeout, without idleness as the cause. An author may also have missed the start of a stall. So after any such
+pause, up to eight of its vertices have no payload while fewer than f of their other parents are newer than the stall duration.
+
+A voter does not rely on that. It postpones its vote for any vertex with payload while the round time is more than the stall duration behind its own clock,
+which it never is in a busy committee. A postponed vertex gets its vote anyway if its round has
+no quorum two retry timeouts later, because it may be an honest one that was delayed. So a vertex that its round needs can
+still commit with the time of the stall's start. No read contradicts that, since reads use only the times of blocks. An author whose vertices are abandoned
+eight times in a row adds no new batches, so later rounds order every batch.
+
+Ledger time stands still after fast clocks are corrected, so the shard's own work does not wait for it. A validator orders a tick for that work after a delay on its
+monotonic clock. From protocol 4, grace periods, snapshots, seals, load reports and cooldowns follow the **shard timer**: ledger time, plus the time by which the commits' timestamps have advanced
+while they were over 10 s behind it. Forecasts of sales then follow those timestamps, and the planner its own clock.

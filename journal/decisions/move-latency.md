@@ -57,3 +57,38 @@ validator's index. Two shards of 3 CPUs each, on four 8-core machines whose spee
 
 It helps only near saturation and on shared CPUs, and 12 s holds a second snapshot in memory for most of each interval. `SCHED_IDLE` could starve
 the flush of a validator with one core. Neither was kept.
+
+## The rules in release 0.2.0
+
+`Staged` counts as `CaughtUp` within 10 s of the plan, if the bucket's cost since then is at most 10,000, or about 0.5 MB of changed rows. The source then sends any rest of its backlog at the cut.
+`CaughtUp` also waits for the backlog's acknowledgement if that took several blocks and left over 1 MiB on the channel.
+
+It is `staging_grace_ms` (300 ms) from the attestation that completes 2f+1. From protocol 3, while an [eligible](../../docs/consensus.md#eligibility) validator is missing, it is at least
+half of the time that the 2f+1 took. A slower disk or link then does not stop that validator's execution, and a faulty validator can prolong a copy by half.
+From protocol 4, that time counts as at most 10 s plus 1 s per MB, so an outage during the copy adds little.
+The source sends that size in `Manifest`: the bucket's rows and unsealed records, including any residue. A manifest sent before protocol 4 was activated has no size, and no such limit.
+
+The first f+1 eligible source validators flush and scan the snapshot at once. The others follow in turn 2 to 4 s later, and scan it only
+if attestations are still missing or a destination asks them. With over 32 moves from one plan, all flush at once. [storage.md](../../docs/storage.md#staging-a-moving-bucket) describes the download.
+
+From the first delta on, a background thread loads the copy's accounts, tickets and recent records into memory, so the
+new owner does not wait for the disk.
+
+The backlog is a partition of its own with the newest value of each changed row, so it is bounded by the size of the
+bucket and is sent by a sequential scan. During that scan, a changed row behind the cursor is sent at once, and one
+ahead of it replaces its backlog row. From protocol 4, its records expire like those of the bucket, but they are not sealed.
+
+The check of the destination's ledger time:
+
+The destination sends a `TimeSample` with `Ready`, and another for each `TimeProbe` of the source. The source sends `CaughtUp` only after it has accepted a sample.
+
+| Sample | Effect |
+|---|---|
+| The destination's time is at most 5 s above the source's time in an earlier bundle | Accepted, however late it arrives. Only such a sample comes with `Staged`. |
+| A time of the destination is still over 5 s above the source's one round trip after the source saw it | The source sends `DestinationAhead` to the control state, which aborts the move unless it has switched |
+| Its time is over 5 s above the source's on arrival | Another probe. The 16th in a row aborts the move. |
+| Any other, as after an outage or a copy during which the source sent nothing for 5 s | Another probe. The fourth is accepted, so that a move ends under any delay. |
+
+Any other bundle before the cut that shows a lead also causes a probe. A source whose clocks are over 5 s slow gives no bucket away until they are corrected, and a shard that has jumped gets none until the others have caught up.
+A lead can be missed if four samples each take longer than the lead minus 5 s, or if the destination's sample comes from a commit with an [old timestamp](../../docs/ledger-time.md).
+A jump after the destination's last bundle before the switch affects the bucket like any other that the destination owns.

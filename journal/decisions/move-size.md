@@ -91,3 +91,18 @@ cannot tell a starved CPU from a full link. The catch-up of a large bucket is st
 | The early switch, fewer relays, and [a backlog that follows its bucket](overload.md#a-backlog-whose-bucket-has-moved) | 1,252, on other machines | 6,909 | 5.1 to 8.5 s |
 
 The last row's three changes were measured only together. Ordering the control shard's channel first on a saturated source is the next thing to try.
+
+## The rules in release 0.2.0
+
+| Step | Effect |
+|---|---|
+| The snapshot of the move | The residue is frozen, and left out of the export. It ends 3 s before the ids in use: their age is the 99th percentile over the shard's entries since its last snapshot. So a backlog, or many clients with late clocks, make a move copy more. |
+| The handoff | The new owner counts the residue as sealed. It has no root yet, so it refuses those ids as `record_unavailable`, and clients resend. |
+| At most 1 s later, or after a pending seal | The source starts a seal of all its residues. Until that ends, its validators build volumes at up to 80 MB/s. |
+| The end of that seal | The source sends `SealedRange`, and drops the records. |
+
+From protocol 4 the source expires no row between the cut and the end of that seal, so a jump of its ledger time loses none. That lasts for at most as many snapshot
+intervals with blocks as half of `record_retention_ms` has.
+
+After an abort the records stay frozen on the source, whose next periodic seal includes them. The times above scale with `snapshot_interval_ms`,
+and the 256 KiB are at most half of `snapshot_interval_entries`.

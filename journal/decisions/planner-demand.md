@@ -65,3 +65,9 @@ time, and delays the requests of the moved buckets by a hop.
 | Never move ordinary buckets for a large one | A shard with a permanently busy account stays overloaded |
 | Leave the large bucket out of the shard's load | With several large buckets on one shard, one too many would stay |
 | **Small buckets relieve the shard only down to the target plus its largest staying bucket, for its first 50 s of heat** | Chosen. In the model, an opening with a seller at half of the mean load caused 200 moves, and now none. |
+
+## The rules in release 0.2.0
+
+A shard counts 3 per request, 1 per receipt, and 1 per receipt that a receipt emits, on each bucket. After `load_report_interval_ms` it sends the rates and
+the buckets' sizes to the control state. The interval starts at the commit before the first cost, so an idle shard sends nothing.
+A size is what a move would copy. It leaves out the small rows of changed balances, and estimates the records from the bucket's cost.

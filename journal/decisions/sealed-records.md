@@ -104,3 +104,26 @@ The scan runs on the bulk thread, in steps of 3.7 ms at the median, and compacti
   A refusal for a missing witness now does not count as that execution.
 - A test asserted that the store holds no sealed row. The in-memory store deletes only half of the expired rows, as compaction may, so the
   test now looks at what a snapshot contains.
+
+## The rules in release 0.2.0
+
+The state thus holds 90 to 165 s of records. Every snapshot from the start to the end has the same frozen rows, so a validator
+that restarts or syncs in between builds the same volume. Idle time does not count toward the five intervals, so ids that
+clients queued during an outage stay unfrozen for at least a minute after it. A bucket without unsealed records gets no row.
+
+A handoff carries the bucket's frozen and sealed times. Its volumes stay with the shards that sealed them. From protocol 3, a busy bucket
+leaves all but its last seconds of records on the source, as a [residue](../../docs/moves.md#what-a-move-copies) that gets a seal of its own. If a bucket leaves during a
+seal, the source keeps its rows until the end, and the new owner seals again those that it has received.
+
+1. A validator that gets a submission, a watch or a record read for a sealed id reads the page from its own disk. Without the
+   volume, it asks the validators of the sealing shard one at a time, first the one with the fewest unanswered requests, and the
+   next after a refusal or 400 ms. It never reads the archive for this.
+2. It orders the witness right before the request or the proof. For a read it only verifies the witness. While one of the
+   last 64 blocks has the outcome, a further resend gets that proof and orders nothing.
+3. Execution looks for a **late record** first, and then checks the witness against the bucket's root. It replays the record, or
+   executes the request if there is none.
+
+At the end of a seal, f+1 honest validators have its volume. Every validator of the shard keeps it until all its ids have expired.
+The new owner of a bucket expires ids by its own ledger time. So from protocol 4, once a bucket has left, the volumes also stay for as many snapshots in distinct intervals as the
+retention period has intervals. A clock jump counts as one, and a quiet shard keeps no more volumes than a busy one.
+The [archive](../../docs/archive.md) is a backup.
