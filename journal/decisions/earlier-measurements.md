@@ -281,7 +281,7 @@ others in a second, one after another. Without a fault the p99 is about 680 ms.
 | All 40 lose power at once | 7 to 24 s | 16 s |
 
 A power loss discards all writes that were not synced. Restarting a whole site leaves some committees no spare voter;
-[operations.md](../../docs/operations.md#run) recommends one host at a time.
+[operations.md](../../docs/upgrades.md#restart-a-host) recommends one host at a time.
 
 ### Rolling upgrade
 
@@ -414,3 +414,48 @@ BBR; check with `ss -ti` that they get it.
 Where packets are expensive, raise `--min-turn-interval-us` first.
 
 An earlier build of protocol 3 had a p99 of 970 ms with a cut-off site, for an unknown reason.
+
+## The gateway and the SDKs
+
+On a 32-core machine, against 2 shards of 4 validators with an emulated 50 ms round trip, in
+three runs of 12 s with batches of 100 transfers. They have not been repeated on protocol 3, and they and the CPU figure exclude the gateway's verification of signatures:
+
+| Figure | Result |
+|---|---|
+| Settled writes/s through one gateway, at a fixed offered rate | 30,580 to 30,610 |
+| Latency added to that of the Rust client, p50 | −0.7 to 0.4 ms |
+| The same at p99 | −1.7 to 2.4 ms |
+
+On a busy machine at 20,000/s, the gateway uses 43 to 45 µs of CPU per request.
+
+```sh
+mojave localnet --shards 2 --emulate-link 50,0,0 --no-planner --no-indexer
+mojave gateway
+cargo run --release -p mojave-gateway --example measure_gateway -- mojave-network 127.0.0.1:8640 31500 100 12
+```
+
+Beside one bot with 64,000 orders in progress for a sold-out event of 256 ranges, 200 other transfers through the same gateway had no timeout, and a p99
+of 0.66 and 0.74 s in two runs. Beside duplicates it was 0.49 s, and beside bad signatures 0.73 s. These runs exclude the gateway's verification of every signature and its refusals before that. The round trip was 50 ms, and the load average 20 to 30:
+`python sdk/python/measure_bot.py DIR URL sold-out`.
+
+`python sdk/python/measure_calls.py target/release/mojave` times the Python SDK's calls, their routes and the commands for accounts and tickets, on an event with
+16 sold tickets and on one with 48,000 in 250 ranges. In one run with a 50 ms round trip, at load averages of 25 to 90, all took under 1.1 s on the small event.
+These took longer on the large one:
+
+| Call | Items | Wall time | CPU of the caller | CPU of the network |
+|---|---|---|---|---|
+| `list_seats` | 96,000 | 11.0 s | 0.7 s | 1.0 s |
+| `mojave ticket refund-event` | 48,000 | 10.0 s | 2.2 s | 27.6 s |
+| `list_tickets` | 48,000 | 6.5 s | 1.1 s | 0.6 s |
+| `mojave ticket show-sale`, before protocol 5 | | 5.8 s | 0.3 s | 0.3 s |
+| `submit_batch` of purchases of 8 seats | 6,000 | 5.2 s | 1.0 s | 10.7 s |
+| `list_unsold_seats` | 48,000 | 5.1 s | 0.1 s | 0.4 s |
+| `mojave transfer --file` | 48,000 | 4.2 s | 4.2 s | 14.9 s |
+| `mojave ticket show` | 48,000 | 3.8 s | 0.8 s | 0.3 s |
+| `list_statement` | All entries | 1.7 s | 1.3 s | 0.5 s |
+| `submit_batch` of listings | 12,000 | 1.6 s | 1.2 s | 2.5 s |
+
+## A handover
+
+`mojave bench` with `replace_validator`, 2 shards of 4, 9,000 requests/s and a 200 ms round trip, on a shared machine with saturated CPUs and disk: the longest commit gap was 3.7 and 8.7 s in two runs,
+and 2.3 s without a handover.

@@ -60,7 +60,7 @@ None of the alternatives was built or timed.
 
 ## Measurements
 
-[docs/restore.md](../../docs/restore.md#time-and-space) has the figures. The restore took 38 s at an age of 2 minutes and 90 s at 10, so **these two runs do not show a constant time**. The second
+[docs/restore.md](../../docs/recovery.md#time-and-space) has the figures. The restore took 38 s at an age of 2 minutes and 90 s at 10, so **these two runs do not show a constant time**. The second
 lost its disks 3 minutes after shard 1's last stored checkpoint, and the first after about one. The state was still growing too, from 40 to 80 MB per checkpoint. The interval between stored checkpoints bounds
 the replay, and the 10-minute archive had deleted its first checkpoint, but no run at 30 minutes or with committees of 10 was made.
 

@@ -1,4 +1,4 @@
-"""Causes each failure of docs/archive.md, and waits for its alert."""
+"""Causes each failure of docs/archive-reference.md, and waits for its alert."""
 
 import shutil
 import signal

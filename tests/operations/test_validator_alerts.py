@@ -1,4 +1,4 @@
-"""Causes each failure of docs/operations.md, and waits for its alert."""
+"""Causes each failure of docs/runbooks.md, and waits for its alert."""
 
 import functools
 import json

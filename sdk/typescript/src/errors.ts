@@ -3,7 +3,7 @@
 import type { SignedRequest } from "./signing.js";
 import type { Outcome, Scan } from "./views.js";
 
-/** `code` is stable. docs/gateway.md lists the gateway's codes, and docs/guide.md those of the SDK. */
+/** `code` is stable. docs/gateway.md lists the gateway's codes, and docs/sdks.md those of the SDK. */
 export class LedgerError extends Error {
   constructor(
     readonly code: string,

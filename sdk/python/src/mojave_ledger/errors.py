@@ -7,7 +7,7 @@ from .views import Outcome, Scan
 
 
 class LedgerError(Exception):
-    """`code` is stable. docs/gateway.md lists the gateway's codes, and docs/guide.md those of the SDK."""
+    """`code` is stable. docs/gateway.md lists the gateway's codes, and docs/sdks.md those of the SDK."""
 
     def __init__(self, code: str, message: str, retry_after_ms: int = 0) -> None:
         super().__init__(f"{code}: {message}")
