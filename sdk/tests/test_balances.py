@@ -67,9 +67,9 @@ def test_retention_drops_partitions_and_keeps_the_balances(localnet, postgres):
         assert list(ledger.list_balances(time.time_ns() // 1_000_000)) == expected
         with pytest.raises(mojave.LedgerError, match="retention"):
             ledger.get_past_balance(wallets[0].account, ledger.network.created_at_ms)
-        start_ms = time.time_ns() // 1_000_000
+    # Without a retention the next entry stays. Its running balance continues from the deleted entries.
+    with start_server("indexer", *options) as indexer, mojave.Ledger(indexer.url, localnet.ledger.network) as ledger:
+        since_ms = httpx.get(f"{indexer.url}/v1/index").json()["retained_since_ms"]
         localnet.settle_operations(wallets[0], [mojave.Transfer(wallets[1].account, 2)])
-        balances = [entry.balance for entry in ledger.list_statement(wallets[0].account)]
-        # The retention is under two seconds, so it may have passed the transfer too.
-        retained_since_ms = httpx.get(f"{indexer.url}/v1/index").json()["retained_since_ms"]
-        assert balances == [5] or (balances == [] and retained_since_ms > start_ms)
+        statement = ledger.list_statement(wallets[0].account, since_ms=since_ms, until_ms=time.time_ns() // 1_000_000)
+        assert [entry.balance for entry in statement] == [5]
