@@ -50,7 +50,7 @@ enum Consistency {
 
 #[derive(ToSchema)]
 #[expect(dead_code, reason = "only its schema is used")]
-struct Availability {
+pub struct Availability {
     consistency: Consistency,
     /// The shard that owned the event. Heights of different shards are not comparable.
     shard: u16,

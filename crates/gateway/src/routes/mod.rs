@@ -40,7 +40,7 @@ use crate::text::{LedgerTimeMs, PageLimit};
 #[derive(OpenApi)]
 #[openapi(
     info(title = "mojave", description = "Submits signed requests to a mojave ledger and reads its state."),
-    components(schemas(ErrorBody, LedgerTimeMs, PageLimit, Subject)),
+    components(schemas(availability::Availability, ErrorBody, LedgerTimeMs, PageLimit, Subject)),
     security((), ("token" = []))
 )]
 struct ApiDocument;

@@ -126,6 +126,15 @@ fn manual_lists_every_route_and_error_code() {
 }
 
 #[test]
+fn api_description_defines_every_schema_that_it_references() {
+    let document = Fixture::start(ClientConfig::default()).get_path("/openapi.json").body;
+    for text in document.to_string().split(r##""$ref":"#"##).skip(1) {
+        let (pointer, _) = text.split_once('"').unwrap();
+        assert!(document.pointer(pointer).is_some(), "{pointer} is not defined");
+    }
+}
+
+#[test]
 fn every_route_names_an_unknown_parameter_and_its_subject() {
     let fixture = Fixture::start(ClientConfig::default());
     for (template, methods) in fixture.get_path("/openapi.json").body["paths"].as_object().unwrap() {
