@@ -33,6 +33,8 @@ const MAX_RETRY_COUNT: u32 = 4;
 pub struct Archive {
     pub(crate) objects: Objects,
     pub(crate) location: ArchiveLocation,
+    /// Each store of a pair by itself, which serves clients and repairs while the other is down or lacks an object.
+    pair_stores: Vec<Archive>,
     cache: ListingCache,
     /// It is empty without [`Self::with_uncertified_blocks`].
     pub(crate) uncertified_blocks: BTreeMap<(ShardId, Height), CertifiedBlock>,
@@ -57,21 +59,34 @@ impl Archive {
         network: Arc<Network>,
         variables: &BTreeMap<String, String>,
     ) -> Result<Self> {
-        Ok(Self {
-            objects: Objects::open(location, network, variables)
-                .with_context(|| format!("cannot open the archive {location}"))?,
-            location: location.clone(),
+        let objects = Objects::open(location, network, variables);
+        Ok(Self::new(
+            location.clone(),
+            objects.with_context(|| format!("cannot open the archive {location}"))?,
+        ))
+    }
+
+    fn new(location: ArchiveLocation, objects: Objects) -> Self {
+        Self {
+            pair_stores: objects
+                .split_pair()
+                .into_iter()
+                .map(|(location, objects)| Self::new(location, objects))
+                .collect(),
+            objects,
+            location,
             cache: ListingCache::default(),
             uncertified_blocks: BTreeMap::new(),
             stored_handover_counts: Mutex::default(),
             clock: Clock::new(),
             log_limiter: Mutex::new(RateLimiter::new(MAX_LOG_LINES_PER_S, 1)),
-        })
+        }
     }
 
     /// Repeats each operation that the store fails. It serves work that takes hours, and that an error ends.
     pub fn with_retries(mut self) -> Self {
         self.objects.max_retry_count = MAX_RETRY_COUNT;
+        self.pair_stores = self.pair_stores.into_iter().map(Self::with_retries).collect();
         self
     }
 
@@ -79,6 +94,7 @@ impl Archive {
     /// validators, so that a drill that writes to the same archive cannot stop it.
     pub fn without_later_restores(mut self) -> Self {
         self.objects.ignores_later_restores = true;
+        self.pair_stores = self.pair_stores.into_iter().map(Self::without_later_restores).collect();
         self
     }
 
@@ -150,6 +166,7 @@ impl Archive {
     /// Checks that this network's archive is at the location, and that it can be listed and read.
     pub fn probe_reading(&self) -> Result<()> {
         let probe = || {
+            self.pair_stores.iter().try_for_each(Self::probe_reading)?;
             if let ArchiveLocation::Directory(path) = &self.location {
                 std::fs::read_dir(path).context("cannot open the directory")?;
             }
@@ -178,6 +195,9 @@ impl Archive {
 
     /// Checks that the store has every operation that archiving needs.
     pub(crate) fn probe_writing(&self) -> Result<()> {
+        if !self.pair_stores.is_empty() {
+            return self.pair_stores.iter().try_for_each(Self::probe_writing);
+        }
         let (directory, file_name) = PROBE_NAME;
         let probe = || {
             if let ArchiveLocation::Directory(path) = &self.location
@@ -235,6 +255,25 @@ impl Archive {
         Ok(value)
     }
 
+    fn list_stores(&self) -> &[Self] {
+        if self.pair_stores.is_empty() { std::slice::from_ref(self) } else { &self.pair_stores }
+    }
+
+    /// Returns the first value that a store has. It returns `None` only if every store has answered.
+    fn read_from_any_store<T>(
+        &self,
+        read: impl Fn(&Self) -> Result<Option<T>>,
+    ) -> Result<Option<T>, ArchiveError> {
+        let mut absence = Ok(None);
+        for store in self.list_stores() {
+            match store.report_error(read(store)) {
+                Ok(Some(value)) => return Ok(Some(value)),
+                result => absence = absence.and(result),
+            }
+        }
+        absence
+    }
+
     pub(crate) fn get_segments(&self, shard: ShardId) -> Segments<'_> {
         Segments { objects: &self.objects, cache: &self.cache, shard }
     }
@@ -279,15 +318,35 @@ impl ArchiveReader for Archive {
         self.report_error(self.confirm_absence(result, |_| true))
     }
 
+    fn read_blocks_from_any_store(
+        &self,
+        shard: ShardId,
+        first_height: Height,
+    ) -> Result<Option<ConfirmedBlocks>, ArchiveError> {
+        self.read_from_any_store(|store| store.get_segments(shard).read_blocks(first_height, &|_| true))
+    }
+
+    fn find_next_segment_in_any_store(
+        &self,
+        shard: ShardId,
+        height: Height,
+    ) -> Result<Option<Height>, ArchiveError> {
+        let heights = self.list_stores().iter().map(|store| store.find_next_segment(shard, height));
+        Ok(heights.collect::<Result<Vec<_>, _>>()?.into_iter().flatten().min())
+    }
+
     fn read_header_path(
         &self,
         shard: ShardId,
         height: Height,
     ) -> Result<Option<mojave_types::HeaderPath>, ArchiveError> {
-        self.report_error(self.build_header_path(shard, height))
+        self.read_from_any_store(|store| store.build_header_path(shard, height))
     }
 
     fn read_nodes(&self, root: &Digest, key: VolumeKey) -> Result<Vec<ProvenPages>, ArchiveError> {
-        self.report_error(self.get_volume(*root).read_nodes(key))
+        let read_nodes = |store: &Self| {
+            Ok(Some(store.get_volume(*root).read_nodes(key)?).filter(|nodes| !nodes.is_empty()))
+        };
+        self.read_from_any_store(read_nodes).map(Option::unwrap_or_default)
     }
 }

@@ -17,6 +17,7 @@ mod s3;
 mod scrubbing;
 mod segments;
 mod snapshots;
+mod store;
 #[cfg(feature = "testing")]
 pub mod testing;
 #[cfg(test)]

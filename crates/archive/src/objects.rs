@@ -1,47 +1,25 @@
-//! Blocking access to one network's objects in a directory or an S3 bucket.
+//! One network's objects, in one store or in two.
 //!
-//! It needs only three operations of a store: write a whole object, read a whole object, and list. Deletion is optional.
+//! Two stores appear as their intersection: a write succeeds once both have the object, and a read or a listing finds only
+//! what both have. So the rules by which validators delete blocks and the archiver repairs losses hold for each store.
 
-use std::collections::BTreeMap;
-use std::path::PathBuf;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use futures_util::StreamExt;
 use mojave_types::Network;
-use object_store::local::LocalFileSystem;
-use object_store::path::Path;
-use object_store::prefix::PrefixStore;
-use object_store::{Error, GetResultPayload, ObjectStore, ObjectStoreExt, PutPayload};
-use tokio::runtime::Runtime;
+use object_store::PutPayload;
 
-use crate::directory_listing::{DirectoryEntry, list_entries};
 use crate::location::ArchiveLocation;
-use crate::s3::build_client;
+use crate::store::Store;
+pub(crate) use crate::store::{DamagedObject, OfflineObject};
 
-/// A read or a listing fails after this time without progress.
-const PROGRESS_TIMEOUT: Duration = Duration::from_secs(10);
-/// The library shows no progress of an upload, so its timeout assumes a rate between these, which follows the link.
-const MAX_ASSUMED_BYTES_PER_S: u64 = 200_000;
-const MIN_ASSUMED_BYTES_PER_S: u64 = 3_000;
-const RATE_MARGIN: u64 = 4;
-const MAX_LISTED_OBJECTS: usize = 100_000;
-/// The library returns no subdirectory before the last page, and format 1 has 600 pages per year.
-const DIRECTORY_LISTING_TIMEOUT: Duration = Duration::from_secs(300);
 /// It doubles with each further attempt.
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(500);
-
-/// The store has answered, but with other bytes than an archiver of this network has written.
-#[derive(Debug, thiserror::Error)]
-#[error("{0} is damaged, or was not written by an archiver of this network")]
-pub(crate) struct DamagedObject(pub String);
-
-#[derive(Debug, thiserror::Error)]
-#[error("it is in an offline storage class, such as Glacier; restore it in the store first")]
-pub(crate) struct OfflineObject;
+/// With this prefix, the `AWS_*` variables apply to the second store.
+const SECOND_VARIABLE_PREFIX: &str = "MOJAVE_SECOND_";
 
 /// Treats a damaged object like a missing one.
 pub(crate) fn ignore_damage<T>(result: Result<Option<T>>) -> Result<Option<T>> {
@@ -54,76 +32,48 @@ pub(crate) fn ignore_damage<T>(result: Result<Option<T>>) -> Result<Option<T>> {
     }
 }
 
-/// Object paths allow no `..`, so this resolves the part of `path` that contains one.
-fn convert_directory(path: &std::path::Path) -> Result<Path> {
-    let resolved = match path.ancestors().find(|ancestor| ancestor.ends_with("..")) {
-        Some(ancestor) => ancestor.canonicalize()?.join(path.strip_prefix(ancestor)?),
-        None => path.to_owned(),
+/// Returns the settings of the second store. They replace all of the first, whose keys must not reach another provider.
+fn select_second_variables(variables: &BTreeMap<String, String>) -> BTreeMap<String, String> {
+    let strip_prefix = |(name, value): (&String, &String)| {
+        Some((
+            name.strip_prefix(SECOND_VARIABLE_PREFIX).filter(|name| name.starts_with("AWS_"))?.to_owned(),
+            value.clone(),
+        ))
     };
-    Ok(Path::from_absolute_path(resolved)?)
+    let own_variables: BTreeMap<_, _> = variables.iter().filter_map(strip_prefix).collect();
+    if own_variables.is_empty() { variables.clone() } else { own_variables }
 }
 
-fn explain_error(error: Error) -> anyhow::Error {
-    if error.to_string().contains("InvalidObjectState") {
-        return OfflineObject.into();
-    }
-    // A listing reports every status as a generic error.
-    let is_refusal = matches!(error, Error::PermissionDenied { .. } | Error::Unauthenticated { .. })
-        || error.to_string().contains("403 Forbidden");
-    // The message already includes its sources.
-    let hint = "; check the keys, their permissions, and that this machine's clock is within 15 minutes";
-    anyhow!("{error}{}", if is_refusal { hint } else { "" })
-}
-
+#[derive(Clone)]
 pub(crate) struct Objects {
     pub network: Arc<Network>,
     /// How often an operation that has failed is repeated.
     pub max_retry_count: u32,
     /// See `Archive::without_later_restores`.
     pub ignores_later_restores: bool,
-    store: Box<dyn ObjectStore>,
-    /// The directory of the network's objects, unless they are in a bucket.
-    local_directory: Option<PathBuf>,
-    /// A directory needs it too. The library would otherwise queue its file operations on the blocking pool of the
-    /// caller's runtime, all of whose threads may be waiting in `wait_for`. It is `None` only during the drop.
-    runtime: Option<Runtime>,
-    assumed_bytes_per_s: AtomicU64,
+    /// It is never empty.
+    stores: Vec<(ArchiveLocation, Arc<Store>)>,
 }
 
 impl Objects {
-    /// It sends no request, so it succeeds while the store is down.
+    /// It sends no request, so it succeeds while the stores are down.
     pub fn open(
         location: &ArchiveLocation,
         network: Arc<Network>,
         variables: &BTreeMap<String, String>,
     ) -> Result<Self> {
-        let (store, prefix): (Box<dyn ObjectStore>, _) = match location {
-            // By default the library syncs neither files nor directories.
-            ArchiveLocation::Directory(path) => {
-                (Box::new(LocalFileSystem::new().with_fsync(true)), convert_directory(path)?)
-            }
-            ArchiveLocation::S3 { bucket, prefix } => {
-                (Box::new(build_client(bucket, variables)?), Path::parse(prefix)?)
-            }
-        };
-        let mut builder = tokio::runtime::Builder::new_multi_thread();
-        let runtime = Some(builder.worker_threads(1).thread_name("archive-io").enable_all().build()?);
-        let prefix: Path = prefix.parts().chain([network.id.to_string().into()]).collect();
-        let store = Box::new(PrefixStore::new(store, prefix));
-        let local_directory = match location {
-            ArchiveLocation::Directory(path) => Some(path.join(network.id.to_string())),
-            ArchiveLocation::S3 { .. } => None,
-        };
-        let assumed_bytes_per_s = MAX_ASSUMED_BYTES_PER_S.into();
-        Ok(Self {
-            network,
-            max_retry_count: 0,
-            ignores_later_restores: false,
-            store,
-            local_directory,
-            runtime,
-            assumed_bytes_per_s,
-        })
+        let settings = [variables, &select_second_variables(variables)];
+        let stores = location.list_stores().iter().zip(settings).map(|(location, variables)| {
+            Ok((location.clone(), Arc::new(Store::open(location, network.id, variables)?)))
+        });
+        let stores = stores.collect::<Result<_>>()?;
+        Ok(Self { network, max_retry_count: 0, ignores_later_restores: false, stores })
+    }
+
+    /// Returns the objects of each store by itself, or nothing if there is only one.
+    pub fn split_pair(&self) -> Vec<(ArchiveLocation, Self)> {
+        let stores = self.stores.iter().filter(|_| self.stores.len() > 1);
+        stores.map(|store| (store.0.clone(), Self { stores: vec![store.clone()], ..self.clone() })).collect()
     }
 
     fn run_with_retries<T>(&self, run_attempt: impl Fn() -> Result<T>) -> Result<T> {
@@ -138,79 +88,43 @@ impl Objects {
         run_attempt()
     }
 
-    fn wait_for<T>(&self, timeout: Duration, future: impl Future<Output = T>) -> Result<T> {
-        let _context = self.runtime.as_ref().map(Runtime::enter);
-        pollster::block_on(tokio::time::timeout(timeout, future))
-            .map_err(|_| anyhow!("the store has not answered within {} s", timeout.as_secs()))
+    /// Returns the result of each store, or the first error.
+    fn run_on_stores<T>(&self, run: impl Fn(&Store) -> Result<T>) -> Result<Vec<T>> {
+        let run_on_store = |(location, store): &(ArchiveLocation, Arc<Store>)| {
+            let result = self.run_with_retries(|| run(store));
+            if self.stores.len() == 1 { result } else { result.with_context(|| format!("in {location}")) }
+        };
+        self.stores.iter().map(run_on_store).collect()
     }
 
-    /// Returns `None` if the object does not exist. One of more than `max_bytes` is damaged, and is not downloaded.
+    /// Returns `None` if a store lacks the object. One of more than `max_bytes` is damaged, and is not downloaded.
     pub fn read(&self, name: &str, max_bytes: u64) -> Result<Option<Bytes>> {
-        let read_object = || {
-            let object = match self.wait_for(PROGRESS_TIMEOUT, self.store.get(&name.into()))? {
-                Err(Error::NotFound { .. }) => return Ok(None),
-                result => result.map_err(explain_error)?,
-            };
-            let size_bytes = object.meta.size;
-            let describe_damage = || DamagedObject(format!("an object of over {max_bytes} bytes"));
-            ensure!(size_bytes <= max_bytes, describe_damage());
-            if matches!(object.payload, GetResultPayload::File(..)) {
-                return self.wait_for(PROGRESS_TIMEOUT, object.bytes())?.map(Some).map_err(explain_error);
-            }
-            let (mut chunks, mut bytes) = (object.into_stream(), Vec::with_capacity(size_bytes as usize));
-            while let Some(chunk) = self.wait_for(PROGRESS_TIMEOUT, chunks.next())? {
-                bytes.extend_from_slice(&chunk.map_err(explain_error)?);
-                ensure!(bytes.len() as u64 <= max_bytes, describe_damage());
-            }
-            Ok(Some(bytes.into()))
-        };
-        self.run_with_retries(read_object).with_context(|| format!("cannot read {name}"))
+        let copies = self.run_on_stores(|store| store.read(name, max_bytes))?;
+        let Some(mut copies) = copies.into_iter().collect::<Option<Vec<_>>>() else { return Ok(None) };
+        copies.dedup();
+        ensure!(copies.len() == 1, DamagedObject(format!("one of the two copies of {name}")));
+        Ok(copies.pop())
     }
 
     /// Stores the object atomically and durably. `name` must determine `payload`, because a write that has failed may
     /// still be applied at any later time.
     pub fn write(&self, name: &str, payload: PutPayload) -> Result<()> {
-        self.run_with_retries(|| self.write_once(name, payload.clone()))
+        self.run_on_stores(|store| store.write(name, payload.clone())).map(drop)
     }
 
-    fn write_once(&self, name: &str, payload: PutPayload) -> Result<()> {
-        let (size_bytes, started_at) = (payload.content_length() as u64, Instant::now());
-        let assumed_rate = self.assumed_bytes_per_s.load(Ordering::Relaxed);
-        let timeout = PROGRESS_TIMEOUT + Duration::from_secs(size_bytes / assumed_rate);
-        let result = self.wait_for(timeout, self.store.put(&name.into(), payload));
-        // A small object says little about the rate.
-        if size_bytes >= assumed_rate && !matches!(result, Ok(Err(_))) {
-            let rate = (size_bytes as f64 / started_at.elapsed().as_secs_f64()) as u64 / RATE_MARGIN;
-            let rate = rate.clamp(MIN_ASSUMED_BYTES_PER_S, MAX_ASSUMED_BYTES_PER_S);
-            self.assumed_bytes_per_s.store(rate, Ordering::Relaxed);
-        }
-        let result = result.and_then(|result| result.map_err(explain_error));
-        result.map(drop).with_context(|| format!("cannot write {name}"))
+    /// Succeeds if one store does. The other may have Object Lock, and then only grows.
+    fn delete_from_stores(&self, delete: impl Fn(&Store) -> Result<()>) -> Result<()> {
+        self.stores.iter().map(|(_, store)| delete(store)).reduce(Result::or).unwrap_or(Ok(()))
     }
 
     /// It succeeds if the object does not exist.
     pub fn delete(&self, name: &str) -> Result<()> {
-        let result =
-            self.wait_for(PROGRESS_TIMEOUT, self.store.delete(&name.into())).and_then(
-                |result| match result {
-                    Err(Error::NotFound { .. }) => Ok(()),
-                    result => result.map_err(explain_error),
-                },
-            );
-        result.with_context(|| format!("cannot delete {name}"))
+        self.delete_from_stores(|store| store.delete(name))
     }
 
     /// Deletes the objects in `directory`.
     pub fn delete_directory(&self, directory: &str) -> Result<()> {
-        let names = self.list_objects(directory, |name, _| Some(format!("{directory}/{name}")))?;
-        names.iter().try_for_each(|name| self.delete(name))?;
-        // An empty directory does no harm.
-        _ = self.local_directory.as_ref().map(|root| std::fs::remove_dir(root.join(directory)));
-        Ok(())
-    }
-
-    fn list_local_entries(&self, path: PathBuf, timeout: Duration) -> Result<Vec<DirectoryEntry>> {
-        self.wait_for(timeout, async { tokio::task::spawn_blocking(move || list_entries(&path)).await })??
+        self.delete_from_stores(|store| store.delete_directory(directory))
     }
 
     /// Returns what `parse_object` makes of the file name and size of each object in `directory`.
@@ -219,55 +133,25 @@ impl Objects {
         directory: &str,
         parse_object: impl Fn(&str, u64) -> Option<T>,
     ) -> Result<Vec<T>> {
-        let list_objects = || {
-            let mut items = Vec::new();
-            let mut add_object = |name: &str, size_bytes| {
-                items.extend(parse_object(name, size_bytes));
-                ensure!(items.len() <= MAX_LISTED_OBJECTS, "it has over {MAX_LISTED_OBJECTS} objects");
-                Ok(())
-            };
-            if let Some(root) = &self.local_directory {
-                for entry in self.list_local_entries(root.join(directory), PROGRESS_TIMEOUT)? {
-                    entry.size_bytes.map_or(Ok(()), |size_bytes| add_object(&entry.name, size_bytes))?;
-                }
-                return Ok(items);
-            }
-            let _context = self.runtime.as_ref().map(Runtime::enter);
-            let mut objects = self.store.list(Some(&directory.into()));
-            while let Some(object) = self.wait_for(PROGRESS_TIMEOUT, objects.next())? {
-                let object = object.map_err(explain_error)?;
-                let name = object.location.as_ref().strip_prefix(directory).unwrap_or_default();
-                add_object(name.trim_start_matches('/'), object.size)?;
-            }
-            Ok(items)
-        };
-        self.run_with_retries(list_objects).with_context(|| format!("cannot list {directory}"))
+        let parse_named = |name: &str, size_bytes| Some((name.to_owned(), parse_object(name, size_bytes)?));
+        Ok(intersect_listings(self.run_on_stores(|store| store.list_objects(directory, parse_named))?))
     }
 
     /// Returns the subdirectories whose names are numbers, in ascending order.
     pub fn list_directories(&self, directory: &str) -> Result<Vec<u64>> {
-        let list_numbers = || -> Result<Vec<u64>> {
-            if let Some(root) = &self.local_directory {
-                let entries = self.list_local_entries(root.join(directory), DIRECTORY_LISTING_TIMEOUT)?;
-                let directories = entries.iter().filter(|entry| entry.size_bytes.is_none());
-                return Ok(directories.filter_map(|entry| entry.name.parse().ok()).collect());
-            }
-            let path = directory.into();
-            let result =
-                self.wait_for(DIRECTORY_LISTING_TIMEOUT, self.store.list_with_delimiter(Some(&path)))?;
-            let paths = result.map_err(explain_error)?.common_prefixes;
-            Ok(paths.iter().filter_map(|path| path.filename()?.parse().ok()).collect())
+        let list_numbers = |store: &Store| {
+            Ok(store.list_directories(directory)?.into_iter().map(|number| (number, number)).collect())
         };
-        let mut numbers =
-            self.run_with_retries(list_numbers).with_context(|| format!("cannot list {directory}"))?;
-        numbers.sort_unstable();
-        Ok(numbers)
+        Ok(intersect_listings(self.run_on_stores(list_numbers)?))
     }
 }
 
-impl Drop for Objects {
-    /// A file operation that has timed out may never return, and a runtime's own drop would wait for it.
-    fn drop(&mut self) {
-        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
-    }
+/// Returns the values of the first listing whose keys are in all, in their order.
+fn intersect_listings<K: Ord, T>(listings: Vec<Vec<(K, T)>>) -> Vec<T> {
+    let common = listings.into_iter().reduce(|mut common, listing| {
+        let keys: BTreeSet<_> = listing.into_iter().map(|(key, _)| key).collect();
+        common.retain(|(key, _)| keys.contains(key));
+        common
+    });
+    common.into_iter().flatten().map(|(_, value)| value).collect()
 }

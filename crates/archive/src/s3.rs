@@ -59,7 +59,7 @@ pub(crate) fn build_client(bucket: &str, variables: &BTreeMap<String, String>) -
     _ = provider.install_default();
     let retry =
         RetryConfig { max_retries: MAX_RETRIES, retry_timeout: RETRY_TIMEOUT, ..RetryConfig::default() };
-    // The library's timeout of 30 s ignores a request's size, so `Objects` applies its own.
+    // The library's timeout of 30 s ignores a request's size, so `Store` applies its own.
     let mut builder = AmazonS3Builder::new()
         .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1day")
         // A bucket with Object Lock refuses a write without a checksum.

@@ -3,6 +3,7 @@
 mod blocks;
 mod header_trees;
 mod inputs;
+mod pairs;
 mod scrubbing;
 mod store;
 mod uncertified_blocks;

@@ -142,7 +142,8 @@ pub enum ArchiveError {
     Damaged(String),
 }
 
-/// Every method may block for long, and returns `None` for data that is not stored.
+/// Every method may block for long, and returns `None` for data that is not stored. If the archive has two stores, blocks
+/// count as stored only if both have them, except in the methods that name any store.
 pub trait ArchiveReader: Send + Sync {
     /// Returns an announced segment, with one request and no listing.
     fn read_segment(&self, shard: ShardId, id: &SegmentId) -> Result<Option<ConfirmedBlocks>, ArchiveError>;
@@ -163,6 +164,22 @@ pub trait ArchiveReader: Send + Sync {
     }
     /// Returns the lowest height above `height` at which a segment starts.
     fn find_next_segment(&self, shard: ShardId, height: Height) -> Result<Option<Height>, ArchiveError>;
+    /// Like [`Self::read_blocks`]. Its result must not permit a deletion.
+    fn read_blocks_from_any_store(
+        &self,
+        shard: ShardId,
+        first_height: Height,
+    ) -> Result<Option<ConfirmedBlocks>, ArchiveError> {
+        self.read_blocks(shard, first_height)
+    }
+    /// Like [`Self::find_next_segment`].
+    fn find_next_segment_in_any_store(
+        &self,
+        shard: ShardId,
+        height: Height,
+    ) -> Result<Option<Height>, ArchiveError> {
+        self.find_next_segment(shard, height)
+    }
     /// Returns the path of block `height` among the kept headers of the newest restore, if those include that height.
     fn read_header_path(&self, _shard: ShardId, _height: Height) -> Result<Option<HeaderPath>, ArchiveError> {
         Ok(None)

@@ -16,6 +16,9 @@ use crate::session::{load_network, locate_network};
 ///
 /// Validators that run with the same --archive read them back, and later delete their own blocks. The archiver keeps no
 /// other state, so it can be killed at any time. At SIGTERM or Ctrl-C it first stores the blocks that it has fetched.
+///
+/// With --archive FIRST,SECOND it writes every object to both, and validators delete only what both have. SECOND starts with
+/// s3://, / or ./. If any MOJAVE_SECOND_AWS_* variable is set, those replace the AWS_* variables for SECOND.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The directory with genesis.json, or that file

@@ -57,7 +57,7 @@ pub struct Settings {
     /// Delays what the validator sends. Test networks on one machine only.
     #[arg(long, value_name = "RTT_MS,JITTER_MS,LOSS_PERCENT")]
     emulate_link: Option<LinkEmulation>,
-    /// Where `mojave archiver` writes: a directory, or s3://BUCKET/PREFIX with the AWS_* variables. The validator
+    /// Where `mojave archiver` writes: a directory, or s3://BUCKET/PREFIX with the AWS_* variables, or two as FIRST,SECOND. The validator
     /// deletes the blocks that it can read back from there, and serves them from there.
     #[arg(long, value_name = "DIR|URL", env = "MOJAVE_ARCHIVE")]
     archive: Option<ArchiveLocation>,

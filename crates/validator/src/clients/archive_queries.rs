@@ -47,10 +47,10 @@ fn read_archived_blocks(
     first_height: Height,
     next_local_height: Option<Height>,
 ) -> Option<ServerMessage> {
-    if let Some(confirmed) = archive.read_blocks(shard, first_height).ok()? {
+    if let Some(confirmed) = archive.read_blocks_from_any_store(shard, first_height).ok()? {
         return Some(ServerMessage::Blocks { id, blocks: confirmed.blocks });
     }
-    let next_height = archive.find_next_segment(shard, first_height).ok()?;
+    let next_height = archive.find_next_segment_in_any_store(shard, first_height).ok()?;
     Some(ServerMessage::BlocksUnavailable {
         id,
         next_height: next_height.into_iter().chain(next_local_height).min(),

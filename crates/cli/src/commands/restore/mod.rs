@@ -171,6 +171,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
         return mojave_restore::delete_after_input(&arguments.directory);
     }
     let options = arguments.build_plan_options()?;
+    // A pair shows only what both stores have, so it would discard the blocks that one has lost.
+    let source = options.source.as_ref().map_or(&options.archive, |source| &source.archive);
+    ensure!(
+        arguments.dry_run || source.list_stores().len() == 1,
+        "a restore reads one store, got {source}; name the one that `mojave restore --dry-run` shows to reach further"
+    );
     if let Some(nonces) = &arguments.nonces {
         return entry_replay::run(&arguments, nonces, options);
     }

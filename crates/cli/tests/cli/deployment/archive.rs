@@ -37,6 +37,8 @@ struct Fixture {
     archiver: Option<HostProcess>,
     s3_server: Option<HostProcess>,
     uses_s3: bool,
+    /// It replaces the default value of `MOJAVE_ARCHIVE`.
+    location: Option<&'static str>,
     /// It replaces the directory.
     test_store: Option<TestStore>,
     requests: Vec<SignedRequest>,
@@ -66,7 +68,7 @@ impl Fixture {
         let network = mojave_node::load_network(deployment.root.path().join("h1/genesis.json")).unwrap();
         let client = Client::connect(network, ClientConfig::default(), None).unwrap();
         let (hosts, archiver, s3_server, test_store, requests) = Default::default();
-        Self { client, hosts, archiver, s3_server, uses_s3, test_store, requests, deployment }
+        Self { client, hosts, archiver, s3_server, uses_s3, location: None, test_store, requests, deployment }
     }
 
     fn get_path(&self, name: &str) -> PathBuf {
@@ -85,11 +87,9 @@ impl Fixture {
             ]
             .concat();
         }
+        let default_location = if self.uses_s3 { "s3://bucket/ledger" } else { "storage/bucket/ledger" };
         vec![
-            (
-                "MOJAVE_ARCHIVE",
-                if self.uses_s3 { "s3://bucket/ledger" } else { "storage/bucket/ledger" }.into(),
-            ),
+            ("MOJAVE_ARCHIVE", self.location.unwrap_or(default_location).into()),
             ("AWS_ENDPOINT", format!("http://{}", self.get_s3_address())),
             ("AWS_ALLOW_HTTP", "true".into()),
             ("AWS_ACCESS_KEY_ID", "test".into()),

@@ -9,6 +9,7 @@ mod handovers;
 mod late_archive;
 mod manifests;
 mod returned_payouts;
+mod second_store;
 mod slow_survivor;
 
 use std::collections::BTreeMap;
