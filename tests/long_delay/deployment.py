@@ -41,9 +41,9 @@ class Deployment:
         self._validators: dict[str, subprocess.Popen[bytes]] = {}
         self._write_hosts_file()
         options = "--hosts hosts.toml --directory . --exchange exchange"
-        for command in ["keygen validators", "ceremony", "ceremony"]:
+        for command, exit_codes in [("keygen validators", [0]), ("ceremony", [0, 75]), ("ceremony", [0])]:
             for index in range(COMMITTEE_SIZE):
-                self.run_command(f"{command} {options} --host h{index}")
+                self.run_command(f"{command} {options} --host h{index}", exit_codes)
         self.run_command(f"genesis {options}")
         self.run_command("host --directory . --initialize")
         self.run_command("credential issue long-delay --output credential.key")
@@ -65,11 +65,11 @@ class Deployment:
             text += f"first_port = {FIRST_VALIDATOR_PORT + index * SHARD_COUNT}\n"
         (self.directory / "hosts.toml").write_text(text)
 
-    def run_command(self, line: str) -> str:
+    def run_command(self, line: str, exit_codes: Sequence[int] = (0,)) -> str:
         result = subprocess.run(
             [self._executable, *line.split()], cwd=self.directory, env=self._environment, capture_output=True, text=True
         )
-        if result.returncode != 0:
+        if result.returncode not in exit_codes:
             raise RuntimeError(f"mojave {line} exited with {result.returncode}: {result.stdout}{result.stderr}")
         return result.stdout
 

@@ -2,6 +2,7 @@
 
 use std::fmt::Display;
 use std::io::{self, Write};
+use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result};
 
@@ -26,6 +27,12 @@ impl FormatArguments {
     pub fn print_progress(self, text: impl Display) {
         if self.json { print_notice(format_args!("{text}")) } else { print_progress(text) }
     }
+}
+
+pub fn format_time(time_ms: u64) -> String {
+    const END_OF_YEAR_9999_MS: u64 = 253_402_300_799_999;
+    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time_ms.min(END_OF_YEAR_9999_MS)))
+        .to_string()
 }
 
 /// Treats a closed pipe as success, since its reader needs no more output.

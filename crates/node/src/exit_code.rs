@@ -8,8 +8,26 @@ use rustix::io::Errno;
 /// The exit code of a validator that must not run again until an operator has looked at it.
 pub const HALT_EXIT_CODE: i32 = 3;
 
-/// Returns 74 if a disk is full or has failed, and otherwise 1.
+/// `EX_TEMPFAIL` of `sysexits.h`.
+const UNFINISHED_EXIT_CODE: u8 = 75;
+
+/// A command has done all that it can until other operators have acted.
+#[derive(Debug)]
+pub struct Unfinished(pub &'static str);
+
+impl std::fmt::Display for Unfinished {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(self.0)
+    }
+}
+
+impl std::error::Error for Unfinished {}
+
+/// Returns 74 if a disk is full or has failed, 75 for [`Unfinished`], and otherwise 1.
 pub fn choose_exit_code(error: &anyhow::Error) -> u8 {
+    if error.is::<Unfinished>() {
+        return UNFINISHED_EXIT_CODE;
+    }
     let is_disk_failure = |error: &io::Error| {
         matches!(Errno::from_io_error(error), Some(Errno::IO))
             || matches!(

@@ -12,7 +12,7 @@ mod process;
 mod store;
 mod supervisor;
 
-pub use exit_code::{HALT_EXIT_CODE, choose_exit_code};
+pub use exit_code::{HALT_EXIT_CODE, Unfinished, choose_exit_code};
 pub use fault::FaultCommand;
 pub use files::{load_network, save_genesis};
 pub use interrupt::Interrupt;

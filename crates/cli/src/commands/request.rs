@@ -4,15 +4,22 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result};
 use mojave_client::ClientError;
-use mojave_types::{Answer, Query, ReferenceId, Refusal, RequestId, RequestKey};
-use serde_json::json;
+use mojave_indexer::{DatabaseLocation, IndexReader, IndexedEntry};
+use mojave_types::{Answer, Network, Query, ReferenceId, Refusal, RequestId, RequestKey, Step};
+use serde_json::{Value, json};
 
+use super::indexer::DatabaseArgument;
+use super::statement::get_step_name;
 use crate::output_file::require_writable;
 use crate::session::{
     NetworkArguments, check_request_id, describe_entry, describe_status, parse_request_id, write_proof,
 };
+use crate::standard_output::format_time;
 
 /// Look up the status of a request, and fetch its proof
+///
+/// Without --proof, it also shows the shard, height and ledger time of each hop that the index has, and the time since the
+/// request id was created.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The sender: an account id or one of its keys
@@ -30,10 +37,40 @@ pub struct Arguments {
     #[arg(long, value_name = "FILE")]
     proof: Option<PathBuf>,
     #[command(flatten)]
+    database: DatabaseArgument,
+    #[command(flatten)]
     network: NetworkArguments,
 }
 
+fn read_hops(database: DatabaseLocation, network: &Network, key: RequestKey) -> Result<Vec<IndexedEntry>> {
+    let mut entries = IndexReader::open(database, network)?.list_request_entries(key)?.entries;
+    entries.retain(|indexed| indexed.entry.step != Step::Replay);
+    Ok(entries)
+}
+
+/// Returns the lines and the JSON value of `hops`. `is_final` is the ledger's answer, which the index may trail.
+fn describe_hops(hops: &[IndexedEntry], is_final: bool) -> (String, Value) {
+    let (mut text, mut values) = (String::new(), Vec::new());
+    for IndexedEntry { shard, height, ledger_time_ms, entry, .. } in hops {
+        let (kind, time) = (get_step_name(&entry.step), format_time(*ledger_time_ms));
+        let elapsed_ms = *ledger_time_ms as i64 - entry.key.id.timestamp_ms() as i64;
+        text += &format!(
+            "hop       shard {shard}, height {height}, {time} ({elapsed_ms:+} ms): {kind} on {}\n",
+            entry.account
+        );
+        values.push(json!({
+            "shard": shard, "height": height, "ledger_time_ms": ledger_time_ms, "elapsed_ms": elapsed_ms, "kind": kind,
+            "account": entry.account,
+        }));
+    }
+    if hops.is_empty() || is_final && !hops.iter().any(|hop| hop.entry.status.is_final()) {
+        text += "hop       the index does not have every hop yet\n";
+    }
+    (text, values.into())
+}
+
 pub fn run(arguments: Arguments) -> Result<()> {
+    let database = arguments.database.locate_database(&arguments.network.network)?;
     let session = arguments.network.connect()?;
     let sender = session.names.resolve_account(&arguments.account)?;
     let read_claim = |id| {
@@ -86,5 +123,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     (json["sender"], json["id"], json["seats"]) =
         (json!(key.account), json!(key.id), json!(found.record.seats));
+    // The status is certain without the index.
+    let hop_text;
+    (hop_text, json["hops"]) = match read_hops(database, session.client.network(), key) {
+        Ok(hops) => describe_hops(&hops, found.record.status.is_final()),
+        Err(error) => (format!("hop       unknown without the index (--database): {error:#}\n"), Value::Null),
+    };
+    text += &hop_text;
     session.options.print(text, json)
 }

@@ -64,15 +64,19 @@ fn get_variant_name(variant: Value) -> String {
     name.or(variant.as_str()).unwrap_or_default().to_owned()
 }
 
-/// Returns an object with the columns of `HEADER`. Amounts are strings.
-fn build_row(indexed: &IndexedEntry) -> Value {
-    let entry = &indexed.entry;
-    let kind = match &entry.step {
+/// Returns the name of the operation or the receipt, or nothing for a replay.
+pub(super) fn get_step_name(step: &Step) -> String {
+    get_variant_name(match step {
         Step::Request { operation, .. } => json!(operation),
         Step::Receipt(mojave_types::ReceiptBody::Cart(receipt)) => json!(receipt),
         Step::Receipt(body) => json!(body),
         Step::Replay => Value::Null,
-    };
+    })
+}
+
+/// Returns an object with the columns of `HEADER`. Amounts are strings.
+fn build_row(indexed: &IndexedEntry) -> Value {
+    let entry = &indexed.entry;
     let (status, rejection) = match entry.status {
         Status::Rejected(code) => ("rejected", Some(code)),
         _ if indexed.is_returned() => ("rejected", indexed.return_code),
@@ -85,7 +89,7 @@ fn build_row(indexed: &IndexedEntry) -> Value {
     let sale = indexed.get_sale_amounts();
     json!({
         "ledger_time_ms": indexed.ledger_time_ms, "sender": entry.key.account, "request_id": entry.key.id,
-        "kind": get_variant_name(kind), "status": status, "rejection": rejection,
+        "kind": get_step_name(&entry.step), "status": status, "rejection": rejection,
         "balance_change": entry.balance_change.to_string(), "balance": entry.balance.to_string(),
         "gross": sale.map(|sale| sale.gross.to_string()), "fee": sale.map(|sale| sale.fee.to_string()),
         "royalty": sale.map(|sale| sale.royalty.to_string()), "tickets": tickets,

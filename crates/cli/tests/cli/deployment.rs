@@ -85,6 +85,34 @@ impl Deployment {
         (1..=HOST_COUNT).map(|host| self.run_command(&line.replace("HOST", &format!("h{host}")))).collect()
     }
 
+    /// `HOST` in `directory` stands for each host's name.
+    fn run_ceremony(&self, hosts_file: &str, directory: &str, exchange: &str) {
+        let options =
+            format!("--hosts {hosts_file} --directory {directory} --exchange {exchange} --host HOST");
+        let status_line = format!("ceremony status --hosts {hosts_file} --exchange {exchange}");
+        let expect_waiting = |line: &str, expected: &str| {
+            let output = create_command(self.root.path(), &split_words(line)).output().unwrap();
+            assert_eq!(output.status.code(), Some(75), "{output:?}");
+            assert!(String::from_utf8_lossy(&output.stdout).contains(expected), "{output:?}");
+        };
+        self.run_on_hosts(&format!("keygen validators {options}"));
+        expect_waiting(&status_line, ".shares.json");
+        for host in ["h1", "h2", "h3"] {
+            expect_waiting(&format!("ceremony {options}").replace("HOST", host), "Waiting");
+        }
+        let waiting_line = format!("ceremony --wait {options}").replace("HOST", "h4");
+        let mut last_host = Background::start(self.root.path(), &split_words(&waiting_line));
+        last_host.read_until(".confirmation.json");
+        expect_waiting(&status_line, ".confirmation.json\nh4: finished");
+        assert!(
+            self.run_on_hosts(&format!("ceremony {options}"))
+                .iter()
+                .all(|output| output.contains("Finished"))
+        );
+        assert!(last_host.child.wait().unwrap().success());
+        assert!(self.run_command(&status_line).contains("confirmed the same keys"));
+    }
+
     fn create_real_network(&self) {
         let create_role_key =
             |role| format!("{role}_{}", self.run_command(&format!("keygen role {role}.key")));
@@ -97,12 +125,19 @@ impl Deployment {
         self.write_hosts_file(&lines);
 
         let options = "--hosts hosts.toml --directory HOST --exchange exchange";
-        self.run_on_hosts(&format!("keygen validators {options} --host HOST"));
-        assert!(self.run_on_hosts(&format!("ceremony {options} --host HOST"))[0].contains("Waiting"));
-        let outputs = self.run_on_hosts(&format!("ceremony {options} --host HOST"));
-        assert!(outputs.iter().all(|output| output.contains("Finished")));
+        self.run_ceremony("hosts.toml", "HOST", "exchange");
         let outputs = self.run_on_hosts(&format!("genesis {options}"));
         assert!(outputs.iter().all(|output| output.lines().last() == outputs[0].lines().last()));
+        let summary = self.run_command("genesis show --network h2");
+        assert!(summary.contains(outputs[0].rsplit(' ').next().unwrap()), "{summary}");
+        for expected in [
+            "real network",
+            "2, each with 4 validators, of which 1 may fail",
+            "supply     200,",
+            "validator  1-3 ",
+        ] {
+            assert!(summary.contains(expected), "{expected} is not in {summary}");
+        }
         self.run_on_hosts("host --directory HOST --initialize");
     }
 

@@ -121,13 +121,16 @@ fn every_command_with_a_result_takes_json() {
         ("keygen role role.key", "key"),
         (&format!("keygen validators {host_options}"), "validators"),
         (&format!("ceremony {host_options}"), "missing_files"),
+        ("ceremony status --hosts hosts.toml --exchange exchange", "hosts"),
         ("genesis --hosts hosts.toml --test-network --directory h1 --host h1", "network"),
+        ("genesis show --network h1", "validators"),
         ("host --directory h1 --initialize", "validators"),
         ("simulate --seed-count 0", "passed_count"),
     ] {
         let output =
             create_command(directory.path(), &split_words(&format!("{command} --json"))).output().unwrap();
-        assert!(output.status.success(), "{command}: {output:?}");
+        let expected_code = if command.starts_with("ceremony") { 75 } else { 0 };
+        assert_eq!(output.status.code(), Some(expected_code), "{command}: {output:?}");
         let document: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
         assert!(!document[field].is_null(), "{command}: {document}");
     }

@@ -44,6 +44,19 @@ fn purchase_refuses_options_that_its_seat_choice_would_ignore() {
     expect_conflict("--seats 5 --within 1-2");
 }
 
+fn check_hops(shell: &Shell, outcome: &Value) {
+    let command = format!("request treasury {}", outcome["id"].as_str().unwrap());
+    wait_until("the index has both hops", || !shell.run(&command)["hops"][1].is_null());
+    let hops = shell.run(&command)["hops"].take();
+    assert_eq!(
+        (&hops[0]["kind"], &hops[1]["kind"], &hops[2]),
+        (&"transfer".into(), &"credit".into(), &Value::Null)
+    );
+    assert_eq!((&hops[1]["shard"], &hops[1]["height"]), (&outcome["shard"], &outcome["height"]));
+    let unindexed = shell.run(&format!("{command} --database missing.sqlite"));
+    assert_eq!((&unindexed["status"], &unindexed["hops"]), (&"settled".into(), &Value::Null));
+}
+
 fn check_transfers(shell: &Shell) {
     let command = "transfer --from treasury --to alice --amount 50000";
     let outcome = shell.run(&format!("{command} --proof proof.json"));
@@ -57,6 +70,7 @@ fn check_transfers(shell: &Shell) {
     shell.expect_error("transfer --from bob --to alice --amount 1", "the balance is too low");
 
     assert_eq!(shell.run(&format!("request treasury {id} --proof fetched.json"))["status"], "settled");
+    check_hops(shell, &outcome);
     assert_eq!(shell.run(&format!("request bob {id}"))["status"], "not_executed");
     assert_eq!(shell.run("verify fetched.json")["id"], id);
     assert_eq!(shell.run("verify proof.json")["operation"]["transfer"]["amount"], 50_000);

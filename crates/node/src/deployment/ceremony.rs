@@ -161,6 +161,23 @@ pub fn advance_ceremony(
     CeremonyFiles::for_first_coin(id, directory).advance_ceremony(id, size, exchange, None)
 }
 
+/// Returns the first file of validator `id` that `exchange` lacks, or `None` if it has finished. It verifies the signatures of
+/// the earlier ones, and needs no private file.
+pub fn find_next_file(id: ValidatorId, exchange: &ExchangeDirectory) -> Result<Option<PathBuf>> {
+    if let Some(path) = exchange.list_missing_files::<Identity>(&[id]).pop() {
+        return Ok(Some(path));
+    }
+    let key = exchange.read_signed::<Identity>(id)?.public_key;
+    if let Some(path) = exchange.list_missing_files::<Shares>(&[id]).pop() {
+        return Ok(Some(path));
+    }
+    exchange.read_body::<Shares>(id, &key)?;
+    if let Some(path) = exchange.list_missing_files::<Confirmation>(&[id]).pop() {
+        return Ok(Some(path));
+    }
+    exchange.read_body::<Confirmation>(id, &key).map(|_| None)
+}
+
 /// The private files of one validator in one ceremony.
 pub(super) struct CeremonyFiles {
     pub key_path: PathBuf,

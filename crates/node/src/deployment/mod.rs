@@ -11,7 +11,8 @@ mod replacement;
 mod restore_nonces;
 
 pub use ceremony::{
-    CeremonyProgress, advance_ceremony, assemble_committees, assemble_genesis, generate_validator_keys,
+    CeremonyProgress, advance_ceremony, assemble_committees, assemble_genesis, find_next_file,
+    generate_validator_keys,
 };
 pub use dealer::{TestNetwork, derive_test_network, rederive_test_network, refuse_derived_keys};
 pub use directory::{HostDirectory, parse_validator_id};

@@ -1,7 +1,6 @@
 //! `mojave restore --nonces`, for an archive from before protocol 5.
 
 use std::path::Path;
-use std::time::{Duration, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use mojave_node::deployment::RestoreNonces;
@@ -12,14 +11,8 @@ use mojave_restore::entry_replay::{
 use mojave_testbed::Progress;
 
 use super::Arguments;
-use crate::standard_output::print_result;
+use crate::standard_output::{format_time, print_result};
 use crate::terminal::Terminal;
-
-pub fn format_time(time_ms: u64) -> String {
-    const END_OF_YEAR_9999_MS: u64 = 253_402_300_799_999;
-    humantime::format_rfc3339_millis(UNIX_EPOCH + Duration::from_millis(time_ms.min(END_OF_YEAR_9999_MS)))
-        .to_string()
-}
 
 pub fn describe_start(start: &ReplayStart) -> Vec<String> {
     let origin = start.snapshot_time_ms.map_or(

@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use mojave_restore::{PlanReport, PlannedShard};
 
-use super::entry_replay::format_time;
+use crate::standard_output::format_time;
 
 fn describe_shard(report: &PlannedShard) -> Vec<String> {
     let PlannedShard { shard, height, checkpoint_height, known_height, .. } = *report;

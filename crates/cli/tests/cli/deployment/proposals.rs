@@ -69,10 +69,7 @@ pub(super) fn check_added_shard(deployment: &Deployment) {
         .replace("shards = 2", "shards = 1\nfirst_shard = 2")
         .replace("site =", "first_port = 7900\nsite =");
     std::fs::write(root.join("added.toml"), hosts).unwrap();
-    let options = "--hosts added.toml --directory added-HOST --exchange added-exchange --host HOST";
-    for command in ["keygen validators", "ceremony", "ceremony"] {
-        deployment.run_on_hosts(&format!("{command} {options}"));
-    }
+    deployment.run_ceremony("added.toml", "added-HOST", "added-exchange");
     run("create add.json --add-shard added.toml --exchange added-exchange");
     run("approve add.json --key a.key --key b.key");
     for (directory, shard) in [("h", 0), ("added-h", 2)] {

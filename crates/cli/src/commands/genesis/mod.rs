@@ -1,8 +1,10 @@
 //! `mojave genesis`.
 
+mod show;
+
 use std::path::PathBuf;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use mojave_client::KeyFile;
 use mojave_node::deployment::{
     ExchangeDirectory, HostDirectory, HostsFile, Placement, assemble_genesis, rederive_test_network,
@@ -18,8 +20,29 @@ use crate::standard_output::FormatArguments;
 ///
 /// The result depends on its inputs alone, so every operator runs it and compares the network id with the others.
 #[derive(clap::Args)]
-#[command(group = clap::ArgGroup::new("keys").required(true).args(["exchange", "test_network"]))]
+#[command(args_conflicts_with_subcommands = true)]
 pub struct Arguments {
+    #[command(subcommand)]
+    command: Option<Command>,
+    #[command(flatten)]
+    creation: Option<CreationArguments>,
+    #[command(flatten)]
+    format: FormatArguments,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Check a genesis.json, and print its network id, keys, supply, parameters and validators. It contacts no validator
+    Show {
+        /// The directory with genesis.json, or that file
+        #[arg(long, value_name = "DIR", env = "MOJAVE_NETWORK", default_value = "mojave-network")]
+        network: PathBuf,
+    },
+}
+
+#[derive(clap::Args)]
+#[command(group = clap::ArgGroup::new("keys").required(true).args(["exchange", "test_network"]))]
+struct CreationArguments {
     /// The hosts file.
     #[arg(long, value_name = "FILE")]
     hosts: PathBuf,
@@ -35,11 +58,18 @@ pub struct Arguments {
     /// With --test-network, writes the validator keys of this host only.
     #[arg(long, value_name = "NAME", conflicts_with = "exchange")]
     host: Option<String>,
-    #[command(flatten)]
-    format: FormatArguments,
 }
 
-pub fn run(arguments: Arguments) -> Result<()> {
+pub fn run(Arguments { command, creation, format }: Arguments) -> Result<()> {
+    match command {
+        Some(Command::Show { network }) => {
+            show::print_genesis(&*crate::session::load_network(&network)?, format)
+        }
+        None => create_genesis(creation.context("pass --hosts and --directory")?, format),
+    }
+}
+
+fn create_genesis(arguments: CreationArguments, format: FormatArguments) -> Result<()> {
     let file = HostsFile::load(&arguments.hosts)?;
     let placement = Placement::compute(&file)?;
     let directory = HostDirectory(arguments.directory);
@@ -61,7 +91,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     let path = directory.get_genesis_path();
     let text = format!("wrote {}\nnetwork id: {}", path.display(), network.id);
-    arguments.format.print(text, json!({ "file": path.to_string_lossy(), "network": network.id }))
+    format.print(text, json!({ "file": path.to_string_lossy(), "network": network.id }))
 }
 
 /// Returns `network` with the restores of the genesis in `directory`. Addresses may be replaced, since they are not part of
