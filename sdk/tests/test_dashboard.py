@@ -172,6 +172,16 @@ def test_buckets_are_reachable_by_keyboard_and_tap(localnet: Localnet, page: Pag
         expect(detail).to_have_text("A bucket is a whole number from 0 to 4095.")
 
 
+def test_retired_shard_is_not_shown_as_down(localnet: Localnet, page: Page) -> None:
+    overview = fetch_overview(localnet)
+    overview["shards"][1].update(is_retired=True, height=9, validators=[], spare_fault_count=0, archived_height=None)
+    page.route("**/v1/overview", lambda call: call.fulfill(json=overview))
+    page.goto(localnet.url)
+    expect(page.locator("#shards tr").last).to_contain_text("Retired")
+    expect(page.locator("#summary")).to_contain_text("of 4In 1 shard")
+    expect(page.get_by_role("alert")).not_to_contain_text(re.compile("[Ss]hards? (0, )?1"))
+
+
 def test_one_spike_does_not_flatten_the_trends(localnet: Localnet, page: Page) -> None:
     overview = fetch_overview(localnet)
     overview["history_duration_ms"] = 600_000
@@ -188,7 +198,7 @@ def test_hidden_tab_violation_and_gateway_error_are_stated(localnet: Localnet, p
     status, alert = page.locator("#connection"), page.get_by_role("alert")
     page.goto(localnet.url)
     expect(status).to_have_text("◆ At risk")
-    expect(alert).to_contain_text("Validators are faulty, so shards 0, 1 can take no further fault.")
+    expect(alert).to_contain_text("Shards 0, 1 can take no further fault.")
     page.evaluate("Object.defineProperty(document, 'hidden', { value: true, configurable: true }) && null")
     expect(status).to_have_text("Paused")
     expect(alert).to_contain_text("The figures below are from")

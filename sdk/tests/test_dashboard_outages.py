@@ -43,7 +43,9 @@ def test_dead_archiver_and_long_outage_are_shown_until_they_end(page: Page, tmp_
         with pause_processes(localnet.find_processes("\0archiver\0")):
             send_transfers(localnet, 1)
             with localnet.pause_validators("0-0", "0-1"):
-                expect(alert).to_contain_text("Shard 0 has no quorum: 2 of 4 validators are ready")
+                expect(alert).to_contain_text("Shard 0 has no quorum: 2 of 4 validators answer")
+                expect(alert).to_contain_text("Validators 0-0, 0-1 are unreachable.")
+                expect(summary).to_contain_text("Healthy validators2 of 4")
                 page.evaluate("scrollTo(0, document.body.scrollHeight)")
                 expect(alert).to_be_in_viewport()
                 # By then, the retries of a read that began with the outage are many seconds apart.
@@ -51,7 +53,7 @@ def test_dead_archiver_and_long_outage_are_shown_until_they_end(page: Page, tmp_
             samples_without_quorum = 0
             while (shard := fetch_shards(localnet)[0])["height"] is None:
                 samples_without_quorum += all(validator["is_ready"] for validator in shard["validators"])
-                assert "4 of 4" not in alert.inner_text()
+                assert "4 are ready" not in alert.inner_text()
                 time.sleep(1)
             assert samples_without_quorum <= 5
             expect(status).to_have_text("◆ At risk")
@@ -64,7 +66,8 @@ def test_recovered_validators_are_healthy_and_their_replay_is_no_load(page: Page
     with start_localnet(tmp_path / "network", "--shards", 1, "--no-indexer") as localnet:
         page.goto(localnet.url)
         with localnet.pause_validators("0-3"):
-            expect(page.get_by_role("alert")).to_contain_text("shard 0 can take no further fault")
+            expect(page.get_by_role("alert")).to_contain_text("Validator 0-3 is unreachable.")
+            expect(page.get_by_role("alert")).to_contain_text("Shard 0 can take no further fault")
             for _ in range(100):
                 send_transfers(localnet, 50)
         expect(page.locator("#summary")).to_contain_text("Healthy validators4 of 4")

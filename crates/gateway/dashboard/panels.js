@@ -11,15 +11,15 @@ import {
   renderTable,
   updateChildren,
 } from "./elements.js";
-import { countAnswers, isArchiveLate } from "./status.js";
+import { countAnswers, isArchiveLate, isFaulty } from "./status.js";
 import { computeScale, createRateChart, createTimeAxis } from "./trend.js";
 
 /** The symbol and CSS class of each state. The symbols differ, so that color is not needed. */
 const HEALTH_STYLES = {
   healthy: ["●", "good"],
-  unreliable: ["◐", "warning"],
+  waiting: ["◐", "warning"],
   lagging: ["▼", "warning"],
-  recovering: ["↻", "warning"],
+  not_ready: ["↻", "warning"],
   unreachable: ["○", "bad"],
   lying: ["≠", "bad"],
   misbehaving: ["✕", "bad"],
@@ -93,7 +93,7 @@ export function renderResults({ traffic }) {
 /** @param {object} overview */
 export function renderSummary({ shards, control, conservation }) {
   const validators = shards.flatMap((shard) => shard.validators);
-  const healthyCount = validators.filter((validator) => validator.health === "healthy").length;
+  const healthyCount = validators.filter((validator) => !isFaulty(validator)).length;
   const hasRates = shards.some((shard) => shard.entries_per_s !== null);
   const totalRate = shards.reduce((sum, shard) => sum + shard.entries_per_s, 0);
   const latencies = shards.map((shard) => shard.commit_p99_ms).filter((latency) => latency !== null);
@@ -108,7 +108,7 @@ export function renderSummary({ shards, control, conservation }) {
     createTile(
       "Healthy validators",
       `${healthyCount} of ${validators.length}`,
-      `In ${formatCount(shards.length, "shard")}`,
+      `In ${formatCount(shards.filter((shard) => !shard.is_retired).length, "shard")}`,
       healthyCount === validators.length ? "good" : "warning",
     ),
     control
@@ -130,11 +130,13 @@ function describeHealth({ health, lag_blocks, accuser_count, false_reply_count }
   const hasLied = false_reply_count > 0 || accuser_count > (committeeSize - 1) / 3;
   const details = {
     unreachable: hasLied ? ", and sent false messages before" : "",
+    waiting: " for a quorum",
+    not_ready: ": catching up, cut off or out of disk space",
     lagging: ` by ${lag_blocks} blocks`,
     misbehaving: `, say ${accuser_count} peers`,
     lying: `: ${formatCount(false_reply_count, "false reply", "false replies")} to this gateway`,
   };
-  return `is ${health}${details[health] ?? ""}`;
+  return `is ${health.replace("_", " ")}${details[health] ?? ""}`;
 }
 
 /** @param {object} overview */
@@ -160,8 +162,10 @@ export function renderShards({ shards, history_duration_ms }) {
       shard.height === null
         ? createElement("td", "number bad", "No quorum")
         : createElement("td", "number", formatNumber(shard.height)),
-      createElement("td", spareCount > 0 ? "number" : "number warning", String(spareCount)),
-      createElement("td", "wide", ...symbols),
+      shard.is_retired
+        ? createElement("td", "number", formatNumber(null))
+        : createElement("td", spareCount > 0 ? "number" : "number warning", String(spareCount)),
+      shard.is_retired ? createElement("td", "wide muted", "Retired") : createElement("td", "wide", ...symbols),
     ];
   });
   renderTable("shards", rows, "");

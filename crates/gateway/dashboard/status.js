@@ -4,6 +4,8 @@ import { formatCount, formatDuration, formatNumber } from "./elements.js";
 
 /** The archiver stores blocks every few seconds. */
 const MAX_ARCHIVE_LAG_MS = 30_000;
+/** The list below the table of shards names all. */
+const MAX_NAMED_VALIDATORS = 12;
 
 /** @param {object} shard */
 export const isArchiveLate = (shard) => shard.archive_lag_ms > MAX_ARCHIVE_LAG_MS;
@@ -14,6 +16,22 @@ function nameShards(shards, predicate) {
   return indexes.length > 0 && `${indexes.length > 1 ? "shards" : "shard"} ${indexes.join(", ")}`;
 }
 
+/** A waiting validator has no fault of its own. @param {object} validator */
+export const isFaulty = ({ health }) => health !== "healthy" && health !== "waiting";
+
+/** Returns a sentence for each state of the faulty validators, which names them. @param {object[]} shards */
+function describeFaultyValidators(shards) {
+  const faulty = shards
+    .flatMap(({ validators }, shard) => validators.map(({ health }, index) => ({ health, id: `${shard}-${index}` })))
+    .filter(isFaulty);
+  return [...new Set(faulty.map(({ health }) => health))].map((health) => {
+    const ids = faulty.filter((validator) => validator.health === health).map(({ id }) => id);
+    const unnamed = ids.length > MAX_NAMED_VALIDATORS ? ` and ${ids.length - MAX_NAMED_VALIDATORS} more` : "";
+    const names = ids.slice(0, MAX_NAMED_VALIDATORS).join(", ") + unnamed;
+    return `${ids.length > 1 ? `Validators ${names} are` : `Validator ${names} is`} ${health.replace("_", " ")}.`;
+  });
+}
+
 /** @param {object} shard @param {number} index */
 function describeMissingQuorum({ validators }, index) {
   const answering = validators.filter((validator) => validator.lag_blocks !== null);
@@ -21,10 +39,10 @@ function describeMissingQuorum({ validators }, index) {
   const quorum = (2 * validators.length + 1) / 3;
   if (readyCount >= quorum)
     return `Shard ${index} has ${readyCount} ready validators, but has not answered a read yet.`;
-  const count = `${readyCount} of ${validators.length} validators are ready`;
-  const recovering = answering.length > readyCount ? `, ${answering.length - readyCount} recovering` : "";
+  const unready = answering.length >= quorum ? `, of which ${readyCount} are ready` : "";
+  const count = `${answering.length} of ${validators.length} validators answer${unready}`;
   const effect = `Requests on its accounts wait${index === 0 ? ", and no bucket can move" : ""}.`;
-  return `Shard ${index} has no quorum: ${count}${recovering}, and it needs ${quorum}. ${effect}`;
+  return `Shard ${index} has no quorum: ${count}, and it needs ${quorum}. ${effect}`;
 }
 
 /** Returns what keeps requests from settling, or makes the ledger wrong. @param {object} overview */
@@ -61,8 +79,9 @@ export function listRisks({ shards }) {
     .map((count) => {
       const names = nameShards(shards, (shard) => hasFaults(shard) && shard.spare_fault_count === count);
       const effect = count > 0 ? `only ${formatCount(count, "further fault")}` : "no further fault";
-      return `Validators are faulty, so ${names} can take ${effect}.`;
+      return `${names.replace("s", "S")} can take ${effect}.`;
     });
+  risks.unshift(...describeFaultyValidators(shards));
   const lateNames = nameShards(shards, isArchiveLate);
   if (lateNames) {
     const lag = formatDuration(Math.max(...shards.map((shard) => shard.archive_lag_ms)));

@@ -78,6 +78,10 @@ async fn build_report(services: Arc<Services>, role: Role, authentication: Authe
             *has_quorum,
         );
     }
+    for (shard, count) in services.monitor.get_spare_fault_counts() {
+        let help = "How many further validators of the shard may fail. It is absent while no quorum answers.";
+        report.set_gauge("shard_spare_faults", help, vec![("shard", shard.to_string())], count as f64);
+    }
     // One shard's outage is every gateway's, and they must go on serving the other shards.
     if !quorums.contains(&true) {
         report

@@ -24,7 +24,8 @@ impl ConnectionError {
             return Some(text);
         };
         let shard = &sample.shards[id.shard.index()];
-        let has_answered = shard.answer_times[id.index.index()] > Some(*seen_at);
+        // A retired shard has no answer times, and its silence is expected.
+        let has_answered = *shard.answer_times.get(id.index.index())? > Some(*seen_at);
         (!has_answered && shard.list_statuses().next().is_none()).then_some(text)
     }
 }

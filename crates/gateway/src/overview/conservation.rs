@@ -37,14 +37,15 @@ pub struct Conservation {
 }
 
 impl Conservation {
-    /// Returns `None` unless every shard has answered with a header of one generation. A restore resets the totals.
+    /// Returns `None` unless every live shard has answered with a header of one generation. A restore resets the totals.
     pub fn new(network: &Network, sample: &Sample) -> Option<Self> {
-        let headers: Vec<_> =
-            sample.shards.iter().map(|shard| shard.header.as_ref()).collect::<Option<_>>()?;
+        let live_shards = sample.shards.iter().filter(|shard| shard.retirement.is_none());
+        let headers: Vec<_> = live_shards.map(|shard| shard.header.as_ref()).collect::<Option<_>>()?;
         if headers.iter().any(|header| header.epoch.get_generation() != headers[0].epoch.get_generation()) {
             return None;
         }
-        let totals: Vec<_> = headers.iter().map(|header| header.totals).collect();
+        let retired_totals = sample.shards.iter().filter_map(|shard| Some(shard.retirement?.totals));
+        let totals: Vec<_> = headers.iter().map(|header| header.totals).chain(retired_totals).collect();
         let issued_count = totals.iter().map(|shard| i128::from(shard.issued_tickets)).sum();
         Some(Self {
             money: Balance::new(&totals, network.genesis.compute_supply() as i128, |value| value.money),

@@ -34,7 +34,7 @@ pub struct PlanLoads {
 }
 
 impl PlanLoads {
-    pub fn record_view(&mut self, view: &ControlView, timelines: &[ShardTimeline]) {
+    pub fn record_view(&mut self, view: &ControlView, timelines: &[ShardTimeline], live_shard_count: usize) {
         // A small bucket can have moved since the previous view.
         let owners = std::mem::replace(&mut self.previous_owners, view.ownership.owners.clone());
         let mut costs = BTreeMap::<_, u64>::new();
@@ -42,7 +42,7 @@ impl PlanLoads {
             *costs.entry(owner.index()).or_default() += u64::from(load.cost_per_s);
         }
         costs.retain(|shard, _| timelines.get(*shard).is_some_and(ShardTimeline::has_recent_entries));
-        let mean_cost_per_s = costs.values().sum::<u64>() / timelines.len() as u64;
+        let mean_cost_per_s = costs.values().sum::<u64>() / live_shard_count as u64;
         let hottest = costs.into_iter().filter(|(_, cost)| *cost > 0).max_by_key(|(_, cost)| *cost);
         let load = hottest.map(|(hottest_shard, cost_per_s)| PlanLoad {
             hottest_shard,

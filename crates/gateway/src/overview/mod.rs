@@ -38,7 +38,7 @@ use self::move_log::MoveLog;
 use self::outages::ShardOutage;
 use self::probe::SAMPLE_INTERVAL;
 use self::sample::{Sample, Sampler};
-use self::shard::ShardOverview;
+use self::shard::{ShardOverview, count_spare_faults};
 use self::timeline::ShardTimeline;
 pub use self::topology::Topology;
 use crate::error::ApiError;
@@ -53,7 +53,7 @@ pub struct Overview {
     shards: Vec<ShardOverview>,
     /// Null unless shard 0 answered.
     control: Option<ControlOverview>,
-    /// Null unless every shard answered, and briefly at the first start after a restore.
+    /// Null unless every live shard answered, and briefly at the first start after a restore.
     conservation: Option<Conservation>,
     /// The newest one, if no validator of its shard answers, which may be the gateway's own fault.
     connection_error: Option<String>,
@@ -69,6 +69,8 @@ struct History {
     connection_error: ConnectionError,
     /// The newest header of each shard that a quorum has returned.
     headers: BTreeMap<ShardId, BlockHeader>,
+    /// For each shard of which a quorum has answered in the newest sample.
+    spare_fault_counts: BTreeMap<ShardId, usize>,
 }
 
 pub struct Monitor {
@@ -122,18 +124,37 @@ impl Monitor {
     }
 
     fn record_sample(&self, sample: &Sample, clients: &[Client]) {
-        let History { timelines, plan_loads, false_replies, topology, moves, connection_error, headers } =
-            &mut *self.lock_history();
+        let History {
+            timelines,
+            plan_loads,
+            false_replies,
+            topology,
+            moves,
+            connection_error,
+            headers,
+            spare_fault_counts,
+        } = &mut *self.lock_history();
         let new_headers = sample.shards.iter().filter_map(|shard| shard.header.clone());
         headers.extend(new_headers.map(|header| (header.shard, header)));
         timelines.iter_mut().zip(&sample.shards).for_each(|(timeline, shard)| timeline.record_sample(shard));
         if let Some(control) = &sample.control {
-            plan_loads.record_view(&control.value, timelines);
+            plan_loads.record_view(&control.value, timelines, self.client.network().live_shards().count());
             moves.record_view(&control.value);
         }
         connection_error.select_current(self.client.get_connection_error(), self.client.network(), sample);
         false_replies.update_counts(clients);
         topology.record_sample(sample);
+        let network = self.client.network();
+        let answering_shards =
+            network.shards().zip(&sample.shards).filter(|(_, sample)| sample.header.is_some());
+        *spare_fault_counts = BTreeMap::from_iter(answering_shards.map(|(shard, sample)| {
+            let count_false_replies = |index| false_replies.get_count(ValidatorId { shard, index });
+            (shard, count_spare_faults(network.committee_size, sample, count_false_replies))
+        }));
+    }
+
+    pub fn get_spare_fault_counts(&self) -> BTreeMap<ShardId, usize> {
+        self.lock_history().spare_fault_counts.clone()
     }
 
     pub fn get_read_timeout(&self, shard: ShardId) -> Duration {

@@ -6,7 +6,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use mojave_client::Client;
-use mojave_types::{Answer, BlockHeader, ControlView, Height, Query, ShardId, ValidatorId, ValidatorStatus};
+use mojave_types::{
+    Answer, BlockHeader, CommitteeSize, ControlView, Height, Query, Retirement, ShardId, ValidatorId,
+    ValidatorIndex, ValidatorStatus,
+};
 use tokio::runtime::Handle;
 use tokio::time::Instant;
 
@@ -21,6 +24,8 @@ pub struct ValidatorSample {
 
 #[derive(Default)]
 pub struct ShardSample {
+    /// A retired shard is not probed, so its other fields are empty.
+    pub retirement: Option<Retirement>,
     pub header: Option<BlockHeader>,
     pub header_received_at: Option<Instant>,
     pub header_latency: Option<Duration>,
@@ -41,6 +46,10 @@ pub fn find_median(values: impl Iterator<Item = u64>) -> Option<u64> {
 }
 
 impl ShardSample {
+    pub fn list_members(&self, size: CommitteeSize) -> impl Iterator<Item = ValidatorIndex> {
+        size.members().iter().filter(|_| self.retirement.is_none())
+    }
+
     pub fn list_statuses(&self) -> impl Iterator<Item = &ValidatorStatus> {
         self.validators.iter().flatten().map(|validator| &validator.status)
     }
@@ -94,6 +103,7 @@ impl ShardProbes {
         });
         let [header, _] = self.header.get_replies();
         ShardSample {
+            retirement: None,
             header_received_at: header.as_ref().map(|reply| reply.received_at),
             header_latency: header.as_ref().map(|reply| reply.latency),
             header: header.map(|reply| reply.value.clone()),
@@ -106,16 +116,36 @@ impl ShardProbes {
 pub struct Sampler {
     started_at: Instant,
     control: Probe<ControlView>,
-    shards: Vec<ShardProbes>,
+    shards: Vec<SampledShard>,
+}
+
+enum SampledShard {
+    Live(ShardProbes),
+    Retired(Retirement),
+}
+
+impl SampledShard {
+    fn get_header_probe(&self) -> Option<&Probe<BlockHeader>> {
+        if let Self::Live(probes) = self { Some(&probes.header) } else { None }
+    }
+
+    fn get_sample(&self) -> ShardSample {
+        match self {
+            Self::Live(probes) => probes.get_sample(),
+            Self::Retired(retirement) => {
+                ShardSample { retirement: Some(*retirement), ..ShardSample::default() }
+            }
+        }
+    }
 }
 
 impl Sampler {
     pub fn start(runtime: &Handle, client: Client) -> Self {
-        let shards = client
-            .network()
-            .shards()
-            .map(|shard| ShardProbes::start(runtime, client.clone(), shard))
-            .collect();
+        let start_shard = |shard| match client.network().find_retirement(shard) {
+            Some(retirement) => SampledShard::Retired(*retirement),
+            None => SampledShard::Live(ShardProbes::start(runtime, client.clone(), shard)),
+        };
+        let shards = client.network().shards().map(start_shard).collect();
         let control = Probe::start(runtime, move || {
             let call = client.get_control_view();
             async { call.await.ok() }
@@ -123,31 +153,39 @@ impl Sampler {
         Self { started_at: Instant::now(), control, shards }
     }
 
+    fn get_header_probe(&self, shard: ShardId) -> Option<&Probe<BlockHeader>> {
+        self.shards.get(shard.index())?.get_header_probe()
+    }
+
+    fn list_header_probes(&self) -> impl Iterator<Item = &Probe<BlockHeader>> {
+        self.shards.iter().filter_map(SampledShard::get_header_probe)
+    }
+
     /// Returns the timeout of a quorum read of `shard`, which follows its latency.
     pub fn get_read_timeout(&self, shard: ShardId) -> Duration {
-        self.shards.get(shard.index()).map(|probes| probes.header.get_overdue_time()).unwrap_or_default()
+        self.get_header_probe(shard).map(Probe::get_overdue_time).unwrap_or_default()
     }
 
     pub fn is_read_overdue(&self, shard: ShardId) -> bool {
-        self.shards[shard.index()].header.is_overdue()
+        self.get_header_probe(shard).is_some_and(Probe::is_overdue)
     }
 
     /// Returns when a quorum of `shard` last answered.
     pub fn get_answer_time(&self, shard: ShardId) -> Option<Instant> {
-        self.shards[shard.index()].header.get_answer_time()
+        self.get_header_probe(shard)?.get_answer_time()
     }
 
     pub fn has_any_answer(&self) -> bool {
-        self.shards.iter().any(|probes| probes.header.get_answer_time().is_some())
+        self.list_header_probes().any(|probe| probe.get_answer_time().is_some())
     }
 
     /// Waits only in the gateway's first seconds, so that a pending first reply does not look like an outage.
     pub async fn take_sample(&self) -> Sample {
         self.control.wait_for_first_call(self.started_at).await;
-        for shard in &self.shards {
-            shard.header.wait_for_first_call(self.started_at).await;
+        for probe in self.list_header_probes().collect::<Vec<_>>() {
+            probe.wait_for_first_call(self.started_at).await;
         }
         let [control, _] = self.control.get_replies();
-        Sample { control, shards: self.shards.iter().map(ShardProbes::get_sample).collect() }
+        Sample { control, shards: self.shards.iter().map(SampledShard::get_sample).collect() }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use mojave_types::{CommitteeSize, Height, ValidatorIndex, ValidatorStatus};
+use mojave_types::{CommitteeSize, ValidatorIndex, ValidatorStatus};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -14,21 +14,19 @@ use super::timeline::ShardTimeline;
 const MAX_LAG_BLOCKS: u64 = 50;
 /// A shard with pending requests is stalled after this time without a block.
 const MIN_STALL_TIME: Duration = Duration::from_secs(5);
-/// A block's list of eligible leaders says nothing about the present after this time.
-const MAX_ELIGIBILITY_AGE: Duration = Duration::from_secs(5);
 
 /// The first that applies. `misbehaving`: f+1 peers got invalid or conflicting messages from it. `lying`: this gateway
-/// got a false reply from it in the last 10 minutes. `recovering`: it reports that it is not ready. `unreliable`: as of
-/// a block of the last 5 s, consensus does not choose it as a leader, since its vertices are late.
+/// got a false reply from it in the last 10 minutes. `waiting`: it is not ready, which it cannot be, since fewer than 2f+1
+/// members answer. `not_ready`: it reports that it is catching up, cut off or out of disk space.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum Health {
     Unreachable,
     Misbehaving,
     Lying,
-    Recovering,
+    Waiting,
+    NotReady,
     Lagging,
-    Unreliable,
     Healthy,
 }
 
@@ -45,6 +43,8 @@ struct ValidatorOverview {
 
 #[derive(Clone, Serialize, ToSchema)]
 pub struct ShardOverview {
+    /// A retired shard has no validators, and its height is that of its last entry.
+    is_retired: bool,
     /// Null if no quorum answered.
     height: Option<u64>,
     /// The time since its last known block. An idle shard makes none.
@@ -57,7 +57,7 @@ pub struct ShardOverview {
     archive_lag_ms: Option<u64>,
     /// False if that block precedes what this gateway has seen, so that it may be older.
     is_archive_lag_exact: bool,
-    /// How many more validators may fail: f, less those that are neither healthy nor merely unreliable.
+    /// How many more validators may fail: f, less those that are not healthy.
     spare_fault_count: usize,
     entries_per_s: Option<u64>,
     /// The peak entries per second in equal intervals, oldest first.
@@ -97,16 +97,12 @@ impl ShardOverview {
             }))
         };
         let convert_duration = |duration: Duration| duration.as_millis() as u64;
-        let is_block_recent = timeline.get_block_age().is_some_and(|age| age <= MAX_ELIGIBILITY_AGE);
-        let assess =
-            |index| assess_validator(size, sample, is_block_recent, index, count_false_replies(index));
-        let validators: Vec<_> = size.members().iter().map(assess).collect();
-        let is_faulty = |validator: &&ValidatorOverview| {
-            !matches!(validator.health, Health::Healthy | Health::Unreliable)
-        };
+        let assess = |index| assess_validator(size, sample, index, count_false_replies(index));
         let archived_height = sample.find_archived_height();
         Self {
-            height: sample.header.as_ref().map(|header| header.height.0),
+            is_retired: sample.retirement.is_some(),
+            height: (sample.header.as_ref().map(|header| header.height.0))
+                .or(sample.retirement.map(|retirement| retirement.height.0)),
             block_age_ms: timeline.get_block_age().map(convert_duration),
             stalled_for_ms: timeline
                 .get_waiting_time()
@@ -117,21 +113,31 @@ impl ShardOverview {
                 .map(|height| convert_duration(timeline.measure_archive_lag(height))),
             is_archive_lag_exact: archived_height
                 .is_some_and(|height| timeline.heights.has_seen_at_most(height)),
-            spare_fault_count: (size.weak_quorum() - 1)
-                .saturating_sub(validators.iter().filter(is_faulty).count()),
+            spare_fault_count: count_spare_faults(size, sample, &count_false_replies),
             entries_per_s: sample.compute_entries_per_s(),
             rate_history: timeline.build_trend(),
             commit_p50_ms: find_latency(50),
             commit_p99_ms: find_latency(99),
-            validators,
+            validators: sample.list_members(size).map(assess).collect(),
         }
     }
+}
+
+/// Returns how many more validators of the shard may fail.
+pub(super) fn count_spare_faults(
+    size: CommitteeSize,
+    sample: &ShardSample,
+    count_false_replies: impl Fn(ValidatorIndex) -> u64,
+) -> usize {
+    let is_healthy = |index: &ValidatorIndex| {
+        assess_validator(size, sample, *index, count_false_replies(*index)).health == Health::Healthy
+    };
+    sample.list_members(size).filter(is_healthy).count().saturating_sub(size.quorum())
 }
 
 fn assess_validator(
     size: CommitteeSize,
     sample: &ShardSample,
-    is_block_recent: bool,
     index: ValidatorIndex,
     false_reply_count: u64,
 ) -> ValidatorOverview {
@@ -140,17 +146,13 @@ fn assess_validator(
         find_median(sample.list_statuses().map(|status| status.certified_height.0)).unwrap_or(0);
     let lag_blocks = status.map(|status| committee_height.saturating_sub(status.certified_height.0));
     let accuser_count = sample.list_statuses().filter(|status| status.misbehaving.contains(index)).count();
-    let is_excluded = sample
-        .header
-        .as_ref()
-        .is_some_and(|header| header.height > Height(0) && !header.eligible.contains(index));
     let health = match status {
         None => Health::Unreachable,
         _ if accuser_count >= size.weak_quorum() => Health::Misbehaving,
         _ if false_reply_count > 0 => Health::Lying,
-        Some(status) if !status.is_ready => Health::Recovering,
+        Some(status) if !status.is_ready && sample.list_statuses().count() < size.quorum() => Health::Waiting,
+        Some(status) if !status.is_ready => Health::NotReady,
         Some(_) if lag_blocks > Some(MAX_LAG_BLOCKS) => Health::Lagging,
-        Some(_) if is_excluded && is_block_recent => Health::Unreliable,
         Some(_) => Health::Healthy,
     };
     ValidatorOverview {
@@ -214,6 +216,16 @@ mod tests {
         for (status, expected) in [(recovering, None), (replayed, Some(0)), (build_status(5, &[]), None)] {
             assert_eq!(build_overview(vec![Some(status); 4]).entries_per_s, expected);
         }
+    }
+
+    #[test]
+    fn survivors_of_a_lost_quorum_are_waiting() {
+        let (ready, unready) =
+            (Some(build_status(0, &[])), Some(ValidatorStatus { is_ready: false, ..build_status(0, &[]) }));
+        let overview = build_overview(vec![None, None, unready.clone(), unready.clone()]);
+        assert_eq!(list_health(&overview)[2..], [Health::Waiting; 2]);
+        let overview = build_overview(vec![ready.clone(), ready.clone(), ready, unready]);
+        assert_eq!((list_health(&overview)[3], overview.spare_fault_count), (Health::NotReady, 0));
     }
 
     #[test]

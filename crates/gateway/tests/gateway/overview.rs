@@ -130,3 +130,33 @@ fn shard_is_stalled_only_while_requests_wait_without_a_block() {
         fixture.get_path("/v1/overview").body["shards"][0]["stalled_for_ms"].is_null()
     });
 }
+
+#[test]
+fn retired_shard_is_not_down_and_its_totals_count() {
+    let (network, state) = start_first_committee(2);
+    let mut governance = Governance::for_genesis(&network.genesis);
+    let totals = Totals { sent: Value { money: 5, tickets: 0 }, ..Totals::default() };
+    governance.retired_shards.insert(ShardId(1), Retirement { shard: ShardId(1), height: Height(9), totals });
+    state.lock().unwrap().header.totals.held.money -= 5;
+    let network = network.with_governance(governance).into();
+    let fixture = Fixture::connect(network, ClientConfig::default(), GatewayConfig::default()).unwrap();
+    let overview = wait_for_field(&fixture, "/conservation/money/is_conserved", json!(true));
+    let shard = &overview["shards"][1];
+    assert_eq!(
+        [&shard["is_retired"], &shard["height"], &shard["validators"]],
+        [&json!(true), &json!(9), &json!([])]
+    );
+}
+
+#[test]
+fn validator_that_consensus_does_not_choose_as_a_leader_is_healthy() {
+    let (network, state) = start_committee();
+    state.lock().unwrap().header.eligible = ValidatorSet(0b0111);
+    let fixture = Fixture::connect(network, ClientConfig::default(), GatewayConfig::default()).unwrap();
+    wait_until(|| {
+        state.lock().unwrap().header.height += 1;
+        let shard = fixture.get_path("/v1/overview").body["shards"][0].take();
+        shard["block_age_ms"].as_u64().is_some_and(|age_ms| age_ms < 5000)
+            && shard["validators"][3]["health"] == "healthy"
+    });
+}
