@@ -7,6 +7,7 @@ tests:
     input_series:
       - { series: 'up{job="mojave"}', values: 1x180 }
       - { series: mojave_ready, values: 1x180 }
+      - { series: mojave_spare_faults, values: 1x10 0x3 1x165 }
       - { series: mojave_pending_requests, values: 40x180 }
       - { series: mojave_round, values: 0+100x180 }
       - { series: mojave_certified_height, values: 100+100x180 }
@@ -52,6 +53,22 @@ tests:
       - expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
         eval_time: 2m
         exp_samples: [{ labels: '{alertname="MojaveProcessDown"}', value: 1 }]
+
+  - name: f stopped members of shard 0, a paused one of idle shard 1, and one of shard 2 that is cut off
+    interval: 5s
+    input_series:
+      - { series: 'mojave_spare_faults{shard="0",validator="0-0"}', values: 3x12 0x12 }
+      - { series: 'mojave_spare_faults{shard="0",validator="0-1"}', values: 3x12 0x12 }
+      - { series: 'mojave_spare_faults{shard="1",validator="1-0"}', values: 1x25 }
+      - { series: 'mojave_gateway_shard_spare_faults{shard="1"}', values: 1x12 0x12 }
+      - { series: 'mojave_spare_faults{shard="2",validator="2-0"}', values: 3x12 -7x12 }
+      - { series: 'mojave_spare_faults{shard="2",validator="2-1"}', values: 3x12 2x12 }
+    promql_expr_test:
+      - expr: count by (alertname, shard) (ALERTS{alertstate="firing", severity="critical"})
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="MojaveNoSpareFault",shard="0"}', value: 1 }
+          - { labels: '{alertname="MojaveNoSpareFault",shard="1"}', value: 1 }
 
   - name: a validator that catches up
     interval: 5s

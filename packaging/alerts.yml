@@ -10,6 +10,15 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The process does not answer. If it is a validator, one of the f faults is in use.
+      - alert: MojaveNoSpareFault
+        # The maximum ignores an observer that is cut off itself. Only a gateway notices a paused member of an idle committee.
+        expr: |
+          max by (shard) (last_over_time(mojave_spare_faults[10s])) <= 0
+          or max by (shard) (last_over_time(mojave_gateway_shard_spare_faults[10s])) <= 0
+        for: 30s
+        labels: { severity: critical }
+        annotations:
+          summary: At least f members of this shard's committee have failed, so one more failure stops it. `mojave status` names them.
       - alert: MojaveProcessRestarting
         expr: |
           changes(mojave_start_time_seconds[5m]) >= 2

@@ -76,8 +76,22 @@ def test_healthy_on_sale_raises_no_alert(deployment: Deployment) -> None:
 def test_machine_without_power(deployment: Deployment) -> None:
     start_monitored_network(deployment)
     deployment.kill_process("h4")
-    deployment.expect_alerts("ProcessDown")
-    assert deployment.list_fired_alerts() == {"ProcessDown"}, "the idle validators are healthy"
+    deployment.expect_alerts("ProcessDown", "NoSpareFault")
+    assert deployment.list_fired_alerts() == {"ProcessDown", "NoSpareFault"}, "the idle validators are healthy"
+    disconnected = deployment.query_series("mojave_peer_connected == 0")
+    assert len(disconnected) == 3 and len({labels["peer"] for labels in disconnected}) == 1
+
+
+def test_paused_validator_uses_the_spare_fault(deployment: Deployment) -> None:
+    start_monitored_network(deployment)
+    with deployment.send_transfers():
+        for expression in ("log_fsync_seconds_sum", "peer_round_trip_seconds", "peer_received_bytes_total"):
+            wait_until(f"{expression} rises", functools.partial(deployment.query_series, f"mojave_{expression} > 0"))
+        wait_until("all have rounds", lambda: len(deployment.query_series("mojave_round > 10")) == len(HOSTS))
+        deployment.send_signal("h4", signal.SIGSTOP)
+        wait_until("no fault is spare", lambda: deployment.query_series("max(mojave_spare_faults) == 0"))
+        deployment.send_signal("h4", signal.SIGCONT)
+        wait_until("one fault is spare", lambda: len(deployment.query_series("mojave_spare_faults == 1")) == len(HOSTS))
 
 
 def test_sites_that_are_cut_off_stall_their_shard(deployment: Deployment) -> None:

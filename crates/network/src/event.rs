@@ -1,5 +1,7 @@
 //! What an endpoint reports to its caller.
 
+use std::time::Duration;
+
 use mojave_types::{ClientId, Lane, ValidatorId};
 
 /// One lane to one validator.
@@ -54,4 +56,17 @@ pub struct Statistics {
     pub client_buffer_bytes: usize,
     /// The earliest expiry among the credentials of the connected clients.
     pub next_credential_expiry_ms: Option<u64>,
+}
+
+/// The state of the connections to one validator.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct LinkStatistics {
+    /// Whether `Lane::Data` is connected.
+    pub is_connected: bool,
+    /// That of the datagram path, or else the kernel's of the TCP connection. It is zero without a sample.
+    pub round_trip: Duration,
+    /// The bytes that the kernel has not yet taken, on all lanes.
+    pub queued_bytes: usize,
+    /// Gaps in the numbers of its packets, since the connection was established.
+    pub lost_packet_count: u64,
 }

@@ -37,7 +37,7 @@ pub use config::{EndpointConfig, Identity, Limits};
 pub use emulation::{EmulatedSite, LinkEmulation, MAX_SITE_COUNT};
 pub use endpoint::Endpoint;
 pub use error::ConnectionError;
-pub use event::{Event, Peer, Statistics};
+pub use event::{Event, LinkStatistics, Peer, Statistics};
 pub use sockets::{Waker, bind_all_interfaces};
 #[cfg(any(test, feature = "fuzzing"))]
 pub use {datagram::DATAGRAMS, fuzz_frames::FRAMES};

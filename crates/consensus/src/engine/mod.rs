@@ -7,7 +7,7 @@ mod time;
 use std::sync::Arc;
 
 use mojave_types::storage::{Log, LogPosition};
-use mojave_types::{Micros, ProtocolVersion, Round};
+use mojave_types::{Micros, ProtocolVersion, Round, ValidatorIndex};
 
 use crate::api::{Commit, Output, PayloadSource, Status};
 use crate::batch::Batch;
@@ -220,6 +220,11 @@ impl Consensus {
     /// Returns the measured round trip within the committee, which follows delays of any length.
     pub fn get_round_trip(&self) -> Micros {
         self.context.timeouts.round_trip()
+    }
+
+    /// Returns the newest round that `peer` has claimed to this process, or 0.
+    pub fn get_claimed_round(&self, peer: ValidatorIndex) -> Round {
+        self.claims.get_claimed_round(peer)
     }
 
     /// Sets the version that own vertices signal, which is the active one of this validator's execution.

@@ -31,6 +31,8 @@ pub(super) struct Route {
     pub timer: Option<Instant>,
     /// `None` if no warning is to be logged.
     pub warning_probe_count: Option<u64>,
+    /// Only those of a validator are counted.
+    pub lost_packet_count: u64,
 }
 
 impl Route {
@@ -45,6 +47,7 @@ impl Route {
             is_dirty: false,
             timer: None,
             warning_probe_count: None,
+            lost_packet_count: 0,
         }
     }
 

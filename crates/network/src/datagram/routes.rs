@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use foldhash::{HashMap, HashSet};
 use mio::Token;
@@ -86,6 +86,16 @@ impl Routes {
 
     pub fn count_unsent_bytes(&self, token: Token) -> usize {
         self.routes.get(&token).map_or(0, |route| route.path.sender.count_unsent_bytes())
+    }
+
+    /// Returns `None` unless the path of the session is open and has a sample.
+    pub fn get_round_trip(&self, token: Token) -> Option<Duration> {
+        let path = &self.routes.get(&token)?.path;
+        Some(path.congestion.round_trip.smoothed).filter(|time| path.prober.is_open() && !time.is_zero())
+    }
+
+    pub fn count_lost_packets(&self, token: Token) -> u64 {
+        self.routes.get(&token).map_or(0, |route| route.lost_packet_count)
     }
 
     /// Derives the path of a session whose handshake has completed, and offers it to the peer.
@@ -284,6 +294,7 @@ impl Routes {
         if let Peer::Validator(validator) = route.peer {
             self.reached_validators.extend((!was_open && route.path.prober.is_open()).then_some(validator));
             self.lost_packet_count = self.lost_packet_count.saturating_add(reception.lost_packet_count);
+            route.lost_packet_count = route.lost_packet_count.saturating_add(reception.lost_packet_count);
             let frames =
                 route.path.receiver.get_urgent_frames(reception.completed_block?, &mut self.workspace.coder);
             self.urgent_frames.push_frames(validator, frames.unwrap_or_default());

@@ -22,7 +22,7 @@ use crate::config::{EndpointConfig, Identity};
 use crate::datagram::Routes;
 use crate::emulation::wrap_sockets;
 use crate::error::ConnectionError;
-use crate::event::{LinkKey, Peer, Statistics};
+use crate::event::{LinkKey, LinkStatistics, Peer, Statistics};
 use crate::links::Links;
 use crate::sessions::{Class, ReadQueue, Session, Sessions};
 use crate::sockets::{KernelSockets, Readiness, Sockets, Waker};
@@ -249,6 +249,23 @@ impl Endpoint {
 
     pub fn get_waker(&self) -> Waker {
         self.waker.clone()
+    }
+
+    pub fn read_link_statistics(&mut self, validator: ValidatorId) -> LinkStatistics {
+        let peer = Peer::Validator(validator);
+        let lanes = [Lane::Control, Lane::Data, Lane::Bulk];
+        let queued_bytes = lanes.iter().map(|lane| self.count_queued_bytes(peer, *lane)).sum();
+        let Some(token) = self.find_sending_token(peer, Lane::Data) else {
+            return LinkStatistics { queued_bytes, ..LinkStatistics::default() };
+        };
+        let round_trip = (self.routes.as_ref().and_then(|routes| routes.get_round_trip(token)))
+            .or_else(|| self.sockets.get_kernel().read_round_trip(token));
+        LinkStatistics {
+            is_connected: true,
+            round_trip: round_trip.unwrap_or_default(),
+            queued_bytes,
+            lost_packet_count: self.routes.as_ref().map_or(0, |routes| routes.count_lost_packets(token)),
+        }
     }
 
     pub fn get_statistics(&self) -> Statistics {

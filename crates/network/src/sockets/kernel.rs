@@ -164,6 +164,10 @@ impl KernelSockets {
         options::configure_established(&socket, round_trip, timeout).map(|()| timeout)
     }
 
+    pub fn read_round_trip(&self, token: Token) -> Option<Duration> {
+        options::read_round_trip(&SockRef::from(self.get_socket(token).ok()?)).ok()
+    }
+
     /// Returns whether a new connection would deliver sooner than the next retransmission of this one.
     pub fn has_long_backoff(&self, token: Token) -> bool {
         self.get_socket(token)

@@ -1,11 +1,13 @@
 //! The protocol thread: frames and inputs go into the validator, and its effects go out.
 
+use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use borsh::BorshSerialize;
 use mojave_network::{Clock, ClockOffset, Endpoint, Event, Peer, read_wall_clock};
+use mojave_storage::SyncDurations;
 use mojave_types::archive::{ArchiveReply, ArchiveRequest};
 use mojave_types::{
     ClientId, ClientMessage, Epoch, Lane, Micros, ServerMessage, ValidatorId, decode, encode_into,
@@ -20,6 +22,7 @@ use super::input::Input;
 use super::jobs::JobThreads;
 use super::metrics::Sample;
 use super::monitor::Monitor;
+use super::peer_watch::PeerWatch;
 use super::protocol::Protocol;
 use super::quorum_watch::QuorumWatch;
 use super::start_gate::StartGate;
@@ -51,6 +54,7 @@ pub(super) struct EventLoop {
     disk_watch: DiskWatch,
     channel_watch: ChannelWatch,
     quorum_watch: QuorumWatch,
+    peer_watch: PeerWatch,
     start_gate: StartGate,
     buffer: Vec<u8>,
 }
@@ -68,6 +72,7 @@ impl EventLoop {
         let config = protocol.get_validator().get_config();
         Self {
             quorum_watch: QuorumWatch::new(config.id, config.network.committee_size),
+            peer_watch: PeerWatch::new(config.id, config.network.committee_size),
             endpoint,
             jobs,
             protocol,
@@ -88,6 +93,7 @@ impl EventLoop {
         mut cleanup: CopyCleanup,
         mut turn_pacer: Option<TurnPacer>,
         (mut handovers, mut governance): (HandoverWatch, super::governance::GovernanceWatch),
+        sync_durations: &Arc<SyncDurations>,
     ) -> Result<StopReason> {
         loop {
             let now = self.clock.now();
@@ -119,6 +125,7 @@ impl EventLoop {
             }
             self.apply_revocations();
             self.quorum_watch.poll(self.protocol.get_validator(), &mut self.endpoint, now);
+            self.peer_watch.poll(|| self.protocol.get_validator().get_round(), now);
             self.endpoint.flush();
             if let Some(monitor) = &mut self.monitor {
                 monitor.answer_requests(|| Sample {
@@ -130,6 +137,8 @@ impl EventLoop {
                     status: self.protocol.get_validator().get_status(now),
                     lacks_unarchived_blocks: self.protocol.get_validator().lacks_unarchived_blocks(),
                     transport: self.endpoint.get_statistics(),
+                    peers: self.peer_watch.list_peers(self.protocol.get_validator(), &mut self.endpoint),
+                    sync_durations: sync_durations.clone(),
                     disk_pressure: self.protocol.get_validator().get_disk_pressure(),
                     disk_available_bytes: self.disk_watch.space.available_bytes,
                     channel_stall: self
@@ -172,7 +181,7 @@ impl EventLoop {
     }
 
     fn receive_frames(&mut self) -> Result<()> {
-        let Self { endpoint, protocol, clock, start_gate, .. } = self;
+        let Self { endpoint, protocol, clock, start_gate, peer_watch, .. } = self;
         let delay =
             protocol.get_deadline().map_or(Micros::MAX, |deadline| deadline.saturating_sub(clock.now()));
         let timeout = Some(Duration::from_micros(delay).min(MAX_POLL_INTERVAL));
@@ -187,6 +196,9 @@ impl EventLoop {
             match event {
                 Event::Frame { from: Peer::Validator(_), .. } if !start_gate.is_open() => {}
                 Event::Frame { from: Peer::Validator(from), bytes } => {
+                    if let Some(traffic) = peer_watch.get_traffic_mut(Peer::Validator(from)) {
+                        traffic.received_bytes += bytes.len() as u64;
+                    }
                     if let Some(message) = protocol.get_validator().decode_peer_frame(from, bytes, now) {
                         protocol.handle_peer_message(from, message, now);
                     }
@@ -302,6 +314,9 @@ impl EventLoop {
     fn send_buffer(&mut self, peers: impl IntoIterator<Item = Peer>, lane: Lane) {
         for peer in peers {
             self.endpoint.send(peer, lane, &self.buffer);
+            if let Some(traffic) = self.peer_watch.get_traffic_mut(peer) {
+                traffic.sent_bytes += self.buffer.len() as u64;
+            }
         }
         self.buffer.clear();
         self.buffer.shrink_to(MAX_RETAINED_BUFFER_BYTES);

@@ -1,10 +1,12 @@
 //! The Prometheus form of a sample.
 
 use std::fmt;
+use std::sync::Arc;
 
 use mojave_monitor::get_start_time_s;
 use mojave_network::Statistics;
-use mojave_types::{Micros, ValidatorId, ValidatorStatus};
+use mojave_storage::SyncDurations;
+use mojave_types::{CommitteeSize, Micros, ValidatorId, ValidatorStatus};
 use mojave_validator::DiskPressure;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, NoLabelSet};
@@ -12,6 +14,8 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
+
+use super::peer_watch::PeerSample;
 
 const LATENCY_BUCKETS_MS: [u32; 12] = [10, 25, 50, 100, 150, 200, 300, 500, 1000, 2000, 5000, 10_000];
 
@@ -21,6 +25,9 @@ pub(super) struct Sample {
     pub has_quorum: bool,
     pub lacks_unarchived_blocks: bool,
     pub transport: Statistics,
+    /// The other members of its committee.
+    pub peers: Vec<PeerSample>,
+    pub sync_durations: Arc<SyncDurations>,
     pub disk_pressure: DiskPressure,
     pub disk_available_bytes: u64,
     pub channel_stall: Micros,
@@ -30,6 +37,50 @@ pub(super) struct Sample {
 impl Sample {
     pub fn is_ready(&self) -> bool {
         self.status.is_ready && self.has_quorum
+    }
+
+    fn is_faulty(&self, peer: &PeerSample) -> bool {
+        !peer.link.is_connected || peer.is_stalled || self.status.misbehaving.contains(peer.id.index)
+    }
+
+    /// Returns how many further members may fail. It is negative if more than f have.
+    fn count_spare_faults(&self) -> i64 {
+        let size = CommitteeSize(self.peers.len() + 1);
+        let working_count =
+            self.peers.iter().filter(|peer| !self.is_faulty(peer)).count() + usize::from(self.is_ready());
+        working_count as i64 - size.quorum() as i64
+    }
+
+    fn encode_peers(&self, encoder: &mut DescriptorEncoder<'_>) -> fmt::Result {
+        type Family<'a> = (&'a str, &'a str, MetricType, &'a dyn Fn(&PeerSample) -> f64);
+        #[rustfmt::skip]
+        let families: [Family<'_>; 8] = [
+            ("peer_connected", "1 if the member is connected.", MetricType::Gauge, &|peer| peer.link.is_connected.into()),
+            ("peer_faulty", "1 if the member is disconnected, has misbehaved or has missed the rounds of 10 s.", MetricType::Gauge,
+                &|peer| self.is_faulty(peer).into()),
+            ("peer_lag_rounds", "This validator's round minus the newest one that the member has claimed.", MetricType::Gauge,
+                &|peer| peer.lag_rounds as f64),
+            ("peer_round_trip_seconds", "The smoothed round trip to the member, or 0 without a connection.", MetricType::Gauge,
+                &|peer| peer.link.round_trip.as_secs_f64()),
+            ("peer_queued_bytes", "Bytes that wait to be sent to the member.", MetricType::Gauge, &|peer| peer.link.queued_bytes as f64),
+            ("peer_sent_bytes", "Bytes in frames for the member, including dropped ones.", MetricType::Counter,
+                &|peer| peer.traffic.sent_bytes as f64),
+            ("peer_received_bytes", "Bytes in frames from the member.", MetricType::Counter, &|peer| peer.traffic.received_bytes as f64),
+            ("peer_lost_packets", "UDP packets from the member that did not arrive, on the current connection.", MetricType::Counter,
+                &|peer| peer.link.lost_packet_count as f64),
+        ];
+        for (name, help, metric_type, get_value) in families {
+            let mut encoder = encoder.encode_descriptor(name, help, None, metric_type)?;
+            for peer in &self.peers {
+                let labels = [("peer", peer.id.to_string())];
+                let encoder = encoder.encode_family(&labels)?;
+                match metric_type {
+                    MetricType::Counter => ConstCounter::new(get_value(peer) as u64).encode(encoder)?,
+                    _ => ConstGauge::new(get_value(peer)).encode(encoder)?,
+                }
+            }
+        }
+        Ok(())
     }
 }
 
@@ -92,6 +143,9 @@ impl Collector for Sample {
                 MetricType::Gauge,
             )?)?;
         }
+        let help = "How many further members of the committee may fail: f, less the faulty peers, less 1 unless this validator is ready.";
+        let spare_faults = ConstGauge::new(self.count_spare_faults());
+        spare_faults.encode(encoder.encode_descriptor("spare_faults", help, None, MetricType::Gauge)?)?;
         let (ledger_time_ms, wall_time_ms) = (status.ledger_time_ms as f64, *wall_time_ms as f64);
         for (name, help, value_ms) in [
             ("ledger_time_seconds", "The time of the newest executed block.", ledger_time_ms),
@@ -126,8 +180,18 @@ impl Collector for Sample {
                 MetricType::Counter,
             )?)?;
         }
+        self.encode_peers(&mut encoder)?;
+        encode_sync_durations(&self.sync_durations, &mut encoder)?;
         encode_commit_latency(&status.commit_latency_counts, &mut encoder)
     }
+}
+
+fn encode_sync_durations(durations: &SyncDurations, encoder: &mut DescriptorEncoder<'_>) -> fmt::Result {
+    let buckets = durations.list_buckets();
+    let total_count = buckets.iter().map(|(_, count)| count).sum();
+    let help = "The time of each fsync of the write-ahead log, for which votes and proposals wait.";
+    let mut encoder = encoder.encode_descriptor("log_fsync_seconds", help, None, MetricType::Histogram)?;
+    encoder.encode_histogram::<NoLabelSet>(durations.get_total().as_secs_f64(), total_count, &buckets, None)
 }
 
 fn encode_commit_latency(counts: &[(u32, u64)], encoder: &mut DescriptorEncoder<'_>) -> fmt::Result {
@@ -147,9 +211,44 @@ fn encode_commit_latency(counts: &[(u32, u64)], encoder: &mut DescriptorEncoder<
 
 #[cfg(test)]
 mod tests {
-    use mojave_types::{ShardId, ValidatorIndex};
+    use std::time::Duration;
+
+    use mojave_network::LinkStatistics;
+    use mojave_types::{ShardId, ValidatorIndex, ValidatorSet};
 
     use super::*;
+    use crate::process::peer_watch::Traffic;
+
+    /// Returns the sample of a ready validator 0-0 whose 9 peers work.
+    fn build_healthy_sample() -> Sample {
+        let build_peer = |index| PeerSample {
+            id: ValidatorId { shard: ShardId(0), index: ValidatorIndex(index) },
+            link: LinkStatistics {
+                is_connected: true,
+                round_trip: Duration::from_millis(50),
+                ..Default::default()
+            },
+            traffic: Traffic { sent_bytes: 7, received_bytes: 8 },
+            lag_rounds: 0,
+            is_stalled: false,
+        };
+        let status = ValidatorStatus { is_ready: true, ..ValidatorStatus::default() };
+        Sample { status, has_quorum: true, peers: (1..10).map(build_peer).collect(), ..Sample::default() }
+    }
+
+    #[test]
+    fn each_faulty_member_uses_one_spare_fault() {
+        let mut sample = build_healthy_sample();
+        assert_eq!(sample.count_spare_faults(), 3);
+        sample.peers[0].link.is_connected = false;
+        assert_eq!(sample.count_spare_faults(), 2);
+        (sample.peers[0].is_stalled, sample.peers[1].is_stalled) = (true, true);
+        assert_eq!(sample.count_spare_faults(), 1);
+        sample.status.misbehaving = ValidatorSet(1 << 9);
+        assert_eq!(sample.count_spare_faults(), 0);
+        sample.status.is_ready = false;
+        assert_eq!(sample.count_spare_faults(), -1);
+    }
 
     #[test]
     fn alert_rules_use_only_metrics_that_exist() {
@@ -160,8 +259,10 @@ mod tests {
         let words = rules.split(|character: char| !character.is_ascii_lowercase() && character != '_');
         let names: Vec<_> = words.filter(|word| word.starts_with("mojave_") && *word != "mojave_").collect();
         assert!(!names.is_empty());
-        // The archiver's tests check its own.
-        for name in names.into_iter().filter(|name| !name.starts_with("mojave_archiver_")) {
+        // `tests/operations` checks those of the services.
+        let is_of_service =
+            |name: &str| name.starts_with("mojave_archiver_") || name.starts_with("mojave_gateway_");
+        for name in names.into_iter().filter(|name| !is_of_service(name)) {
             assert!(text.contains(&format!("\n{name}{{")), "{name} is not in {text}");
         }
     }
@@ -181,7 +282,9 @@ mod tests {
 
     #[test]
     fn metrics_have_labels_and_cumulative_buckets() {
-        let mut sample = Sample::default();
+        let mut sample = build_healthy_sample();
+        sample.sync_durations.record_sync(Duration::from_micros(1000));
+        sample.sync_durations.record_sync(Duration::from_micros(1001));
         sample.status.round = mojave_types::Round(7);
         sample.status.commit_latency_counts = vec![(100, 2), (101, 1), (60_000, 1)];
         (sample.status.ledger_time_ms, sample.wall_time_ms) = (1000, 3500);
@@ -190,6 +293,11 @@ mod tests {
         for expected in [
             r#"mojave_round{shard="2",validator="2-3"} 7"#,
             r#"mojave_ledger_time_lead_seconds{shard="2",validator="2-3"} -2.5"#,
+            r#"mojave_spare_faults{shard="2",validator="2-3"} 3"#,
+            r#"mojave_peer_round_trip_seconds{shard="2",validator="2-3",peer="0-1"} 0.05"#,
+            r#"mojave_peer_received_bytes_total{shard="2",validator="2-3",peer="0-9"} 8"#,
+            r#"mojave_log_fsync_seconds_bucket{shard="2",validator="2-3",le="0.001"} 1"#,
+            r#"mojave_log_fsync_seconds_bucket{shard="2",validator="2-3",le="0.0025"} 2"#,
             r#"mojave_sent_frames_total{shard="2",validator="2-3"} 9"#,
             r#"mojave_commit_latency_seconds_bucket{shard="2",validator="2-3",le="0.1"} 2"#,
             r#"mojave_commit_latency_seconds_bucket{shard="2",validator="2-3",le="0.15"} 3"#,

@@ -11,6 +11,7 @@ mod input;
 mod jobs;
 mod metrics;
 mod monitor;
+mod peer_watch;
 mod protocol;
 mod quorum_watch;
 mod resources;
@@ -168,7 +169,7 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     let is_first_start = disk.condition == DiskCondition::Intact && disk.log.get_end().0 == 0;
     let (heap_bytes, log_bytes) = resources.choose_preallocation_bytes(is_first_start);
     disk.log.preallocate(options.preallocated_log_bytes.unwrap_or(log_bytes))?;
-    let condition = disk.condition;
+    let (condition, sync_durations) = (disk.condition, disk.log.get_sync_durations());
     let storage = Storage {
         condition,
         log: Box::new(disk.log),
@@ -226,6 +227,7 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
         CopyCleanup(disk.damaged_copies),
         paces_turns.then(TurnPacer::open),
         (handover_watch, governance_watch),
+        &sync_durations,
     )?;
     // The job threads finish a running flush.
     disk.store.set_flush_urgency(true);

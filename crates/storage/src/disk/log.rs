@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use mojave_types::storage::{Job, Log, LogPosition};
 
+use super::SyncDurations;
 use super::directory::DirectoryLock;
 use super::error::{OrStop, Result};
 use super::records::{Profile, RecordSequence, has_ample_space};
@@ -37,6 +38,11 @@ impl DiskLog {
     /// Writes the files for the next `size_bytes` of records ahead of time.
     pub fn preallocate(&mut self, size_bytes: u64) -> Result<()> {
         self.records.preallocate(size_bytes)
+    }
+
+    /// Returns the histogram to which the log's thread adds each sync.
+    pub fn get_sync_durations(&self) -> Arc<SyncDurations> {
+        self.records.get_sync_durations()
     }
 }
 

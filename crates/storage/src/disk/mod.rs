@@ -11,6 +11,7 @@ mod files;
 mod log;
 mod records;
 mod store;
+mod sync_durations;
 mod system;
 mod volumes;
 
@@ -23,3 +24,4 @@ pub use log::DiskLog;
 #[cfg(any(test, feature = "fuzzing"))]
 pub use records::fuzz_recovery::LOG_RECOVERY;
 pub use store::{verify_genesis_store, write_genesis_store};
+pub use sync_durations::SyncDurations;

@@ -204,3 +204,15 @@ fn torn_padding_loses_no_record() {
     assert_eq!((directory.condition, directory.log.get_end()), (DiskCondition::Intact, LogPosition(5016)));
     assert_eq!(list_records(&directory.log), [[1; 5000]]);
 }
+
+#[test]
+fn each_sync_is_counted_in_the_histogram() {
+    let fixture = Fixture::new();
+    let mut log = fixture.open().log;
+    for expected_count in 1..=3 {
+        log.append(&[&[1; 8]]);
+        sync_log(&mut log);
+        let buckets = log.get_sync_durations().list_buckets();
+        assert_eq!(buckets.iter().map(|(_, count)| count).sum::<u64>(), expected_count);
+    }
+}

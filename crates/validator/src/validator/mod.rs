@@ -19,8 +19,8 @@ use mojave_sync::SyncService;
 use mojave_types::archive::{Announcement, SharedArchive};
 use mojave_types::storage::Log;
 use mojave_types::{
-    ClientId, ClientMessage, Epoch, Height, Micros, Round, SystemConfig, ValidatorId, ValidatorSet,
-    ValidatorStatus,
+    ClientId, ClientMessage, Epoch, Height, Micros, Round, SystemConfig, ValidatorId, ValidatorIndex,
+    ValidatorSet, ValidatorStatus,
 };
 use mojave_volume::VolumeService;
 use rand::{RngExt, SeedableRng};
@@ -422,6 +422,15 @@ impl Validator {
     /// Returns the measured round trip within the committee.
     pub fn get_round_trip(&self) -> Micros {
         self.consensus.get_round_trip()
+    }
+
+    pub fn get_round(&self) -> Round {
+        self.consensus.get_status().round
+    }
+
+    /// Returns the newest round that the member `peer` has claimed to this process, or 0.
+    pub fn get_claimed_round(&self, peer: ValidatorIndex) -> Round {
+        self.consensus.get_claimed_round(peer)
     }
 
     /// Returns the progress of the channels with every other shard.

@@ -18,7 +18,7 @@ pub use self::reads::RecordLocation;
 pub use self::writer::has_ample_space;
 use self::writer::{Buffer, OpenSegment, Shared, Writer};
 use super::error::{Context, Result, StorageError};
-use super::files;
+use super::{SyncDurations, files};
 
 /// Unsynced appends go to the writer in pieces of this size, so that a later sync has little left to do.
 const WRITE_BEHIND_BYTES: usize = 256 << 10;
@@ -114,6 +114,10 @@ impl RecordSequence {
             self.shared.lock().spare_paths.push(path);
         }
         Ok(())
+    }
+
+    pub fn get_sync_durations(&self) -> Arc<SyncDurations> {
+        self.shared.sync_durations.clone()
     }
 
     pub fn get_start(&self) -> u64 {

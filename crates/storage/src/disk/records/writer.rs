@@ -6,11 +6,12 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::time::Instant;
 
 use super::format::{MAGIC, SEGMENT_HEADER_BYTES, SPARE_EXTENSION, Salt, SegmentHeader, get_segment_path};
 use super::{Profile, WRITE_BEHIND_BYTES};
 use crate::disk::error::{Context, OrStop, Result, UNPOISONED};
-use crate::disk::{files, system};
+use crate::disk::{SyncDurations, files, system};
 
 /// A sync that grows a file must also write its metadata, so a small append adds these zeros for later ones.
 static ZEROS: [u8; 256 << 10] = [0; 256 << 10];
@@ -50,6 +51,7 @@ pub struct Shared {
     durable_end: AtomicU64,
     pub has_work: Condvar,
     has_progress: Condvar,
+    pub sync_durations: Arc<SyncDurations>,
 }
 
 impl Shared {
@@ -59,6 +61,7 @@ impl Shared {
             durable_end: AtomicU64::new(end),
             has_work: Condvar::new(),
             has_progress: Condvar::new(),
+            sync_durations: Arc::default(),
         }
     }
 
@@ -211,7 +214,9 @@ impl Writer {
     }
 
     fn sync_segment(&self) -> Result<()> {
+        let started_at = Instant::now();
         self.check_result("sync", self.segment.file.sync_data())?;
+        self.shared.sync_durations.record_sync(started_at.elapsed());
         self.shared.durable_end.store(self.written_end, Ordering::Release);
         (self.on_durable)();
         self.shared.signal_progress(self.shared.lock());
