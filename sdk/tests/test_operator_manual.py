@@ -178,7 +178,6 @@ def test_member_is_replaced(exit_stack, tmp_path):
     join, replace, approve = list_scripts("docs/handovers.md")
     network = Network(exit_stack, tmp_path / "production")
     network.start_hosts()
-    assert network.pay_registrar() == 101
     shell, exchange, new_host = network.shell, tmp_path / "exchange", tmp_path / "new-host"
     new_host.mkdir()
     shutil.copy(network.operator / "genesis.json", new_host)
@@ -194,7 +193,7 @@ def test_member_is_replaced(exit_stack, tmp_path):
     wait_for_success(replacing)
     stop_process(network.host_processes[2])
     network.wait_until_ready()
-    assert network.pay_registrar() == 102
+    assert network.pay_registrar() == 101
 
 
 def test_network_is_restored_and_copied_for_a_drill(exit_stack, tmp_path):

@@ -18,12 +18,12 @@ use mojave_types::{GovernanceView, Network, ValidatorId, is_valid_address};
 use serde_json::json;
 
 use super::proposal::{apply_proposal, load_secret_key, write_proposal};
-use crate::session::{NetworkArguments, Session};
+use crate::session::{NetworkArguments, Session, compute_expiry_ms};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const MAX_LISTED_FILES: usize = 4;
 /// How long the parties have for a plan.
-const PLAN_LIFETIME_MS: u64 = 7 * 24 * 3_600_000;
+const PLAN_LIFETIME: Duration = Duration::from_secs(7 * 24 * 3600);
 
 /// Replace members of committees, or their keys, while the ledger runs
 #[derive(clap::Args)]
@@ -274,7 +274,7 @@ fn build_plan(
         }
     }
     let (number, expires_at_ms) =
-        (view.governance.get_next_number(None), view.ledger_time_ms + PLAN_LIFETIME_MS);
+        (view.governance.get_next_number(None), compute_expiry_ms(view, PLAN_LIFETIME));
     let plan = ReplacementPlan { network_id: network.id, number, expires_at_ms, committees };
     // The coins do not exist yet.
     view.check_contents(network, &plan.build_proposal(|_| [u8::MAX; 32]))

@@ -6,12 +6,11 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use mojave_client::load_credential;
 use mojave_crypto::PublicKey;
-use mojave_network::read_wall_clock;
 use mojave_node::deployment::{ExchangeDirectory, HostsFile, Placement, assemble_committees};
 use mojave_types::{Change, GovernanceView, Parameters, Proposal, SignedProposal};
 
 use super::{show, write_proposal};
-use crate::session::Session;
+use crate::session::{Session, compute_expiry_ms};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -148,11 +147,10 @@ pub fn create_proposal(session: &Session, arguments: Arguments) -> Result<()> {
         arguments.file.display()
     );
     let (network, view) = (session.client.network(), session.client.require_governance()?);
-    let lifetime_ms = u64::try_from(arguments.valid_for.as_millis()).unwrap_or(u64::MAX);
     let proposal = Proposal {
         network_id: network.id,
         number: view.governance.get_next_number(None),
-        expires_at_ms: view.ledger_time_ms.max(read_wall_clock() / 1000).saturating_add(lifetime_ms),
+        expires_at_ms: compute_expiry_ms(&view, arguments.valid_for),
         changes: list_changes(session, &view, &arguments)?,
     };
     view.check_contents(network, &proposal).context("the proposal would be refused")?;
