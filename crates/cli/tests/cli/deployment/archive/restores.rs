@@ -23,6 +23,8 @@ use super::*;
 
 /// The tests of `mojave restore --nonces` run under it.
 const LAST_PROTOCOL_WITHOUT_CHECKPOINTS: &str = "protocol_version = 4";
+/// A snapshot is due at each multiple of the interval in ledger time, not one interval after genesis, so this is the maximum.
+const NO_SNAPSHOTS: &str = "[parameters]\nsnapshot_interval_ms = 86400000";
 const WALLET_COUNT: u32 = 16;
 const INITIAL_BALANCE: u64 = 1_000_000;
 

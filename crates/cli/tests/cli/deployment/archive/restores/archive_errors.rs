@@ -137,8 +137,7 @@ fn snapshot_stops_before_it_uses_the_disk_reserve_of_validators() {
 #[test]
 fn damaged_uncertified_block_is_not_discarded_without_consent() {
     let _lock = lock_machine();
-    let mut fixture =
-        Fixture::create_with_wallets_and_settings("[parameters]\nsnapshot_interval_ms = 600000");
+    let mut fixture = Fixture::create_with_wallets_and_settings(NO_SNAPSHOTS);
     fixture.settle_transfer(0, 2);
     fixture.wait_until_archived();
     fixture.archiver = None;
@@ -163,16 +162,9 @@ fn damaged_uncertified_block_is_not_discarded_without_consent() {
     fixture.hosts.drain(..).for_each(HostProcess::stop_gracefully);
     fixture.archiver = None;
     fixture.delete_data(3, "");
-    // The archiver may also have stored a block whose certificate came later, and a block twice.
-    let certified_height =
-        fixture.open_archive(fixture.client.network().clone()).find_last_height(ShardId(0)).unwrap();
-    let mut paths = fixture.list_segments(0);
-    paths.retain(|path| {
-        let (first_height, _) = path.file_name().unwrap().to_str().unwrap().split_once('-').unwrap();
-        first_height.parse() == Ok(certified_height.0 + 1)
-    });
-    assert!(!paths.is_empty());
-    paths.iter().for_each(|path| fs::write(path, "damaged").unwrap());
+    let paths = fixture.list_segments(0);
+    let path = paths.iter().find(|path| path.to_str().unwrap().contains(".uncertified-")).unwrap();
+    fs::write(path, "damaged").unwrap();
 
     fixture
         .deployment

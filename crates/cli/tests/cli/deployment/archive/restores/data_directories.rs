@@ -5,8 +5,6 @@ use mojave_types::storage::Log;
 
 use super::*;
 
-const NO_SNAPSHOTS: &str = "[parameters]\nsnapshot_interval_ms = 600000";
-
 type LogRecord = Vec<u8>;
 
 impl Fixture {

@@ -1,0 +1,13 @@
+# A restore test failed at every tenth minute of the clock
+
+`damaged_uncertified_block_is_not_discarded_without_consent` failed once in CI, whose output was cut before the report.
+
+The first guess came from reading the code: the archiver may store a block twice, so that damage to one copy would not stop a restore. That was wrong.
+Under load the test passed 40 times in a row, and then failed in 2 of 95 runs, both at once. A third failure was caught with its directory, and its logs began at 07:10:04.
+
+The test sets `snapshot_interval_ms = 600000` to get no snapshot, and deletes the survivors' stored blocks, which they must then execute again.
+But a snapshot is due at each multiple of the interval in ledger time. A network that runs across such a multiple flushes its state, and no longer executes
+the blocks before it. The test had then deleted the only reachable copies of a block. The product was right.
+
+The tests that need no snapshot now use the longest interval, 24 hours. They can still fail in the seconds around 00:00 and 12:00 UTC, where the intervals of their two shards end.
+`scripts/test` now repeats the reports of failed tests at the end of its output.
