@@ -1,5 +1,6 @@
 //! Executes the commits of all shards in a causal order until none can follow, or those of one shard up to a known cut.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
 
 use mojave_consensus::Commit;
@@ -88,15 +89,23 @@ fn run_in_parallel<Task: Send, Output: Send>(
     tasks.into_par_iter().with_max_len(1).map(|(task, mut rng)| run_task(task, &mut rng)).collect()
 }
 
-/// Returns false if an attempt with the tightened limits must follow.
-fn replay_shards(shards: &mut [ShardReplay<'_>], rng: &mut ChaCha20Rng) -> Result<bool, PlanError> {
+/// Returns false if another attempt must follow, with tightened limits or fewer `ignored_shards`.
+///
+/// Those are retired, and their inputs may be gone. The cut needs none of their blocks if every other shard executes the
+/// retirement, which follows all that they have exchanged. Otherwise value may have passed through one, so it counts again.
+fn replay_shards(
+    shards: &mut [ShardReplay<'_>],
+    ignored_shards: &mut BTreeSet<ShardId>,
+    rng: &mut ChaCha20Rng,
+) -> Result<bool, PlanError> {
     let mut results = run_in_parallel(&mut *shards, rng, ShardReplay::load_next_commit)?;
     while !results.is_empty() {
         if results.contains(&false) {
             return Ok(false);
         }
         let is_executed = |id: &BlockId| {
-            shards.get(id.shard.index()).is_some_and(|shard| shard.is_retired() || shard.has_block(id))
+            ignored_shards.contains(&id.shard)
+                || shards.get(id.shard.index()).is_some_and(|shard| shard.has_block(id))
         };
         let can_continue =
             |shard: &ShardReplay<'_>| shard.get_dependencies().is_some_and(|ids| ids.iter().all(is_executed));
@@ -105,10 +114,15 @@ fn replay_shards(shards: &mut [ShardReplay<'_>], rng: &mut ChaCha20Rng) -> Resul
             shards.iter_mut().zip(are_ready).filter_map(|(shard, is_ready)| is_ready.then_some(shard));
         results = run_in_parallel(ready, rng, ShardReplay::execute_next_commit)?;
     }
+    let members = Vec::from_iter(shards.iter().filter(|shard| !ignored_shards.contains(&shard.get_shard())));
+    let is_needed = |retired: &ShardId| members.iter().any(|shard| shard.find_retirement(*retired).is_none());
+    if let Some(retired) = ignored_shards.iter().copied().find(is_needed) {
+        ignored_shards.remove(&retired);
+        return Ok(false);
+    }
     // No replayed commit is ahead of its sources, so such a shard was ahead in its checkpoint.
-    match shards.iter().position(|shard| {
-        shards.iter().any(|peer| !shard.is_retired() && !peer.is_retired() && shard.is_ahead_of(peer))
-    }) {
+    let ahead = members.iter().find(|shard| members.iter().any(|peer| shard.is_ahead_of(peer)));
+    match ahead.map(|shard| shard.get_shard().index()) {
         Some(index) => shards[index].exclude_checkpoint().map(|()| false),
         None => Ok(true),
     }
@@ -124,6 +138,7 @@ pub fn plan_restore(
 ) -> Result<Vec<ShardCut>, PlanError> {
     let (network, context) = (generations.get_newest(), ReplayContext { generations, environment });
     let mut limits: Vec<_> = network.shards().map(|_| ShardLimits::default()).collect();
+    let mut ignored_shards = network.governance.retired_shards.keys().copied().collect();
     run_in_pool(|| {
         loop {
             let mut shards =
@@ -131,7 +146,7 @@ pub fn plan_restore(
                     let sources = sources.get(shard.index()).map_or(&[][..], Vec::as_slice);
                     ShardReplay::open(&context, (shard, sources), limits, rng)
                 })?;
-            if replay_shards(&mut shards, rng)? {
+            if replay_shards(&mut shards, &mut ignored_shards, rng)? {
                 return Ok(shards.into_iter().map(ShardReplay::into_cut).collect());
             }
         }

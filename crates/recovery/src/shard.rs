@@ -7,7 +7,7 @@ use mojave_crypto::Digest;
 use mojave_execution::Executor;
 use mojave_sync::{StateStore, decode_chunks};
 use mojave_types::checkpoint::{CertifiedCheckpoint, CheckpointRoot};
-use mojave_types::{BlockId, Height, MoveId, ShardId};
+use mojave_types::{BlockId, CONTROL_SHARD, Height, MoveId, Retirement, ShardId};
 use mojave_validator::{Replay, VerifiedCommit, list_required_roots};
 use rand_chacha::ChaCha20Rng;
 
@@ -170,9 +170,13 @@ impl<'a> ShardReplay<'a> {
         self.replay.get_executor()
     }
 
-    /// Returns whether genesis lists the shard as retired. No other shard needs its state then.
-    pub fn is_retired(&self) -> bool {
-        self.context.generations.get_newest().is_retired(self.shard)
+    pub fn get_shard(&self) -> ShardId {
+        self.shard
+    }
+
+    /// Returns the retirement of `peer`, if this shard has executed it.
+    pub fn find_retirement(&self, peer: ShardId) -> Option<&Retirement> {
+        self.get_executor().get_network().find_retirement(peer)
     }
 
     pub fn get_generation(&self) -> usize {
@@ -265,8 +269,12 @@ impl<'a> ShardReplay<'a> {
         self.load_next_commit(rng)
     }
 
-    /// Returns whether it has received a segment or an acknowledgement that `peer` has not sent.
+    /// Returns whether it has received a segment, an acknowledgement or a retirement that `peer` has not sent.
     pub fn is_ahead_of(&self, peer: &Self) -> bool {
+        // Its channel is closed, and the other shards have the retirement from the control shard.
+        if let Some(retirement) = self.find_retirement(peer.shard) {
+            return self.shard == CONTROL_SHARD && peer.get_executor().get_height() <= retirement.height;
+        }
         let progress = self.get_executor().get_channel_progress(peer.shard);
         let peer_progress = peer.get_executor().get_channel_progress(self.shard);
         let early_ranges = self.get_executor().list_early_ranges(peer.shard);

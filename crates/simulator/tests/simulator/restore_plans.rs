@@ -15,7 +15,7 @@ use mojave_sync::{StateStore, StoredInputs, StoredRows};
 use mojave_types::archive::ArchiveError;
 use mojave_types::checkpoint::{CertifiedCheckpoint, CheckpointRoot, ManifestPage};
 use mojave_types::storage::Log;
-use mojave_types::{BlockId, Height, ShardEvent, ShardId};
+use mojave_types::{BlockId, Change, Governance, Height, Network, ShardEvent, ShardId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
@@ -312,4 +312,84 @@ fn archived_commits_replace_the_logs_and_a_forged_one_is_ignored() -> TestResult
     assert_certified_blocks_are_kept(&script, &plan);
     assert!(plan.0.iter().map(|cut| cut.last_block).eq(expected.iter().map(|cut| cut.last_block)));
     Ok(())
+}
+
+const RETIRED_SHARD: ShardId = ShardId(2);
+
+/// Returns the network with the shards that the control shard has added and retired, as `proposal install` writes it.
+fn build_installed_network(world: &World) -> Arc<Network> {
+    let mut governance = Governance::clone(&world.get_network().governance);
+    for event in world.get_blocks(ShardId(0)).iter().flat_map(|block| &block.events) {
+        if let ShardEvent::ShardRetired(retirement) = event {
+            governance.retired_shards.insert(retirement.shard, **retirement);
+        }
+    }
+    Arc::new(world.get_network().with_governance(governance))
+}
+
+/// Returns each shard's last header in the cut, and whether it has executed the retirement.
+fn plan_retirement(world: &World, sources: &[Vec<TestSource>]) -> Vec<(mojave_types::BlockHeader, bool)> {
+    let sources = Vec::from_iter(
+        sources.iter().map(|sources| Vec::from_iter(sources.iter().map(|source| source as &dyn InputSource))),
+    );
+    let (generations, environment) =
+        (Generations::new(&build_installed_network(world)), TestEnvironment::default());
+    let cuts = plan_restore(&generations, &sources, &environment, &mut ChaCha20Rng::seed_from_u64(0))
+        .expect("each shard has a start");
+    let summarize_cut = |cut: mojave_recovery::ShardCut| {
+        (cut.get_header().clone(), cut.replay.get_executor().get_network().is_retired(RETIRED_SHARD))
+    };
+    cuts.into_iter().map(summarize_cut).collect()
+}
+
+/// A payment from shard 1 reaches shard 0 only through a shard that then retires.
+#[test]
+fn cut_keeps_a_retirement_only_with_the_blocks_on_which_the_retired_shard_depends() -> TestResult {
+    [false, true].into_iter().try_for_each(|has_checkpoints| {
+        let mut scenario =
+            if has_checkpoints { create_forgetful_scenario(2) } else { Scenario::create_quiet(2, 4) };
+        (scenario.parameters.record_retention_ms, scenario.parameters.max_id_lead_ms) = (5000, 1000);
+        scenario.parameters.snapshot_interval_ms = if has_checkpoints { 200 } else { 1000 };
+        let mut script = Script::start(scenario)?;
+        script.start_addition();
+        script.run_until("the addition", World::is_addition_complete)?;
+        script.move_bucket(2, 0, 2)?;
+        let early_sources = read_disks(&script, &[0, 1]);
+
+        script.set_filter(|from, to, _| from.shard.0 + to.shard.0 != 1);
+        script.transfer(1, 2, 7)?;
+        script.move_bucket(2, 2, 0)?;
+        script.submit_change(Change::RetireShard(RETIRED_SHARD), None);
+        script
+            .run_until("the retirement", |world| build_installed_network(world).is_retired(RETIRED_SHARD))?;
+        for _ in 0..if has_checkpoints { 20 } else { 0 } {
+            script.transfer(0, 5, 1)?;
+        }
+        let add_disks = |script: &Script| {
+            let pairs = read_disks(script, &[0, 1]).into_iter().zip(early_sources.clone());
+            Vec::from_iter(pairs.map(|(current, early)| [current, early].concat()))
+        };
+        let mut sources = add_disks(&script);
+        let cuts = plan_retirement(&script, &sources);
+        assert_eq!([cuts[0].1, cuts[1].1], [true, false]);
+        assert!(cuts.iter().all(|(header, _)| header.height >= script.get_height(header.shard)));
+
+        sources[1].clone_from(&early_sources[1]);
+        let cuts = plan_retirement(&script, &sources);
+        let held_money: u128 = cuts.iter().map(|(header, _)| u128::from(header.totals.held.money)).sum();
+        assert_eq!((held_money, cuts[0].1), (script.get_network().genesis.compute_supply(), false));
+
+        // Once every shard has executed the retirement, the cut needs no input of the retired shard.
+        script.set_filter(|_, _, _| true);
+        script.transfer(0, 1, 1)?;
+        let mut sources = add_disks(&script);
+        sources[RETIRED_SHARD.index()].clear();
+        let cuts = plan_retirement(&script, &sources);
+        assert!(
+            cuts[..2]
+                .iter()
+                .all(|(header, is_retired)| *is_retired && header.height >= script.get_height(header.shard))
+        );
+        Ok(())
+    })
 }
