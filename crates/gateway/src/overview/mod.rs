@@ -6,6 +6,7 @@ mod control;
 mod false_replies;
 mod heights;
 mod leads;
+mod manifest_check;
 mod move_log;
 mod outages;
 mod probe;
@@ -34,6 +35,7 @@ use self::control::{ControlOverview, PlanLoads};
 use self::false_replies::FalseReplies;
 pub use self::heights::Freshness;
 use self::leads::Leads;
+use self::manifest_check::ManifestCheck;
 use self::move_log::MoveLog;
 use self::outages::ShardOutage;
 use self::probe::SAMPLE_INTERVAL;
@@ -79,6 +81,7 @@ pub struct Monitor {
     pub leads: Leads,
     pub traffic: Arc<Traffic>,
     outages: Vec<ShardOutage>,
+    manifest_check: ManifestCheck,
     history: Mutex<History>,
     first_sample: SetOnce<()>,
 }
@@ -95,6 +98,7 @@ impl Monitor {
             leads: Leads::start(runtime, client.clone(), sampler),
             traffic: Arc::default(),
             outages: client.network().shards().map(|_| ShardOutage::default()).collect(),
+            manifest_check: ManifestCheck::new(client.network()),
             history,
             first_sample: SetOnce::new(),
         });
@@ -105,6 +109,12 @@ impl Monitor {
             let monitor = monitor.clone();
             runtime.spawn(async move {
                 monitor.outages[shard.index()].follow_shard(&monitor.sampler, shard).await
+            });
+        }
+        if ManifestCheck::is_needed(client.network()) {
+            let monitor = monitor.clone();
+            runtime.spawn(async move {
+                monitor.manifest_check.follow_validators(&monitor.client, &monitor.sampler).await
             });
         }
         runtime.spawn(monitor.traffic.clone().run_intervals());
@@ -200,7 +210,7 @@ impl Monitor {
     /// Quorum reads need no certificate, so they succeed all the same.
     pub fn find_genesis_mismatch(&self) -> Option<String> {
         let network = self.client.network();
-        self.lock_history().headers.values().find_map(|header| {
+        let mismatch = self.lock_history().headers.values().find_map(|header| {
             let generation = header.epoch.get_generation();
             if generation > network.get_generation() {
                 return Some(ClientError::UnknownCommittee { generation }.to_string());
@@ -211,7 +221,8 @@ impl Monitor {
                     header.shard
                 )
             })
-        })
+        });
+        mismatch.or_else(|| self.manifest_check.find_problem(network))
     }
 
     /// Classifies an index at `shards` for each shard. It waits only for the gateway's first sample.

@@ -146,3 +146,25 @@ fn gateway_is_not_ready_with_a_genesis_from_before_a_restore() {
     state.lock().unwrap().header.epoch = epoch;
     wait_until(|| fixture.get_path("/ready").status == 200);
 }
+
+#[test]
+fn gateway_is_not_ready_with_another_manifest_of_the_same_generation() {
+    let (network, state) = start_committee();
+    let [restored, drill] = [1, 2].map(|seed| {
+        let restores = vec![mojave_types::testing::build_restore(&[0], seed)];
+        let genesis = mojave_types::Genesis { restores, ..network.genesis.clone() };
+        std::sync::Arc::new(mojave_types::Network::new(genesis).unwrap())
+    });
+    state.lock().unwrap().header.epoch = restored.get_first_epoch();
+    state.lock().unwrap().certifier = Some(drill);
+    let fixture = Fixture::connect(restored.clone(), Default::default(), Default::default()).unwrap();
+    wait_until(|| {
+        let (mut stream, mut response) = (fixture.connect_stream(), String::new());
+        stream.write_all(b"GET /ready HTTP/1.1\r\nhost: localhost\r\nconnection: close\r\n\r\n").unwrap();
+        stream.read_to_string(&mut response).unwrap();
+        assert!(response.starts_with("HTTP/1.1 503"), "{response}");
+        response.contains("another restore 1 than that in genesis.json")
+    });
+    state.lock().unwrap().certifier = Some(restored);
+    wait_until(|| fixture.get_path("/ready").status == 200);
+}

@@ -29,6 +29,8 @@ pub struct ShardState {
     pub slow_shard: Option<(ShardId, Duration)>,
     pub event: Option<mojave_types::Event>,
     pub availability: Option<Availability>,
+    /// If set, the newest block is served with a certificate under this network's manifest.
+    pub certifier: Option<Arc<Network>>,
     /// It answers with another header.
     pub liar: Option<ValidatorIndex>,
     /// If set, each submission is answered as `saved`. Otherwise it is refused for its signature.
@@ -123,6 +125,13 @@ impl ShardState {
                     refusal: Refusal::BadSignature,
                 }
             }
+            ClientMessage::GetBlocks { id, .. } if self.certifier.is_some() => {
+                let (entries_root, events_hash) = (MerkleTree::new(Vec::new()).root(), hash_events(&[]));
+                let header = BlockHeader { entries_root, events_hash, ..self.header.clone() };
+                let certificate = certify_header(self.certifier.as_ref()?, header);
+                let block = CertifiedBlock { certificate, events: Vec::new(), entries: Vec::new() };
+                ServerMessage::Blocks { id, blocks: vec![encode(&block)] }
+            }
             ClientMessage::ProbeHeight { id } => ServerMessage::Height { id, executed: self.header.height },
             ClientMessage::Read { id, queries, .. } => {
                 ServerMessage::Answers { id, answers: queries.into_iter().map(answer_query).collect() }
@@ -171,6 +180,7 @@ pub fn start_committees(shard_count: u16, shards: &[ShardId]) -> (Arc<Network>, 
         read_delay: Duration::ZERO,
         default_delay: Duration::ZERO,
         slow_shard: None,
+        certifier: None,
         liar: None,
         is_saving: false,
         stalled_shards: Vec::new(),
