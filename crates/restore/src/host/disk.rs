@@ -61,7 +61,7 @@ impl StateAndLog {
             && mojave_consensus::find_recovery_round(&directory.log, u32::MAX)
                 .is_none_or(|(_, round)| round.0 == 0);
         let mut inputs = StoredInputs::open(&directory.store);
-        if executor.get_protocol().has_checkpoints && !network.is_genesis_checkpoint() {
+        if executor.get_protocol().has_checkpoints {
             inputs.recover_first_proof(&*directory.archive.get_reader());
         }
         let summary = DiskSummary {
