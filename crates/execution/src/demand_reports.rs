@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_types::{BUCKET_COUNT, BucketId, DemandReport, Network, ValidatorIndex};
+use mojave_types::{BUCKET_COUNT, BucketId, DemandReport, Network, ValidatorIndex, ValidatorSet};
 
 /// A validator reports once per interval, at a phase of its own.
 const LIFETIME_INTERVALS: u64 = 2;
@@ -40,6 +40,10 @@ impl DemandReports {
         let [refused_costs, read_costs] = [&report.refused_costs, &report.read_costs]
             .map(|costs| costs[..costs.len().min(BUCKET_COUNT)].to_vec());
         self.0.insert(author, (timer_ms, DemandReport { refused_costs, read_costs }));
+    }
+
+    pub fn forget_reports(&mut self, validators: ValidatorSet) {
+        self.0.retain(|author, _| !validators.contains(*author));
     }
 
     /// Drops the outdated reports, and returns the committee's demand unless there is none.

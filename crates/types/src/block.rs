@@ -176,9 +176,9 @@ impl Certificate {
             None if network.is_added_shard(self.header.shard) => {
                 Err(ProofError::UnknownShard(self.header.shard))
             }
-            None => {
-                network.find_first_term(self.header.shard, self.get_signing_generation()).map(borrow_signers)
-            }
+            None => network
+                .find_first_term_of_genesis(self.header.shard, self.get_signing_generation())
+                .map(borrow_signers),
         };
         self.prepare_signatures(network, signers, verifier)
     }

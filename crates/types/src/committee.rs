@@ -60,7 +60,7 @@ impl CommitteeRecord {
         hash_value("mojave/committee:", self)
     }
 
-    pub(crate) fn create_block_domain(&self) -> Domain {
+    pub fn create_block_domain(&self) -> Domain {
         Domain::new(BLOCK_DOMAIN_TAG, &self.compute_hash())
     }
 }
@@ -248,8 +248,20 @@ impl Network {
     /// one with a manifest. So any generation beyond a known record is unknown.
     #[inline]
     pub fn find_first_term(&self, shard: ShardId, generation: usize) -> Result<&Term, ProofError> {
+        let term = self.find_first_term_of_genesis(shard, generation)?;
+        let is_known = generation <= self.get_generation() || term.get_successor().is_none();
+        is_known.then_some(term).ok_or(ProofError::UnknownCommittee(generation))
+    }
+
+    /// Like [`Self::find_first_term`], but the result does not depend on the known handovers. It decides an item's validity.
+    #[inline]
+    pub(crate) fn find_first_term_of_genesis(
+        &self,
+        shard: ShardId,
+        generation: usize,
+    ) -> Result<&Term, ProofError> {
         let terms = self.terms.get(shard.index()).ok_or(ProofError::UnknownShard(shard))?;
-        let newest = terms.last().filter(|term| term.get_newest().record_hash.is_none());
+        let newest = terms.last().filter(|term| term.record_hash.is_none());
         terms.get(generation).or(newest).map(|term| &**term).ok_or(ProofError::UnknownCommittee(generation))
     }
 

@@ -14,6 +14,10 @@ pub enum PlantedBug {
     LateOfferDropped,
     /// A validator goes on executing the commits of a committee that has ended, until it starts the next one.
     CommitsAfterHandover,
+    /// Execution takes a bundle or a handover under whatever committee record it carries.
+    AnyRecordAccepted,
+    /// A proposal needs one approval less of a committee than its quorum.
+    LowApprovalThreshold,
 }
 
 #[cfg(feature = "planted-bugs")]

@@ -8,6 +8,7 @@ use mojave_crypto::PublicKey;
 use serde::{Deserialize, Serialize};
 
 use crate::parameters::Strictness;
+use crate::planted_bugs::{PlantedBug, is_selected};
 use crate::{
     CONTROL_SHARD, Change, Committee, Governance, MAX_PROPOSAL_BYTES, Network, Proposal, ShardId,
     SignedProposal, encode,
@@ -93,15 +94,20 @@ pub fn is_valid_address(address: &str) -> bool {
         })
 }
 
-impl GovernanceView {
-    pub fn is_validator_key(&self, key: &PublicKey) -> bool {
-        self.committees.iter().flat_map(|committee| &committee.validators).any(|info| info.public_key == *key)
-    }
+fn has_member(committees: &[Committee], key: &PublicKey) -> bool {
+    committees.iter().flat_map(|committee| &committee.validators).any(|info| info.public_key == *key)
+}
 
+impl Governance {
     /// Returns the approvals that `proposal` needs. Whatever can move money or lock out the operators needs a quorum of
     /// a committee too, so the operator keys alone have no power over money.
-    pub fn list_requirements(&self, network: &Network, proposal: &Proposal) -> Vec<Requirement> {
-        let settings = &self.governance.settings;
+    pub fn list_requirements(
+        &self,
+        network: &Network,
+        committees: &[Committee],
+        proposal: &Proposal,
+    ) -> Vec<Requirement> {
+        let settings = &self.settings;
         let (mut shards, mut named_keys) = (BTreeSet::new(), BTreeSet::new());
         for change in &proposal.changes {
             match change {
@@ -123,7 +129,7 @@ impl GovernanceView {
                         members
                             .iter()
                             .map(|member| member.public_key)
-                            .filter(|key| !self.is_validator_key(key)),
+                            .filter(|key| !has_member(committees, key)),
                     );
                 }
                 Change::SetAddress { validator_key, .. } => _ = named_keys.insert(*validator_key),
@@ -134,17 +140,12 @@ impl GovernanceView {
             keys: settings.operator_keys.clone(),
             required_count: settings.operator_threshold.into(),
         });
-        let committees = shards.into_iter().filter_map(|shard| {
+        let quorums = shards.into_iter().filter_map(|shard| {
             Some(Requirement {
                 approvers: Approvers::Committee(shard),
-                keys: self
-                    .committees
-                    .get(shard.index())?
-                    .validators
-                    .iter()
-                    .map(|info| info.public_key)
-                    .collect(),
-                required_count: network.committee_size.quorum(),
+                keys: committees.get(shard.index())?.validators.iter().map(|info| info.public_key).collect(),
+                required_count: network.committee_size.quorum()
+                    - usize::from(is_selected(PlantedBug::LowApprovalThreshold)),
             })
         });
         let named = (!named_keys.is_empty()).then(|| Requirement {
@@ -152,7 +153,39 @@ impl GovernanceView {
             required_count: named_keys.len(),
             keys: named_keys.into_iter().collect(),
         });
-        operators.into_iter().chain(committees).chain(named).collect()
+        operators.into_iter().chain(quorums).chain(named).collect()
+    }
+
+    /// Returns the keys whose approvals of `proposal` count for a requirement.
+    pub fn list_approvers(
+        &self,
+        network: &Network,
+        committees: &[Committee],
+        proposal: &Proposal,
+    ) -> BTreeSet<PublicKey> {
+        self.list_requirements(network, committees, proposal)
+            .into_iter()
+            .flat_map(|requirement| requirement.keys)
+            .collect()
+    }
+}
+
+impl GovernanceView {
+    pub fn is_validator_key(&self, key: &PublicKey) -> bool {
+        has_member(&self.committees, key)
+    }
+
+    /// See [`Governance::list_requirements`].
+    pub fn list_requirements(&self, network: &Network, proposal: &Proposal) -> Vec<Requirement> {
+        self.governance.list_requirements(network, &self.committees, proposal)
+    }
+
+    /// Returns `signed` with only the first approval of each key that counts. Anyone who forwards it can append others.
+    pub fn strip_approvals(&self, network: &Network, signed: &SignedProposal) -> SignedProposal {
+        let mut keys = self.governance.list_approvers(network, &self.committees, &signed.proposal);
+        let mut stripped = signed.clone();
+        stripped.approvals.retain(|approval| keys.remove(&approval.key));
+        stripped
     }
 
     /// Returns whether the control shard applies `signed`, whose signatures the caller has verified or will verify.
@@ -219,6 +252,9 @@ impl GovernanceView {
         let invalid =
             |cause: &dyn fmt::Display| ProposalRejection::Invalid(format!("shard {shard}: {cause}"));
         let committee = self.committees.get(shard.index()).ok_or_else(|| invalid(&"it does not exist"))?;
+        require(!self.governance.retired_shards.contains_key(&shard), || {
+            format!("shard {shard}: it has retired")
+        })?;
         let is_for_shard = |change: &&Change| matches!(change, Change::ReplaceCommittee { shard: other, .. } if *other == shard);
         require(proposal.changes.iter().filter(is_for_shard).count() == 1, || {
             format!("a proposal may replace the committee of shard {shard} only once")

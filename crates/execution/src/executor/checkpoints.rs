@@ -78,9 +78,11 @@ impl Checkpoints {
         *self = Self { staged_buckets: std::mem::take(&mut self.staged_buckets), ..Self::default() };
     }
 
-    /// Lets every validator attest to the staged buckets again.
-    pub fn forget_staged_roots(&mut self) {
-        self.staged_buckets.values_mut().for_each(|bucket| bucket.tally.roots.clear());
+    /// Lets `validators` attest to the staged buckets again.
+    pub fn forget_staged_roots(&mut self, validators: ValidatorSet) {
+        for bucket in self.staged_buckets.values_mut() {
+            bucket.tally.roots.retain(|author, _| !validators.contains(*author));
+        }
     }
 
     pub fn start_staging(&mut self, id: MoveId, size_bytes: u64) {

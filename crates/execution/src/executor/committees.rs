@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_types::planted_bugs::{PlantedBug, is_selected};
 use mojave_types::{
     BlockHeader, BlockId, Bundle, Committee, CommitteeRecord, Item, Member, Network, OrderedHandover,
-    ShardEvent, ShardId,
+    ShardEvent, ShardId, ValidatorSet,
 };
 
 use super::Executor;
-use crate::block::ExecutionError;
 
 /// The committees that execution knows, which unlike those of a [`Network`] are the same on all validators of a shard.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -45,11 +45,15 @@ impl CommitteeRegistry {
         &self,
         network: &Network,
         generation: usize,
-        shard: ShardId,
+        header: &BlockHeader,
         signers: Option<&Arc<CommitteeRecord>>,
     ) -> bool {
-        let first_term = network.find_first_term(shard, generation);
-        first_term.is_ok_and(|term| self.find_record(shard).or(term.get_carried_record()) == signers)
+        let first_term = network.find_first_term(header.shard, generation);
+        header.epoch.get_generation() == generation
+            && first_term.is_ok_and(|term| {
+                self.find_record(header.shard).or(term.get_carried_record()) == signers
+                    || is_selected(PlantedBug::AnyRecordAccepted)
+            })
     }
 
     fn append_record(&mut self, network: &Network, last_header: &BlockHeader, members: &[Member]) {
@@ -59,6 +63,15 @@ impl CommitteeRegistry {
         let record = CommitteeRecord::for_handover(previous.unwrap_or(network.id), last_header, members);
         self.records.insert(last_header.shard, Arc::new(record));
     }
+}
+
+/// Returns the header that a bundle or a handover proves, and the record that it carries.
+fn find_signed_header(item: &Item) -> Option<(&BlockHeader, Option<&Arc<CommitteeRecord>>)> {
+    if let Item::Handover(ordered) = item {
+        return Some((&ordered.handover.certificate.header, ordered.signers.as_ref()));
+    }
+    let record = if let Item::RecordedBundle(_, record) = item { Some(record) } else { None };
+    Some((&item.get_bundle()?.certificate.header, record))
 }
 
 impl Executor {
@@ -86,11 +99,26 @@ impl Executor {
         if self.is_handover_due()
             && let Some(members) = self.committees.successors.pop_front()
         {
+            // Tallies count indexes, so the faults of two committees would add up, and a copy would count that has left.
+            let replaced =
+                self.committees.get_committee(&self.network, self.shard).list_replaced_indexes(&members);
+            self.forget_attestations(replaced);
+            self.demand_reports.forget_reports(replaced);
+            replaced.iter().for_each(|index| self.version_reports.apply_report(index, self.protocol.version));
             self.block.events.push(ShardEvent::CommitteeEnded(members.clone()));
             self.finish_block();
             self.committees.append_record(&self.network, self.block.get_finished_header(), &members);
             self.snapshots.require_snapshot();
         }
+    }
+
+    /// Removes `validators` from the tallies of moves and seals. The caller starts a new checkpoint.
+    pub(super) fn forget_attestations(&mut self, validators: ValidatorSet) {
+        let timer_ms = self.get_timer_ms();
+        self.state.seals.forget_attestations(validators);
+        self.source.forget_attestations(validators);
+        self.destination.forget_attestations(validators, self.network.committee_size, timer_ms);
+        self.checkpoints.forget_staged_roots(validators);
     }
 
     /// Starts the registry of an added shard with the records that its proposal names.
@@ -106,8 +134,18 @@ impl Executor {
         Some(addition.start.records.iter().map(|record| (record.shard, Arc::new(record.clone()))).collect())
     }
 
-    fn is_current_committee(&self, shard: ShardId, signers: Option<&Arc<CommitteeRecord>>) -> bool {
-        self.committees.is_current(&self.network, self.ownership.epoch.get_generation(), shard, signers)
+    /// Returns whether `header` is of this generation and of a live shard, whose current committee is `signers`.
+    fn is_current_block(&self, header: &BlockHeader, signers: Option<&Arc<CommitteeRecord>>) -> bool {
+        let generation = self.ownership.epoch.get_generation();
+        !self.network.is_retired(header.shard)
+            && self.committees.is_current(&self.network, generation, header, signers)
+    }
+
+    /// Returns the bundle in `item`, unless execution ignores it. Any validator can order one under a record of its own,
+    /// and retired keys could otherwise create money.
+    pub fn find_current_bundle<'a>(&self, item: &'a Item) -> Option<&'a Bundle> {
+        let (header, signers) = find_signed_header(item)?;
+        item.get_bundle().filter(|_| self.is_current_block(header, signers))
     }
 
     /// Returns the blocks of `generation` on which a next commit of `items` depends. Any validator can order a bundle or
@@ -121,14 +159,9 @@ impl Executor {
         let records = self.find_first_records().unwrap_or_else(|| self.committees.records.clone());
         let mut registry = CommitteeRegistry { records, successors: VecDeque::new() };
         let find_source = |item: &Item| {
-            let (header, signers) = if let Item::Handover(ordered) = item {
-                (&ordered.handover.certificate.header, ordered.signers.as_ref())
-            } else {
-                let record = if let Item::RecordedBundle(_, record) = item { Some(record) } else { None };
-                (&item.get_bundle()?.certificate.header, record)
-            };
-            if header.epoch.get_generation() != generation
-                || !registry.is_current(network, generation, header.shard, signers)
+            let (header, signers) = find_signed_header(item)?;
+            if self.network.is_retired(header.shard)
+                || !registry.is_current(network, generation, header, signers)
             {
                 return None;
             }
@@ -142,25 +175,9 @@ impl Executor {
         items.filter_map(find_source).collect()
     }
 
-    /// Ignores a bundle unless `signers` are the current committee of its source. Retired keys could otherwise create money.
-    pub(super) fn execute_signed_bundle(
-        &mut self,
-        bundle: &Bundle,
-        signers: Option<&Arc<CommitteeRecord>>,
-    ) -> Result<(), ExecutionError> {
-        if !self.is_current_committee(bundle.source(), signers) {
-            return Ok(());
-        }
-        self.execute_bundle(bundle)
-    }
-
     pub(super) fn execute_handover(&mut self, OrderedHandover { signers, handover }: &OrderedHandover) {
         let header = &handover.certificate.header;
-        if header.shard != self.shard
-            && header.shard.index() < self.network.shard_count()
-            && header.epoch.get_generation() == self.ownership.epoch.get_generation()
-            && self.is_current_committee(header.shard, signers.as_ref())
-        {
+        if header.shard != self.shard && self.is_current_block(header, signers.as_ref()) {
             self.committees.append_record(&self.network, header, &handover.members);
         }
     }

@@ -42,11 +42,8 @@ impl Executor {
         // It may be of a discarded block. The next bundle of that shard replaces it.
         self.lead_certificate = None;
         self.committees.begin_generation();
-        self.state.seals.forget_attestations();
-        self.source.forget_attestations();
-        self.destination
-            .restart_staging(&mut self.state, self.timer.get_time_ms(self.block.header.ledger_time_ms));
-        self.checkpoints.forget_staged_roots();
+        self.forget_attestations(self.network.committee_size.members());
+        self.destination.adopt_ready_copies(&mut self.state);
         self.pending_draws.forget_shares();
         self.force_snapshot()
     }

@@ -339,8 +339,11 @@ impl Executor {
                     self.block.refusals.push(RefusedItem { key, account, signature: None, refusal });
                 }
             }
-            Item::Bundle(bundle) => self.execute_signed_bundle(bundle, None)?,
-            Item::RecordedBundle(bundle, record) => self.execute_signed_bundle(bundle, Some(record))?,
+            Item::Bundle(_) | Item::RecordedBundle(..) => {
+                if let Some(bundle) = self.find_current_bundle(item.item()) {
+                    self.execute_bundle(bundle)?;
+                }
+            }
             Item::Handover(ordered) => self.execute_handover(ordered),
             Item::Plan(plan) => self.execute_plan(plan)?,
             Item::Attestation(attestation) => self.execute_attestation(author, *attestation),

@@ -33,25 +33,25 @@ impl Executor {
 
     /// Returns whether this is the control shard, and it would apply `signed` if its signatures are valid.
     pub fn accepts_proposal(&self, signed: &SignedProposal) -> bool {
-        self.control.is_some()
-            && self.protocol.has_proposals
-            && build_governance_view(
-                &self.network,
-                &self.block.header,
-                self.protocol,
-                &self.committees.list_records(),
-            )
-            .check_proposal(&self.network, signed)
-            .is_ok()
+        self.decide_proposal(signed).is_some()
+    }
+
+    /// Returns what the ledger stores of `signed`, if it is accepted.
+    fn decide_proposal(&self, signed: &SignedProposal) -> Option<SignedProposal> {
+        (self.control.is_some() && self.protocol.has_proposals).then_some(())?;
+        let records = self.committees.list_records();
+        let view = build_governance_view(&self.network, &self.block.header, self.protocol, &records);
+        view.check_proposal(&self.network, signed).ok()?;
+        Some(view.strip_approvals(&self.network, signed))
     }
 
     /// An accepted proposal starts an epoch of its own. Any other changes nothing.
     pub(super) fn execute_proposal(&mut self, signed: &SignedProposal) -> Result<(), ExecutionError> {
-        if self.accepts_proposal(signed)
+        if let Some(signed) = self.decide_proposal(signed)
             && let Some(control) = &mut self.control
         {
             let epoch = Arc::make_mut(control).start_epoch();
-            self.start_epoch(epoch, Vec::new(), None, Some(GovernanceStep::Proposal(signed)))?;
+            self.start_epoch(epoch, Vec::new(), None, Some(GovernanceStep::Proposal(&signed)))?;
             for shard in self.network.governance.draining_shards.clone() {
                 self.run_control(|control, time_ms, effects| {
                     control.abort_moves_to(shard, time_ms, effects)

@@ -7,8 +7,8 @@ use mojave_state::keys::{RowKey, decode_row};
 use mojave_state::{BucketSummary, SealBounds, State};
 use mojave_types::storage::Partition;
 use mojave_types::{
-    BucketId, BucketMove, CONTROL_SHARD, ManifestId, MoveId, MoveTask, Network, Parameters, ProtocolConfig,
-    Receipt, Record, RequestKey, ShardEvent, ShardId, ValidatorIndex, ValidatorSet, encode,
+    BucketId, BucketMove, CONTROL_SHARD, CommitteeSize, ManifestId, MoveId, MoveTask, Network, Parameters,
+    ProtocolConfig, Receipt, Record, RequestKey, ShardEvent, ShardId, ValidatorIndex, ValidatorSet, encode,
 };
 
 use crate::block_builder::BlockBuilder;
@@ -196,18 +196,23 @@ impl MigrationDestination {
         incoming.phase = Phase::Staging { deadline_ms: Some(deadline_ms) };
     }
 
-    /// Forgets which validators have staged each copy. One whose `Ready` is sent must be in the store, and becomes part of
-    /// the state.
-    pub fn restart_staging(&mut self, state: &mut State, now_ms: u64) {
+    /// Forgets that `validators` have staged each copy. `Ready` waits again for a copy that is left without a quorum.
+    pub fn forget_attestations(&mut self, validators: ValidatorSet, size: CommitteeSize, now_ms: u64) {
+        for incoming in self.moves.values_mut() {
+            incoming.attesters.0 &= !validators.0;
+            if matches!(incoming.phase, Phase::Downloading { .. } | Phase::Staging { .. })
+                && incoming.attesters.len() < size.quorum()
+            {
+                incoming.phase = Phase::Downloading { started_at_ms: now_ms };
+            }
+        }
+    }
+
+    /// Makes each copy whose `Ready` is sent part of the state. It must be in the store.
+    pub fn adopt_ready_copies(&mut self, state: &mut State) {
         for id in self.list_ids() {
-            let Some(incoming) = self.moves.get_mut(&id) else { continue };
-            incoming.attesters = ValidatorSet::default();
-            match incoming.phase {
-                Phase::Downloading { .. } | Phase::Staging { .. } => {
-                    incoming.phase = Phase::Downloading { started_at_ms: now_ms }
-                }
-                Phase::Ready => _ = self.enter_phase(state, id, Phase::Live),
-                Phase::Live | Phase::Activated => {}
+            if self.moves[&id].phase == Phase::Ready {
+                self.enter_phase(state, id, Phase::Live);
             }
         }
     }

@@ -171,11 +171,15 @@ impl MigrationSource {
         buckets
     }
 
-    /// Forgets which validators have exported or lost each snapshot.
-    pub fn forget_attestations(&mut self) {
+    /// Forgets that `validators` have exported or lost each snapshot.
+    pub fn forget_attestations(&mut self, validators: ValidatorSet) {
         for outgoing in self.moves.values_mut() {
-            (outgoing.attesters, outgoing.loss_reporters) = Default::default();
-            outgoing.exporters.iter_mut().for_each(BTreeMap::clear);
+            outgoing.attesters.0 &= !validators.0;
+            outgoing.loss_reporters.0 &= !validators.0;
+            if let Some(exporters) = &mut outgoing.exporters {
+                exporters.values_mut().for_each(|exporters| exporters.0 &= !validators.0);
+                exporters.retain(|_, exporters| !exporters.is_empty());
+            }
         }
     }
 

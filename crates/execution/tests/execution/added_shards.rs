@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use mojave_types::testing::{build_genesis, certify_header};
+use mojave_types::testing::{build_genesis, build_handover, certify_header, derive_key, replace_member};
 use mojave_types::*;
 
 use crate::harness::*;
@@ -27,6 +27,14 @@ impl TestNetwork {
         self.decide_proposal(&signed).unwrap();
         let governance = Governance::clone(self.get_executor(0).get_governance());
         self.start_added_shard(Arc::new(self.network.with_governance(governance)))
+    }
+
+    /// Makes shard 2 of three drain, and starts the moves of all its buckets to shard 0.
+    fn start_drain(&mut self) {
+        self.propose_change(Change::RetireShard(ShardId(2)), &["operator"], 3).unwrap();
+        let route =
+            |bucket| BucketMove { bucket: BucketId(bucket), source: ShardId(2), destination: ShardId(0) };
+        assert_eq!(self.decide_plan(PlanAction::Move((2..4096).step_by(3).map(route).collect())), None);
     }
 }
 
@@ -179,4 +187,68 @@ fn invalid_additions_and_drains_are_refused() {
     assert_eq!(test.decide_plan(PlanAction::Move(vec![route])), Some(PlanRejection::Malformed));
     test.move_bucket(BucketId(1), 0);
     test.verify_history();
+}
+
+#[test]
+fn governance_stores_only_the_approvals_that_count() {
+    let mut test = TestNetwork::new(1);
+    let expected = test.build_addition(|_| {});
+    let mut padded = expected.clone();
+    (0..100).for_each(|index| padded.add_approval(&derive_key(&format!("stranger {index}"))));
+    padded.approvals.extend(expected.approvals.repeat(20));
+    test.decide_proposal(&padded).unwrap();
+    assert_eq!(test.get_executor(0).get_governance().additions, [expected]);
+}
+
+#[test]
+fn drained_shard_sends_the_timeout_of_its_cart_before_it_retires() {
+    let parameters = Parameters {
+        max_concurrent_moves: 4096,
+        record_retention_ms: CART_TIMEOUT_MS / 4,
+        max_id_lead_ms: 1000,
+        snapshot_interval_ms: 1000,
+        ..Parameters::default()
+    };
+    let mut test = TestNetwork::with_parameters(3, parameters);
+    let [_, payee, buyer] = test.get_wallets();
+    let cart = test.sign(buyer, Operation::Cart { legs: vec![CartLeg::Payment { to: payee, amount: 7 }] });
+    assert_eq!(test.submit(&cart).unwrap().status, Status::Saved);
+    test.start_drain();
+    test.drain_shards(&[0, 2]);
+    // Shard 1 hears of the move before the leg, and its answer to shard 0 is delayed.
+    while test.relay(0, 1) {}
+    for _ in 0..CART_TIMEOUT_MS / 1000 + 2 {
+        test.now_ms += 1000;
+        if let Some(task) = test.get_executor(2).borrow_sealed().get_pending_seal() {
+            let item =
+                Item::Attestation(Attestation::Sealed { height: task.height, root: Default::default() });
+            test.commit_from(2, (0..3).map(|index| (ValidatorIndex(index), item.clone())).collect());
+        }
+        test.drain_shards(&[1, 2]);
+        test.drain_shards(&[0, 2]);
+    }
+    assert!(test.get_executor(0).get_network().is_retired(ShardId(2)));
+    let Answer::Reserves(reserves) = test.read(Query::Reserves(buyer)) else { panic!("expected reserves") };
+    assert_eq!(reserves.compute_total(), 0);
+}
+
+#[test]
+fn keys_of_a_retired_shard_change_no_record_and_delay_no_restore() {
+    let mut test =
+        TestNetwork::with_parameters(3, Parameters { max_concurrent_moves: 4096, ..Parameters::default() });
+    test.start_drain();
+    test.drain();
+    assert!(test.get_executor(0).get_network().is_retired(ShardId(2)));
+    let (network, addition) = (test.network.clone(), test.build_addition(|_| {}));
+    let members = replace_member(&network, ValidatorId { shard: ShardId(2), index: ValidatorIndex(0) });
+    let handover = build_handover(&network, test.get_executor(2).get_header().clone(), members.clone());
+    let items = vec![
+        test.build_bundle(2, 0, 0, MAX_BUNDLE_SEGMENT_BYTES),
+        Item::Handover(Box::new(OrderedHandover { signers: None, handover })),
+    ];
+    assert_eq!(test.get_executor(0).list_source_blocks(&network, 0, items.iter()), []);
+    test.commit(0, items);
+    test.decide_proposal(&addition).unwrap();
+    let replacement = Change::ReplaceCommittee { shard: ShardId(2), members };
+    assert_refused(test.propose_change(replacement, &["operator"], 3), "shard 2: it has retired");
 }

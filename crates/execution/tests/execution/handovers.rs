@@ -1,10 +1,12 @@
 //! The approvals of a handover, the last block, and the bundles of retired keys.
 
+use mojave_crypto::Digest;
 use mojave_types::testing::{certify_header, derive_successor_key, derive_validator_key, replace_member};
 use mojave_types::*;
 
 use crate::harness::*;
 use crate::proposals::assert_refused;
+use crate::seals::SealingNetwork;
 
 fn get_member_id(index: u8) -> ValidatorId {
     ValidatorId { shard: ShardId(1), index: ValidatorIndex(index) }
@@ -47,6 +49,29 @@ impl TestNetwork {
     pub fn find_handover(&self) -> Option<Handover> {
         let block = self.shards[1].blocks.last()?;
         Handover::from_block(&certify_header(&self.network, block.header.clone()), &block.events)
+    }
+
+    /// Replaces member 3 of shard 1. Both replicas then continue from the snapshot of the last block.
+    fn complete_handover(&mut self) {
+        self.approve_handover();
+        self.relay(0, 1);
+        let handover = self.find_handover().unwrap();
+        self.network.add_handover(&handover).unwrap();
+        self.commit(0, vec![Item::Handover(Box::new(OrderedHandover { signers: None, handover }))]);
+        self.sync_secondary(1);
+    }
+
+    /// Commits `attestation` of each of `authors` on shard 1, and returns the events.
+    fn commit_attestation(&mut self, authors: &[u8], attestation: Attestation) -> Vec<ShardEvent> {
+        let items = authors.iter().map(|index| (ValidatorIndex(*index), Item::Attestation(attestation)));
+        self.commit_from(1, items.collect()).iter().flat_map(|block| block.events.clone()).collect()
+    }
+
+    /// Returns the id of a move from shard 0 that shard 1 is staging.
+    fn start_staging(&mut self) -> MoveId {
+        let id = self.start_move(BucketId(0), 1);
+        assert!(self.attest(0) && self.relay(0, 1));
+        id
     }
 }
 
@@ -130,4 +155,70 @@ fn payment_in_transit_arrives_once_and_only_under_the_record_that_its_destinatio
     test.restart_secondary(0);
     test.commit(0, vec![current.clone(), current]);
     assert_eq!(test.get_balance(recipient), initial_balance + 7);
+}
+
+#[test]
+fn former_member_and_one_of_the_next_committee_certify_no_staged_root() {
+    let mut test = TestNetwork::new(2);
+    let id = test.start_staging();
+    let [correct, forged] =
+        [1, 2].map(|byte| Attestation::StagedWithRoot { id, manifest_root: Digest([byte; 32]) });
+    test.commit_attestation(&[3], forged);
+    test.complete_handover();
+    test.commit_attestation(&[2], forged);
+    let events = test.commit_attestation(&[0, 1, 3], correct);
+    assert_eq!(events, [ShardEvent::BucketStaged { id, manifest_root: Digest([1; 32]) }]);
+}
+
+#[test]
+fn staged_copy_of_a_former_member_completes_no_quorum() {
+    let parameters = Parameters { staging_grace_ms: 1000, ..Parameters::default() };
+    let mut test = TestNetwork::with_parameters(2, parameters);
+    let id = test.start_staging();
+    let attestation = test.create_staged_attestation(1, id);
+    test.commit_attestation(&[1, 2, 3], attestation);
+    test.complete_handover();
+    test.now_ms += 2000;
+    assert_eq!(test.commit_attestation(&[], attestation), []);
+    test.drain();
+    assert_eq!(test.find_active_shard(BucketId(0)), Some(1));
+}
+
+#[test]
+fn former_member_and_one_of_the_next_committee_neither_export_a_bucket_nor_abort_its_move() {
+    let mut test = TestNetwork::new(2);
+    let id = test.start_move(BucketId(1), 0);
+    test.relay(0, 1);
+    let manifest = ManifestId { digest: Digest([2; 32]), size_bytes: 1 };
+    let attestations = [Attestation::Exported { id, manifest }, Attestation::ExportLost { id }];
+    attestations.iter().for_each(|attestation| _ = test.commit_attestation(&[3], *attestation));
+    test.complete_handover();
+    attestations.iter().for_each(|attestation| _ = test.commit_attestation(&[2], *attestation));
+    test.relay(1, 0);
+    assert_eq!(test.get_executor(0).list_move_tasks(ValidatorIndex(0)), []);
+    test.drain();
+    assert_eq!(test.find_active_shard(BucketId(1)), Some(0));
+}
+
+#[test]
+fn volume_of_a_former_member_completes_no_seal() {
+    let mut sealing = SealingNetwork::with_parameters(Parameters {
+        record_retention_ms: 7 * 24 * 3_600_000,
+        ..Parameters::default()
+    });
+    let [recipient, sender] = sealing.test.get_wallets();
+    sealing.test.run(sender, Operation::Transfer { to: recipient, amount: 7 });
+    sealing.start_seal(1);
+    let height = sealing.test.get_executor(1).borrow_sealed().get_pending_seal().unwrap().height;
+    let attestation = Attestation::Sealed { height, root: Digest([1; 32]) };
+    let is_pending = |test: &mut TestNetwork| {
+        test.get_executor(1).borrow_sealed().get_pending_seal().is_some_and(|task| task.height == height)
+    };
+    let test = &mut sealing.test;
+    test.commit_attestation(&[2, 3], attestation);
+    test.complete_handover();
+    test.commit_attestation(&[1], attestation);
+    assert!(is_pending(test));
+    test.commit_attestation(&[3], attestation);
+    assert!(!is_pending(test));
 }

@@ -1,8 +1,9 @@
 //! The seeds must find each planted bug. `journal/decisions/simulator.md` has the share of seeds that does.
 
+use mojave_byzantine::Behavior;
 use mojave_consensus::planted::PlantedBug::*;
 use mojave_simulator::PlantedBug::{Consensus, Types};
-use mojave_simulator::{Disturbance, Focus, PlantedBug, Scenario, simulate_with_bug};
+use mojave_simulator::{Disturbance, Focus, PlantedBug, Role, Scenario, simulate_with_bug};
 use mojave_types::planted_bugs::PlantedBug::*;
 use rayon::prelude::*;
 
@@ -97,4 +98,19 @@ fn log_pruned_behind_an_uncertified_snapshot_reproduces_no_signed_block() {
 #[test]
 fn late_offer_that_is_not_returned_loses_its_seats() {
     expect_violation(Types(LateOfferDropped), Focus::Moves, 4, "LostReceipt");
+}
+
+#[test]
+fn bundle_under_a_record_of_its_proposer_repeats_receipts() {
+    let is_forger = |(_, role): &(_, Role)| *role == Role::Byzantine(Behavior::ForgeItems);
+    let is_match = |scenario: &Scenario| {
+        scenario.shard_count > 1 && !scenario.has_upgrade && scenario.roles.iter().any(is_forger)
+    };
+    // Any violation counts, since these seeds pass without the bug.
+    expect_violation_in_matching_seeds(Types(AnyRecordAccepted), is_match, "");
+}
+
+#[test]
+fn proposal_without_the_quorum_of_a_committee_is_found() {
+    expect_violation_in_matching_seeds(Types(LowApprovalThreshold), Scenario::has_proposals, "approv");
 }

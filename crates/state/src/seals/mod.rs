@@ -231,9 +231,11 @@ impl Seals {
         pending.attested_roots.values().filter(|attested| **attested == root).count()
     }
 
-    /// Forgets which validators have written the volume of the pending seal.
-    pub fn forget_attestations(&mut self) {
-        self.pending.iter_mut().for_each(|pending| pending.attested_roots.clear());
+    /// Forgets that `validators` have written the volume of the pending seal.
+    pub fn forget_attestations(&mut self, validators: mojave_types::ValidatorSet) {
+        if let Some(pending) = &mut self.pending {
+            pending.attested_roots.retain(|author, _| !validators.contains(*author));
+        }
     }
 
     /// Ends the pending seal of `shard` with the volume `root`. Returns the ranges of residues, for the buckets' owners.

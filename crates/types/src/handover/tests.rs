@@ -144,3 +144,21 @@ fn successor_must_keep_the_size_and_all_but_f_keys() {
     let repeated = [&first[1..2], &first[1..]].concat();
     assert_eq!(committee.check_successor(&repeated), Err(SuccessorError::InvalidKey(ValidatorIndex(0))));
 }
+
+#[test]
+fn item_of_an_unknown_generation_is_equally_valid_before_and_after_a_handover() {
+    let (informed, uninformed) = (create_network(), create_network());
+    let members = replace_members(&informed, 1).remove(0).members;
+    let header = BlockHeader { epoch: Epoch(EPOCHS_PER_GENERATION), ..create_header(5) };
+    let handover = build_handover(&uninformed, header, members);
+    assert_eq!(
+        handover.certificate.verify(&informed, &mut create_rng()),
+        Err(ProofError::UnknownCommittee(1))
+    );
+    let item = Item::Handover(Box::new(OrderedHandover { signers: None, handover }));
+    let [after, before] = [&informed, &uninformed].map(|network| {
+        let verifier = ItemVerifier { network, shard: ShardId(0) };
+        verifier.verify_each(vec![item.clone()], &mut create_rng()).all(|result| result.is_ok())
+    });
+    assert_eq!(after, before);
+}

@@ -147,9 +147,13 @@ impl Relay {
         items.filter_map(Item::get_bundle).for_each(|bundle| self.inbound.observe_proposal(bundle, executor));
     }
 
-    pub fn observe_executed<'a>(&mut self, items: impl Iterator<Item = &'a VerifiedItem>) {
+    pub fn observe_executed<'a>(
+        &mut self,
+        items: impl Iterator<Item = &'a VerifiedItem>,
+        executor: &Executor,
+    ) {
         items
-            .filter_map(|item| item.item().get_bundle())
+            .filter_map(|item| executor.find_current_bundle(item.item()))
             .for_each(|bundle| self.outbound.observe_bundle(bundle));
     }
 

@@ -90,7 +90,8 @@ impl Validator {
             && (self.pipeline.has_commit() || self.pull_commit(now))
             && let Some(batches) = self.pipeline.execute_commit(is_replaying, &mut self.outbox, now)
         {
-            self.relay.observe_executed(batches.iter().flat_map(|items| items.iter()));
+            self.relay
+                .observe_executed(batches.iter().flat_map(|items| items.iter()), self.pipeline.executor());
             self.follow_execution(now);
         }
         if self.pipeline.can_execute(&self.sync, is_stalled)
@@ -99,7 +100,8 @@ impl Validator {
             && let Some(batches) =
                 self.pipeline.execute_tentative_commit(commit, is_signable, &mut self.outbox, now)
         {
-            self.relay.observe_executed(batches.iter().flat_map(|items| items.iter()));
+            self.relay
+                .observe_executed(batches.iter().flat_map(|items| items.iter()), self.pipeline.executor());
         }
         self.roll_back_if_refuted(now);
     }

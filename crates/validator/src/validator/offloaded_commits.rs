@@ -68,7 +68,7 @@ impl Validator {
         let Some(batches) = allow_blocking_reads(|| self.pipeline.finish_job(&mut self.outbox, now)) else {
             return;
         };
-        self.relay.observe_executed(batches.iter().flat_map(|items| items.iter()));
+        self.relay.observe_executed(batches.iter().flat_map(|items| items.iter()), self.pipeline.executor());
         allow_blocking_reads(|| self.follow_execution(now));
         let mut inputs = std::mem::take(&mut self.deferred).inputs;
         for input in inputs.drain(..) {

@@ -313,7 +313,7 @@ impl Validator {
         let (network, executor) = (&config.network, self.pipeline.executor());
         let mut items = Vec::new();
         self.terms.gossip.lacks_handover = false;
-        for shard in network.shards() {
+        for shard in network.shards().filter(|shard| !executor.get_network().is_retired(*shard)) {
             let start = find_first_height(executor, shard);
             let term = network.get_term(shard, start.unwrap_or_default());
             let is_own = shard == config.id.shard;

@@ -3,12 +3,13 @@
 mod create;
 mod show;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use mojave_client::KeyFile;
-use mojave_crypto::SecretKey;
-use mojave_types::{AuthenticatedClient, Change, Genesis, Governance, Proposal, SignedProposal};
+use mojave_crypto::{PublicKey, SecretKey};
+use mojave_types::{AuthenticatedClient, Change, Genesis, Governance, Network, Proposal, SignedProposal};
 use serde_json::json;
 
 use crate::logging::print_notice;
@@ -97,6 +98,15 @@ pub(super) fn load_secret_key(options: &NetworkArguments, name: &str) -> Result<
     mojave_node::load_validator_secret_key(&path).or_else(|_| Ok(KeyFile::load(&path)?.secret_key))
 }
 
+/// Returns the keys that count for `proposal` by genesis.json, whose handovers may be newer or older than its governance.
+fn list_known_approvers(network: &Network, proposal: &Proposal) -> BTreeSet<PublicKey> {
+    let newest_committees = network.shards().filter_map(|shard| network.get_committee(shard).cloned());
+    [network.governance.list_committees(network), newest_committees.collect()]
+        .iter()
+        .flat_map(|committees| network.governance.list_approvers(network, committees, proposal))
+        .collect()
+}
+
 fn approve_proposal(options: &NetworkArguments, path: PathBuf, key_names: &[String]) -> Result<()> {
     let (network, mut signed) = (options.load_network()?, read_proposal(std::slice::from_ref(&path))?);
     ensure!(
@@ -106,8 +116,15 @@ fn approve_proposal(options: &NetworkArguments, path: PathBuf, key_names: &[Stri
         network.id
     );
     let mut text = show::describe_proposal(&signed.proposal, &network.settings);
+    let approvers = list_known_approvers(&network, &signed.proposal);
     for name in key_names {
         let secret_key = load_secret_key(options, name)?;
+        ensure!(
+            approvers.contains(&secret_key.public_key()),
+            "key {name} ({}) counts for none of the approvals that the proposal needs, which `mojave proposal show` lists. \
+             If a proposal has given the key its role, run `mojave proposal install` or copy a current genesis.json",
+            secret_key.public_key()
+        );
         signed.add_approval(&secret_key);
         text += &format!("approved  {}\n", secret_key.public_key());
     }

@@ -50,6 +50,7 @@ pub(super) fn check_replacement_of_operator_key(deployment: &Deployment) {
         deployment.run_command(&format!("status --network h2 --credential {name}.credential.key"));
     }
     run("create limit.json --limit-credentials operator.key --keep-credential h2/credential.key");
+    refuse("approve limit.json --key a.key --key operator.key", "counts for none of the approvals");
     run("approve limit.json --key a.key");
     refuse("submit limit.json", "2 approvals by operator keys, and has 1");
     run("approve limit.json --key c.key");
