@@ -33,7 +33,8 @@ for defaults in "$root"/packaging/*.default; do
     echo "$path" >>"$package/DEBIAN/conffiles"
 done
 # The manual keeps the paths of the source tree, so that its relative links resolve.
-for path in "$root"/{*.md,LICENSE,docs/*.md,docs/images/*,journal/*/*,packaging/alerts.yml,sdk/test-vectors.json}; do
+for path in "$root"/{*.md,LICENSE,docs/*.md,docs/images/*,journal/*.md,journal/*/*,packaging/alerts.yml,sdk/test-vectors.json} \
+    "$root"/packaging/{container/*,kubernetes/*.yaml,kubernetes/*/*.yaml}; do
     install -D -m 0644 "$path" "$package/usr/share/doc/mojave${path#"$root"}"
 done
 install -m 0644 -t "$package/usr/share/doc/mojave" "$root/packaging/hosts.example.toml"
