@@ -11,3 +11,9 @@ the blocks before it. The test had then deleted the only reachable copies of a b
 
 The tests that need no snapshot now use the longest interval, 24 hours. They can still fail in the seconds around 00:00 and 12:00 UTC, where the intervals of their two shards end.
 `scripts/test` now repeats the reports of failed tests at the end of its output.
+
+## A second test hung
+
+Repeating the whole suite under load showed `two_survivors_keep_every_settled_transfer_without_the_archiver` waiting for 17 minutes. One host's restore had found its port in use,
+and the plan waited for that host. The tests took a killed validator for gone once its main thread was a zombie, but its other threads still had the socket.
+They now wait for the last thread, and the plan has the tests' timeout.

@@ -136,7 +136,10 @@ pub fn send_signal(pid: u32, signal: Signal) {
 /// Returns the state letter of a process that has not exited.
 pub fn read_process_state(pid: u32) -> Option<char> {
     let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    stat.rsplit_once(") ")?.1.chars().next().filter(|state| *state != 'Z')
+    let fields = Vec::from_iter(stat.rsplit_once(") ")?.1.split(' '));
+    let (state, thread_count) = (fields[0], fields[17]);
+    // The main thread becomes a zombie first, while the others still have the sockets and file locks.
+    state.chars().next().filter(|_| state != "Z" || thread_count != "1")
 }
 
 /// A command in the background, with both of its outputs on one pipe. Dropping it kills it.

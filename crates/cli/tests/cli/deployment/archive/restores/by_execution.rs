@@ -19,7 +19,9 @@ impl Fixture {
         let start_host = |host| self.start_command(&format!("restore {ARCHIVE_OPTION} --directory h{host}"));
         let children: Vec<_> = hosts.iter().map(start_host).collect();
         let line = format!("restore plan {ARCHIVE_OPTION} --directory h{} {options}", hosts[0]);
-        let plan = self.start_command(&line).wait_with_output().unwrap();
+        let mut plan = self.start_command(&line);
+        wait_until("the plan has ended", || plan.try_wait().unwrap().is_some());
+        let plan = plan.wait_with_output().unwrap();
         for child in children {
             if !plan.status.success() {
                 send_signal(child.id(), Signal::TERM);
