@@ -1,12 +1,15 @@
 """Resending and distrust, against a scripted gateway."""
 
 import pickle
+from dataclasses import replace
 
 import pytest
 from mock_gateway import build_error
 from vectors import EVENT, NETWORK, OTHER, SIGNER, VECTORS
 
 import mojave_ledger as mojave
+from mojave_ledger import _wire
+from mojave_ledger._codec import Reader, read_value
 
 TRANSFER, OTHER_REQUEST = (mojave.SignedRequest(bytes.fromhex(VECTORS["requests"][i]["signed"])) for i in (1, 2))
 FREEZE = mojave.FreezeAccount()
@@ -38,6 +41,32 @@ def test_saved_is_enough_only_if_asked_for(gateway, ledger):
     with pytest.raises(mojave.UnresolvedError) as raised:
         ledger.submit(TRANSFER)
     assert (raised.value.saved.status, raised.value.request) == ("saved", TRANSFER)
+
+
+def find_result(is_expected_receipt):
+    for entry in VECTORS["entries"]:
+        step = read_value(_wire.Entry, Reader(bytes.fromhex(entry["proven_entry"]))).step
+        if isinstance(step, _wire.ReceiptStep) and is_expected_receipt(step.value):
+            return {"outcome": {"certificate_index": 0, "proven_entry": entry["proven_entry"]}}
+    raise LookupError("the vectors have no such receipt")
+
+
+def test_allocated_needs_the_sellers_entry_of_an_order_with_seats(gateway, ledger, monkeypatch):
+    order = find_result(lambda body: isinstance(body, _wire.OrderReceiptBody))
+    leg = find_result(
+        lambda body: isinstance(body, _wire.CartReceiptBody) and isinstance(body.value, _wire.LegCartReceipt)
+    )
+    gateway.script = [[order], [leg], [order]]
+    saved = NETWORK.verify_entry(bytes.fromhex(VECTORS["certificate"]), bytes.fromhex(SAVED["outcome"]["proven_entry"]))
+    seat_lists = iter([[], [6], [7]])
+    monkeypatch.setattr(ledger.network, "verify_entry", lambda *_: replace(saved, seats=next(seat_lists)))
+    assert ledger.submit(TRANSFER, wait_for="allocated").seats == [7]
+
+
+def test_saved_leg_has_bought_no_ticket():
+    saved = NETWORK.verify_entry(bytes.fromhex(VECTORS["certificate"]), bytes.fromhex(SAVED["outcome"]["proven_entry"]))
+    cart = mojave.Cart([mojave.PurchaseLeg(OTHER, EVENT, mojave.AnySeats(1), 10)])
+    assert mojave.list_cart_tickets(cart, replace(saved, seats=[7])) == []
 
 
 def test_resending_ends_at_the_timeout(gateway):

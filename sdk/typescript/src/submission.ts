@@ -1,6 +1,6 @@
 /** One request, from its first attempt to its result. Only a verified proof resolves a request. */
 
-import { viewBytes } from "./codec.js";
+import { Reader, viewBytes } from "./codec.js";
 import { LedgerError, RejectedError, UnresolvedError } from "./errors.js";
 import type { Network } from "./network.js";
 import { RetryTimer, TRANSIENT_CODES } from "./retry.js";
@@ -8,6 +8,7 @@ import type { SignedRequest } from "./signing.js";
 import { convertError, type ErrorJson } from "./transport.js";
 import { interpretRefusal } from "./validity.js";
 import type { Outcome } from "./views.js";
+import * as wire from "./wire.js";
 
 /** With "allocated", a purchase may return one hop early, as "saved" with the `seats` that it will get. */
 export type WaitFor = "saved" | "allocated" | "settled";
@@ -16,6 +17,12 @@ export type SubmitResult = Outcome | RejectedError | UnresolvedError;
 export interface ResultJson {
   outcome?: { certificate_index: number; proven_entry: string };
   error?: ErrorJson;
+}
+
+/** The seats in the seller's entry of an order are sold. Those of a cart's leg can still return. */
+function isOrder(provenEntry: string): boolean {
+  const { step } = wire.entry.read(new Reader(Buffer.from(provenEntry, "hex")));
+  return step.type === "receipt" && step.value.type === "order";
 }
 
 export class Submission {
@@ -55,7 +62,8 @@ export class Submission {
       return new RejectedError(outcome.rejection, detail, request, outcome);
     }
     if (outcome.status === "settled" || this.waitFor === "saved") return outcome;
-    if (this.waitFor === "allocated" && outcome.seats.length > 0) return outcome;
+    if (this.waitFor === "allocated" && outcome.seats.length > 0 && isOrder(result.outcome.proven_entry))
+      return outcome;
     this.#saved = outcome;
     const cause = error ?? new LedgerError("timeout", "the request is saved, not settled");
     return interpretRefusal(network, request, cause, outcome);

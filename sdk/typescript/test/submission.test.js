@@ -2,7 +2,9 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { createRequestId, Ledger, SignedRequest } from "mojave-ledger";
+import { createRequestId, Ledger, listCartTickets, SignedRequest } from "mojave-ledger";
+import { Reader } from "../dist/codec.js";
+import { entry } from "../dist/wire.js";
 import { buildError, startGateway } from "./mock-gateway.js";
 import { network, other, signer, vectors } from "./vectors.js";
 
@@ -157,10 +159,27 @@ test("unknown fields and options are named", async (context) => {
   }
 });
 
-test("allocated needs a saved entry with seats", async (context) => {
-  const { ledger, received } = await startGateway(context, [[saved]]);
+function findResult(isExpectedReceipt) {
+  const { proven_entry } = vectors.entries.find(({ proven_entry }) => {
+    const { step } = entry.read(new Reader(Buffer.from(proven_entry, "hex")));
+    return step.type === "receipt" && isExpectedReceipt(step.value);
+  });
+  return { outcome: { certificate_index: 0, proven_entry } };
+}
+
+test("allocated needs the seller's entry of an order with seats", async (context) => {
+  const order = findResult(({ type }) => type === "order");
+  const leg = findResult(({ type, value }) => type === "cart" && value.type === "leg");
+  const { ledger, received } = await startGateway(context, [[order], [leg], [order]]);
   const outcome = ledger.network.verifyEntry(vectors.certificate, saved.outcome.proven_entry);
-  context.mock.method(ledger.network, "verifyEntry", () => ({ ...outcome, seats: received.length > 1 ? [7] : [] }));
+  const seatLists = [[], [6], [7]];
+  context.mock.method(ledger.network, "verifyEntry", () => ({ ...outcome, seats: seatLists.shift() }));
   const { status, seats } = await ledger.submit(transfer, { waitFor: "allocated" });
-  assert.deepEqual([status, seats, received.length], ["saved", [7], 2]);
+  assert.deepEqual([status, seats, received.length], ["saved", [7], 3]);
+});
+
+test("a saved leg has bought no ticket", () => {
+  const outcome = network.verifyEntry(vectors.certificate, saved.outcome.proven_entry);
+  const legs = [{ type: "purchase", event: { issuer: other, number: 1 }, seats: { type: "any", count: 1 } }];
+  assert.deepEqual(listCartTickets({ legs }, { ...outcome, seats: [7] }), []);
 });

@@ -2,6 +2,8 @@
 
 from typing import Any, Literal, Protocol
 
+from . import _wire
+from ._codec import Reader, read_value
 from ._retry import TRANSIENT_CODES, RetryTimer
 from ._transport import convert_error
 from ._validity import interpret_refusal
@@ -17,6 +19,12 @@ SubmitResult = Outcome | RejectedError | UnresolvedError
 def require_wait_for(wait_for: WaitFor) -> None:
     if wait_for not in ("saved", "allocated", "settled"):
         raise ValueError(f"wait_for must be 'saved', 'allocated' or 'settled', got {wait_for!r}")
+
+
+def _is_order(proven_entry: bytes) -> bool:
+    """The seats in the seller's entry of an order are sold. Those of a cart's leg can still return."""
+    step = read_value(_wire.Entry, Reader(proven_entry)).step
+    return isinstance(step, _wire.ReceiptStep) and isinstance(step.value, _wire.OrderReceiptBody)
 
 
 class Receiver(Protocol):
@@ -45,8 +53,9 @@ class Submission:
         if "outcome" not in result:
             return interpret_refusal(network, request, error or LedgerError("invalid_response", "the result is empty"))
         certificate = certificates[result["outcome"]["certificate_index"]]
+        proven_entry = bytes.fromhex(result["outcome"]["proven_entry"])
         try:
-            outcome = network.verify_entry(certificate, bytes.fromhex(result["outcome"]["proven_entry"]))
+            outcome = network.verify_entry(certificate, proven_entry)
         except LedgerError as proof_error:
             return UnresolvedError(proof_error, request)
         # Retired keys can sign an old height, and a resend gets a proof from the current committee.
@@ -59,7 +68,9 @@ class Submission:
         if outcome.rejection:
             message = error.message if error and error.code == outcome.rejection else "the ledger rejected the request"
             return RejectedError(outcome.rejection, message, request, outcome)
-        if outcome.status == "settled" or self.wait_for == "saved" or (self.wait_for == "allocated" and outcome.seats):
+        if outcome.status == "settled" or self.wait_for == "saved":
+            return outcome
+        if self.wait_for == "allocated" and outcome.seats and _is_order(proven_entry):
             return outcome
         self._saved = outcome
         return interpret_refusal(network, request, error or LedgerError("timeout", "the request is saved, not settled"))
