@@ -72,6 +72,7 @@ Entries describe the code as it was when they were written, and some decisions e
 - [restore](decisions/restore.md): The first restore, by a replay of entries
 - [restore-by-execution](decisions/restore-by-execution.md): A restore that trusts only genesis
 - [committee-records](decisions/committee-records.md): Why no proof of a drill or a lost fork verifies
+- [second-archive](decisions/second-archive.md): Two stores, so that one bucket is not the only history
 
 ### Reconfiguration
 
@@ -80,6 +81,7 @@ Entries describe the code as it was when they were written, and some decisions e
 - [handovers](decisions/handovers.md): Replacing the members of a committee
 - [added-shards](decisions/added-shards.md): Changing the number of shards
 - [client-credentials](decisions/client-credentials.md): Who may connect to validators
+- [spare-faults](decisions/spare-faults.md): How many more members a committee can lose
 
 ### Transport
 
@@ -157,6 +159,7 @@ Entries describe the code as it was when they were written, and some decisions e
 - [protocol-4-cost](decisions/protocol-4-cost.md): What the fixes of protocol 4 cost
 - [many-machines](decisions/many-machines.md): Runs on separate machines
 - [earlier-measurements](decisions/earlier-measurements.md): The manual's figures before protocol 3
+- [time-breakdown](decisions/time-breakdown.md): Where the time of a request goes on separate machines
 
 ## Bugs
 
@@ -167,13 +170,17 @@ Entries describe the code as it was when they were written, and some decisions e
 - [Catching up needed twice the shard's bandwidth](bugs/catch-up-needed-twice-the-bandwidth.md)
 - [A distant validator never catches up after a restart](bugs/distant-validator-lags.md)
 - [A bundle from before a restore](bugs/earlier-generation-bundle.md)
+- [A forged bundle chose the relayers](bugs/forged-bundle-chose-relayers.md)
 - [The documents disagreed on the longest delay](bugs/handshake-bounds-delay.md)
+- [The validity of an item depended on the known handovers](bugs/item-validity-depended-on-handovers.md)
 - [A hot shard that did not recover from a pause](bugs/late-watches.md)
 - [Lossy UDP kept traffic off a clean TCP connection](bugs/lossy-udp-avoids-tcp.md)
 - [A bundle that fits in no batch](bugs/oversized-bundle.md)
 - [A validator forgot its own vote after a restart during a state sync](bugs/own-vote-forgotten-after-restart.md)
 - [A paced queue stopped when it pruned a new class](bugs/paced-queue-pruning.md)
+- [Padded approvals filled the governance](bugs/padded-approvals-filled-governance.md)
 - [A replay could build a certificate that no peer accepts](bugs/replay-builds-long-certificate.md)
+- [The keys of a retired shard could still change the registry](bugs/retired-shard-changed-registry.md)
 - [A faulty vertex shadowed the fetch of a correct batch](bugs/shadowed-batch-fetch.md)
 - [Each unverified bundle made a validator read a channel's early window](bugs/unverified-bundle-read-early-window.md)
 - [Leads about validators that were tried](bugs/validator-leads.md)
@@ -294,9 +301,11 @@ Entries describe the code as it was when they were written, and some decisions e
 - [A restore dropped the forecasts of announced sales](bugs/restore-dropped-forecasts.md)
 - [A restore did not list the requests whose later hops it changed](bugs/restore-omits-changed-requests.md)
 - [A restore failed where the data directory was a mount point](bugs/restore-onto-mount-point.md)
+- [A restore lost the dependencies that passed through a retired shard](bugs/restore-skipped-retired-shard.md)
 - [A restore ignored a data directory whose key file was missing](bugs/restore-skips-directory-without-key.md)
 - [A restore skipped a directory that had started empty](bugs/restore-skips-empty-directory.md)
 - [Hosts with one restore id had different states](bugs/restore-sources-diverge.md)
+- [A restore test failed at every tenth minute of the clock](bugs/restore-test-crossed-snapshot-interval.md)
 - [A restore took an older snapshot after a clock jump](bugs/restore-took-older-snapshot.md)
 - [Proofs of the fork of old disks stayed valid](bugs/rolled-back-fork-proof-stays-valid.md)
 - [A second restore repeated its generation](bugs/second-restore-repeats-generation.md)
@@ -343,6 +352,7 @@ Entries describe the code as it was when they were written, and some decisions e
 
 - [A fully refunded escrow was charged a fee](bugs/fee-on-refunded-escrow.md)
 - [A payer voided a hold by freezing itself](bugs/freeze-voided-hold.md)
+- [A shard retired with the timeout of a cart](bugs/retirement-dropped-cart-timeout.md)
 - [A restored price left its ranges split](bugs/seat-ranges-never-merged.md)
 
 ### Refunds
@@ -436,6 +446,7 @@ Entries describe the code as it was when they were written, and some decisions e
 - [Payments to a stopped shard timed out in a gateway instead of being saved](bugs/gateway-holds-payments-to-stopped-shard.md)
 - [A gateway mixed a deleted SQLite index with its replacement](bugs/gateway-kept-replaced-index.md)
 - [A gateway did not start while its index database was down](bugs/gateway-needed-database-to-start.md)
+- [A gateway was ready with the manifest of another restore](bugs/gateway-ready-with-another-manifest.md)
 - [A gateway that started without shard 0 had one window for all shards](bugs/gateway-started-without-shard-0.md)
 - [Verifying a bot's refused requests starved a gateway](bugs/gateway-verifies-refused-requests.md)
 - [Saved requests on a stalled route held a gateway's window](bugs/gateway-window-held-by-stalled-route.md)
@@ -511,6 +522,7 @@ Entries describe the code as it was when they were written, and some decisions e
 - [The SDKs kept outdated ledger times](bugs/sdk-stale-ledger-leads.md)
 - [TypeScript did not recognize a stream with a charset](bugs/sdk-stream-with-charset.md)
 - [Resends for a stopped shard took a Python ledger's connections](bugs/sdk-submissions-blocked-by-resends.md)
+- [The SDKs took a cart's leg for an allocation](bugs/sdk-took-cart-leg-for-allocation.md)
 
 ### Deployment and upgrades
 
@@ -526,6 +538,7 @@ Entries describe the code as it was when they were written, and some decisions e
 
 ### Tests
 
+- [Attestations of replaced members counted after a handover](bugs/attestations-survived-handover.md)
 - [Faulty validators used up a simulation's events among themselves](bugs/coalition-used-event-budget.md)
 - [The invariant on fetches confused two vertices of one author](bugs/fetch-invariant-equivocation.md)
 - [The test of a recall that is not indexed failed now and then](bugs/recall-test-needed-current-index.md)
