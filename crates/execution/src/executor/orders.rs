@@ -64,7 +64,8 @@ impl Executor {
         }
     }
 
-    fn is_limited_locally(&mut self, buyer: AccountId, order: &PrimaryOrder<'_>) -> bool {
+    /// Returns whether a rate or a draw on this shard bounds what `order` adds to its channel.
+    pub fn is_limited_locally(&mut self, buyer: AccountId, order: &PrimaryOrder<'_>) -> bool {
         self.order_rates.has_rate(order.event) && self.has_short_backlog(order.event.issuer)
             || self.is_before_admission(buyer, order)
     }

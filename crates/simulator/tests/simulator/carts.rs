@@ -2,11 +2,11 @@
 
 use mojave_simulator::{Fault, INITIAL_BALANCE, get_account_id};
 use mojave_types::{
-    Answer, CART_TIMEOUT_MS, CartLeg, EventId, Micros, Operation, Query, RejectCode, SeatChoice, SeatRange,
-    ShardId, Status, TicketTerms,
+    Answer, CART_TIMEOUT_MS, CartLeg, ClientMessage, EventId, Micros, Operation, OverloadCause, Query,
+    Refusal, RejectCode, SeatChoice, SeatRange, ServerMessage, ShardId, Status, TicketTerms,
 };
 
-use crate::support::{MILLISECOND, SECOND, Script, TestResult};
+use crate::support::{MILLISECOND, SECOND, Script, TestResult, get_validator_id};
 
 /// Returns a leg for the only seat of a new event of the account `issuer`.
 fn issue_seat(script: &mut Script, issuer: usize) -> Result<CartLeg, String> {
@@ -71,4 +71,32 @@ fn cart_over_three_shards_takes_as_many_hops_as_a_purchase() -> TestResult {
         "{cart_latency} us, and {purchase_latency} us for a purchase"
     );
     script.finish()
+}
+
+/// The initial window of a channel has 1,024 slots, and that of the pending requests 2,048.
+#[test]
+fn cart_takes_one_slot_in_the_window_of_each_channel_of_its_legs() -> TestResult {
+    // Account i is on shard i modulo 3. The second half of the carts pays only on shard 2.
+    for payees in [&[2][..], &[3, 2], &[1, 2], &[2, 1, 5]] {
+        let mut script = Script::start_quiet(3)?;
+        for payees in [payees, &[2]].into_iter().flat_map(|payees| std::iter::repeat_n(payees, 600)) {
+            let legs = payees.iter().map(|index| CartLeg::Payment { to: get_account_id(*index), amount: 0 });
+            let cart = script.sign(0, Operation::Cart { legs: legs.collect() });
+            script.send_raw(0, get_validator_id(0, 0), &ClientMessage::Submit(cart));
+        }
+        script.run_for(5 * SECOND)?;
+        let is_refused = |reply: &&ServerMessage| {
+            matches!(
+                reply,
+                ServerMessage::Refused {
+                    refusal: Refusal::Overloaded { cause: OverloadCause::ChannelBacklog, .. },
+                    ..
+                }
+            )
+        };
+        let refusal_count = script.list_raw_replies(0).filter(is_refused).count();
+        assert!((1..=1200 - 1024).contains(&refusal_count), "{refusal_count} refusals with {payees:?}");
+        script.finish()?;
+    }
+    Ok(())
 }

@@ -1,6 +1,8 @@
 //! Passes a submitted request through the throttle to admission, and subscribes its client.
 
-use mojave_types::{ClientId, OrderClass, OverloadCause, Refusal, RequestKey, SignedRequest};
+use mojave_types::{
+    AccountId, ClientId, OrderClass, OverloadCause, Refusal, RequestKey, ShardId, SignedRequest,
+};
 
 use super::watches::Watch;
 use super::{ClientContext, ClientService};
@@ -57,16 +59,45 @@ impl ClientService {
         if let Some(priority) = local_priority {
             return Some(Counterparty { shard: self.config.id.shard, account, priority });
         }
-        let shard = match context.executor.check_route(account.bucket()) {
-            Err(Refusal::WrongShard { owner }) => owner,
-            _ => self.config.id.shard,
-        };
+        let shard = self.find_owner(account, context);
         let priority = match &request.operation {
             operation if operation.is_round_trip() => Priority::Order,
             operation if operation.is_seat_hold_or_release() => Priority::Hold,
             _ => Priority::Payment,
         };
         Some(Counterparty { shard, account, priority })
+    }
+
+    fn find_owner(&self, account: AccountId, context: &ClientContext<'_>) -> ShardId {
+        match context.executor.check_route(account.bucket()) {
+            Err(Refusal::WrongShard { owner }) => owner,
+            _ => self.config.id.shard,
+        }
+    }
+
+    /// Returns the legs of a cart that need a slot in their channel's window. A rate exempts only the legs of its event.
+    fn list_charged_legs(
+        &self,
+        signed: &SignedRequest,
+        slot: &Slot,
+        context: &mut ClientContext<'_>,
+    ) -> Vec<Counterparty> {
+        let (buyer, mut counterparties) = (signed.request.key.account, Vec::new());
+        for leg in signed.request.operation.get_legs().iter().filter(|_| !slot.is_exempt()) {
+            let is_limited = context.can_read_state
+                && leg
+                    .get_primary_order()
+                    .is_some_and(|order| context.executor.is_limited_locally(buyer, &order));
+            if !is_limited {
+                let (account, priority) = (leg.get_account(), Priority::Order);
+                counterparties.push(Counterparty {
+                    shard: self.find_owner(account, context),
+                    account,
+                    priority,
+                });
+            }
+        }
+        counterparties
     }
 
     /// Admits the queued requests for which the throttle has slots now, and refuses those that it has dropped.
@@ -141,7 +172,8 @@ impl ClientService {
             signature: Some(request.signature),
             created_at: context.get_chain_time(),
         };
-        context.mempool.admission.admit(client, request, slot, context.now)?;
+        let legs = self.list_charged_legs(&request, &slot, context);
+        context.mempool.admission.admit(client, request, slot, &legs, context.now)?;
         self.watches.insert(key, watch);
         Ok(())
     }

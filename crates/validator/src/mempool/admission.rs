@@ -117,16 +117,18 @@ impl Admission {
         Ok(self.throttle.push_request(client, request, counterparty, now))
     }
 
+    /// `legs` are the further counterparties of a cart.
     pub fn admit(
         &mut self,
         client: ClientId,
         request: SignedRequest,
         slot: Slot,
+        legs: &[Counterparty],
         now: Micros,
     ) -> Result<(), Refusal> {
         let account = request.request.key.account;
         // Its retry must not make an occasional sender a busy one.
-        let slot = (self.windows.occupy_slot(slot, now))
+        let slot = (self.windows.occupy_slot(slot, legs, now))
             .inspect_err(|_| self.throttle.ranks.forget_request(client.get_credential(), client, &request))?;
         self.client_counts.increment(client);
         self.account_counts.increment(account);
@@ -338,7 +340,7 @@ mod tests {
             let throttled =
                 admission.throttle_request(ClientId(0), sign_transfer(&config, number), None, START);
             let (request, slot) = throttled.unwrap().unwrap();
-            admission.admit(ClientId(0), request, slot, START).unwrap();
+            admission.admit(ClientId(0), request, slot, &[], START).unwrap();
         }
         admission.poll(&mut outbox, START);
         let effects = outbox.take_effects();

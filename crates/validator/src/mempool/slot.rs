@@ -74,13 +74,21 @@ impl SlotClass for RequestClass {
     }
 }
 
+/// The destinations of the channels in whose windows a request has a slot.
+#[derive(Clone, Copy)]
+pub(crate) enum Channels {
+    None,
+    One(ShardId),
+    /// The key of the list that the windows keep for a cart.
+    Several(u64),
+}
+
 /// What an admitted request occupies.
 #[derive(Clone, Copy)]
 pub(crate) struct Slot {
     pub class: RequestClass,
     pub counterparty: Option<Counterparty>,
-    /// The destination of the channel in whose window it has a slot.
-    pub channel: Option<ShardId>,
+    pub channels: Channels,
 }
 
 impl Slot {

@@ -11,7 +11,7 @@ use mojave_flow::HotAccounts;
 use mojave_types::{ClientId, Micros, SenderRanks, ShardId, SignedRequest};
 
 use super::lane::Lane;
-use super::slot::{Counterparty, Priority, RequestClass, Slot};
+use super::slot::{Channels, Counterparty, Priority, RequestClass, Slot};
 use crate::config::Config;
 
 /// The first window for the requests that end at their commit. The lanes of orders to one shard have as much together.
@@ -75,7 +75,8 @@ impl Throttle {
             client: Some(client),
         };
         let is_protected = now < self.protected_until;
-        let (slot, lane) = (Slot { class, counterparty, channel: None }, self.get_lane(counterparty));
+        let (slot, lane) =
+            (Slot { class, counterparty, channels: Channels::None }, self.get_lane(counterparty));
         lane.window.record_arrival(slot.is_light());
         if slot.is_light() || slot.is_exempt() || !is_protected || lane.has_free_slot() && !lane.has_queue() {
             return Some((request, slot));

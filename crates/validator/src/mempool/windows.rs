@@ -1,7 +1,7 @@
 //! Refuses what this shard, or the destination of a channel, would not finish within its target latency.
 //!
 //! A request holds a slot of the pending window until its commit. If its counterparty is on another shard, it also holds
-//! one of that channel's window until it is acknowledged. See `docs/flow-control.md`.
+//! one of that channel's window until it is acknowledged, and a cart one per channel of its legs. See `docs/flow-control.md`.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +10,7 @@ use mojave_flow::{SharedWindow, WindowConfig};
 use mojave_types::{Micros, OverloadCause, ShardId};
 
 use super::backlog::Backlog;
-use super::slot::{Priority, RequestClass, Slot};
+use super::slot::{Channels, Counterparty, Priority, RequestClass, Slot};
 use crate::config::Config;
 
 /// It bounds the memory of each window, whatever the rate and the latency.
@@ -50,6 +50,9 @@ pub(crate) struct Windows {
     channel_config: WindowConfig,
     /// By destination.
     channels: BTreeMap<ShardId, Channel>,
+    /// The destinations of each pending request with `Channels::Several`.
+    cart_destinations: BTreeMap<u64, Vec<ShardId>>,
+    next_cart_key: u64,
 }
 
 impl Windows {
@@ -69,14 +72,21 @@ impl Windows {
                 ..build_config(validator_count * source_count)
             },
             channels: BTreeMap::new(),
+            cart_destinations: BTreeMap::new(),
+            next_cart_key: 0,
         }
     }
 
     /// Returns the destination of the channel whose slot a request needs, or why that channel refuses it.
-    fn check_channel(&mut self, slot: &Slot, now: Micros) -> Result<Option<ShardId>, OverloadCause> {
-        let Some(counterparty) = slot.counterparty.filter(|other| other.shard != self.own_shard) else {
+    fn check_channel(
+        &mut self,
+        slot: &Slot,
+        counterparty: Counterparty,
+        now: Micros,
+    ) -> Result<Option<ShardId>, OverloadCause> {
+        if counterparty.shard == self.own_shard {
             return Ok(None);
-        };
+        }
         let channel = self.channels.entry(counterparty.shard).or_insert_with(|| Channel {
             slots: SharedWindow::new(self.channel_config),
             unacknowledged: Backlog::default(),
@@ -107,40 +117,73 @@ impl Windows {
             .check_unreserved_slot(class, if is_late && class.is_hot() { self.reserved_count } else { 0 })
     }
 
-    /// Returns `slot` as it is then held. [`Self::record_commit`] or [`Self::free_slot`] must follow.
-    pub fn occupy_slot(&mut self, slot: Slot, now: Micros) -> Result<Slot, OverloadCause> {
-        let channel = self.check_channel(&slot, now)?;
+    /// Returns `slot` as it is then held. [`Self::record_commit`] or [`Self::free_slot`] must follow. `legs` are the further
+    /// counterparties of a cart.
+    pub fn occupy_slot(
+        &mut self,
+        slot: Slot,
+        legs: &[Counterparty],
+        now: Micros,
+    ) -> Result<Slot, OverloadCause> {
+        let (mut first_shard, mut further_shards) = (None, Vec::new());
+        for &counterparty in slot.counterparty.iter().chain(legs) {
+            if let Some(shard) = self.check_channel(&slot, counterparty, now)?
+                && shard != *first_shard.get_or_insert(shard)
+                && !further_shards.contains(&shard)
+            {
+                further_shards.push(shard);
+            }
+        }
         if self.count_pending() >= MAX_SLOT_COUNT || !slot.is_exempt() && !self.check_pending(&slot.class) {
             return Err(OverloadCause::PendingRequests);
         }
-        let slot = Slot { channel, ..slot };
         self.pending.occupy_slot(slot.class, now);
-        self.get_channel(&slot).into_iter().for_each(|channel| channel.slots.occupy_slot(slot.class, now));
-        Ok(slot)
+        for shard in first_shard.iter().chain(&further_shards) {
+            self.channels.entry(*shard).and_modify(|channel| channel.slots.occupy_slot(slot.class, now));
+        }
+        let channels = match first_shard {
+            None => Channels::None,
+            Some(shard) if further_shards.is_empty() => Channels::One(shard),
+            Some(shard) => {
+                further_shards.push(shard);
+                self.next_cart_key += 1;
+                self.cart_destinations.insert(self.next_cart_key, further_shards);
+                Channels::Several(self.next_cart_key)
+            }
+        };
+        Ok(Slot { channels, ..slot })
     }
 
     pub fn count_pending(&self) -> usize {
         self.pending.window.count_in_flight()
     }
 
-    fn get_channel(&mut self, slot: &Slot) -> Option<&mut Channel> {
-        self.channels.get_mut(&slot.channel?)
+    /// Passes each channel of `slot` to `update`. The request is no longer pending.
+    fn drain_channels(&mut self, slot: &Slot, mut update: impl FnMut(&mut Channel)) {
+        let mut update_shard = |shard| _ = self.channels.entry(shard).and_modify(&mut update);
+        match slot.channels {
+            Channels::None => {}
+            Channels::One(shard) => update_shard(shard),
+            Channels::Several(key) => {
+                self.cart_destinations.remove(&key).into_iter().flatten().for_each(update_shard)
+            }
+        }
     }
 
     /// Frees the slots of a request that will not be committed.
     pub fn free_slot(&mut self, slot: Slot) {
         self.pending.free_slot(slot.class);
-        self.get_channel(&slot).into_iter().for_each(|channel| channel.slots.free_slot(slot.class));
+        self.drain_channels(&slot, |channel| channel.slots.free_slot(slot.class));
     }
 
     pub fn record_commit(&mut self, slot: Slot, admitted_at: Micros, now: Micros) {
         self.pending.complete_request(slot.class, now.saturating_sub(admitted_at), now);
-        if let Some(channel) = self.get_channel(&slot) {
+        self.drain_channels(&slot, |channel| {
             if channel.unacknowledged.is_empty() {
                 channel.progressed_at = now;
             }
             channel.unacknowledged.push_request(slot, admitted_at);
-        }
+        });
     }
 
     /// Notes a certified block, whose receipts and requests of other validators compete with the pending requests.
@@ -176,25 +219,45 @@ impl Windows {
 mod tests {
     use mojave_types::{AccountId, SenderRank};
 
-    use super::super::slot::Counterparty;
     use super::*;
+
+    const CLASS: RequestClass = RequestClass {
+        rank: SenderRank(0),
+        is_wasteful: false,
+        credential: None,
+        is_counterparty_hot: Some(false),
+        client: None,
+    };
+
+    #[test]
+    fn cart_frees_its_slot_in_each_channel() {
+        let mut windows = Windows::new(&crate::test_support::create_config());
+        let legs = [1, 2, 1, 3, 2].map(|shard| Counterparty {
+            shard: ShardId(shard),
+            account: AccountId([0; 16]),
+            priority: Priority::Order,
+        });
+        let slot = Slot { class: CLASS, counterparty: Some(legs[0]), channels: Channels::None };
+        let [discarded, committed] = [(); 2].map(|()| windows.occupy_slot(slot, &legs, 0).unwrap());
+        windows.free_slot(discarded);
+        windows.record_commit(committed, 0, 1);
+        let describe_channel =
+            |channel: &Channel| (channel.slots.window.count_in_flight(), channel.unacknowledged.is_empty());
+        assert_eq!(Vec::from_iter(windows.channels.values().map(describe_channel)), [(1, false); 3]);
+        assert!(windows.cart_destinations.is_empty());
+    }
 
     /// Execution rejects the orders, so they add nothing to the channel's backlog, and each names another seller.
     #[test]
     fn orders_behind_a_segment_that_is_never_acknowledged_are_bounded() {
         let mut windows = Windows::new(&crate::test_support::create_config());
-        let class = RequestClass {
-            rank: SenderRank(0),
-            is_wasteful: false,
-            credential: None,
-            is_counterparty_hot: Some(false),
-            client: None,
-        };
         let mut admitted_count = 0;
         for number in 0..100_000_u64 {
             let (account, now) = (AccountId(u128::from(number).to_le_bytes()), 1000 * number);
             let counterparty = Some(Counterparty { shard: ShardId(1), account, priority: Priority::Order });
-            if let Ok(slot) = windows.occupy_slot(Slot { class, counterparty, channel: None }, now) {
+            if let Ok(slot) =
+                windows.occupy_slot(Slot { class: CLASS, counterparty, channels: Channels::None }, &[], now)
+            {
                 windows.record_commit(slot, now, now);
                 admitted_count += 1;
             }
