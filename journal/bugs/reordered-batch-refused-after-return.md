@@ -8,10 +8,13 @@
 still got the refusal after a second machine had run the second file. If no manifest matches, a run now merges each saved one with its file: payments that both have take
 their indexes in the saved one. The batch's checksum must confirm the result.
 
+The merge undoes one swap, and failed for `[a, b]`, `[b, a, c]` and `[c, b, a, d]`. So each saved manifest gives a second candidate: the payment that it has at an unpaid index is swapped there from a paid one.
+That finds the returned payments however often the others have moved, if one manifest has paid them all.
+
 **Cost.** A run of a changed file reads the previous manifest. A refusal reads the saved ones twice.
 
-**Open.** The merge undoes one swap. If the paid rows were swapped twice without a manifest, or the file was sorted again after the return, it may find no match. The file is then
-refused, and nothing is paid. Trying every sequence of manifests takes exponential time, and the ledger has only a checksum of the payments.
+**Open.** No candidate may match if the rows were reordered twice without the manifests and payments of different runs have returned, or if the file was sorted again after the return. The file is then
+refused, and nothing is paid. Trying every assignment of returns to manifests takes exponential time, and the ledger has only a checksum of the payments.
 
-**Tests.** `returned_row_is_paid_after_its_file_was_reordered_and_extended` and `returned_row_is_paid_after_a_machine_without_the_manifest_reordered_its_file`.
-`returned_row_is_paid_after_two_machines_without_the_manifests_reordered_its_file` is expected to fail.
+**Tests.** `returned_row_is_paid_after_its_file_was_reordered_and_extended`, `returned_row_is_paid_after_a_machine_without_the_manifest_reordered_its_file` and
+`returned_row_is_paid_after_two_machines_without_the_manifests_reordered_its_file`. `returned_rows_of_two_manifests_are_paid_after_their_file_was_reordered_twice` is expected to fail.

@@ -2,7 +2,7 @@
 //!
 //! The saved copies are a cache: without one, a file that was reordered is refused, and nothing is paid twice.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
@@ -57,6 +57,25 @@ impl Manifest {
             *earlier.payments.get(index).filter(|other| known_payments.contains(other)).unwrap_or(payment)
         };
         Self::new(self.payments.iter().enumerate().map(choose_payment).collect())
+    }
+
+    /// Returns a copy in which the payment that `earlier` has at each unpaid index is swapped there from a paid one.
+    ///
+    /// If those payments were made under `earlier` and have returned, it is right however often the others have moved.
+    pub fn swap_returned(&self, earlier: &Self, is_paid: impl Fn(u32) -> bool) -> Self {
+        let (mut payments, mut paid_indexes) = (self.payments.clone(), BTreeMap::<_, Vec<_>>::new());
+        for (index, payment) in self.payments.iter().enumerate().filter(|(index, _)| is_paid(*index as u32)) {
+            paid_indexes.entry(payment).or_default().push(index);
+        }
+        for (index, (current, returned)) in self.payments.iter().zip(&earlier.payments).enumerate() {
+            if !is_paid(index as u32)
+                && current != returned
+                && let Some(paid_index) = paid_indexes.get_mut(returned).and_then(Vec::pop)
+            {
+                payments.swap(index, paid_index);
+            }
+        }
+        Self::new(payments)
     }
 
     /// Returns `None` unless `directory` has an intact copy.

@@ -112,7 +112,13 @@ impl Schedule {
         let load_manifest = |batch: &LedgerBatch| batch.load_manifests(directory).find(is_matching);
         // A run without the previous manifest may have swapped paid rows, after which a return invalidates both manifests.
         let find_merged_manifest = || {
-            batch.load_manifests(directory).map(|earlier| manifest.merge_earlier(&earlier)).find(is_matching)
+            let list_candidates = |earlier: Manifest| {
+                [
+                    manifest.merge_earlier(&earlier),
+                    manifest.swap_returned(&earlier, |index| batch.is_paid(index)),
+                ]
+            };
+            batch.load_manifests(directory).flat_map(list_candidates).find(is_matching)
         };
         let manifest = if is_matching(&manifest) {
             // A return frees the index under which its row was paid, so paid rows keep theirs wherever those are known.

@@ -266,9 +266,9 @@ fn returned_row_is_paid_after_its_file_was_reordered_and_extended() {
     assert_eq!(run_batch(&mut batch, &[2, 1, 3]).0, [Skip, Pay, Skip]);
 }
 
-/// Pays each of `files` on a machine of its own, except the amount 0, which is rejected. The first payment then returns,
-/// and a machine with all manifests repeats the last file.
-fn repeat_last_file_after_return(files: &[&[u64]]) {
+/// Pays each of `files` on a machine of its own, except the amount 0, which is rejected. The payments at `positions` then
+/// return in turn, and a machine with all manifests repeats the last file.
+fn repeat_last_file_after_returns(files: &[&[u64]], positions: &[usize]) {
     let (mut model, directory) = (BatchModel::default(), tempfile::tempdir().unwrap());
     for (run_index, amounts) in files.iter().enumerate() {
         assert!(model.start_run(amounts, Path::new("missing")));
@@ -278,7 +278,7 @@ fn repeat_last_file_after_return(files: &[&[u64]]) {
             .for_each(|row_index| model.send_row(run_index, row_index, true));
     }
     let (amounts, expected) = (files[files.len() - 1], model.list_paid_amounts());
-    assert!(model.return_payment(0));
+    assert!(positions.iter().all(|position| model.return_payment(*position)));
     assert!(model.start_run(amounts, directory.path()), "the last of {files:?} is refused");
     (0..amounts.len()).for_each(|row_index| model.send_row(files.len(), row_index, true));
     assert_eq!(model.list_paid_amounts(), expected);
@@ -286,16 +286,22 @@ fn repeat_last_file_after_return(files: &[&[u64]]) {
 
 #[test]
 fn returned_row_is_paid_after_a_machine_without_the_manifest_reordered_its_file() {
-    repeat_last_file_after_return(&[&[1, 2], &[2, 1, 3]]);
-    repeat_last_file_after_return(&[&[1, 2, 0], &[2, 1, 3]]);
-    repeat_last_file_after_return(&[&[1, 2], &[1, 2, 2], &[2, 2, 1, 3], &[2, 2, 1, 3, 4]]);
+    repeat_last_file_after_returns(&[&[1, 2], &[2, 1, 3]], &[0]);
+    repeat_last_file_after_returns(&[&[1, 2, 0], &[2, 1, 3]], &[0]);
+    repeat_last_file_after_returns(&[&[1, 2], &[1, 2, 2], &[2, 2, 1, 3], &[2, 2, 1, 3, 4]], &[0]);
+}
+
+#[test]
+fn returned_row_is_paid_after_two_machines_without_the_manifests_reordered_its_file() {
+    repeat_last_file_after_returns(&[&[1, 2], &[2, 1, 3], &[3, 2, 1, 4]], &[0]);
+    repeat_last_file_after_returns(&[&[1, 2, 3], &[3, 1, 2, 4], &[4, 3, 1, 2, 5]], &[0, 0]);
 }
 
 /// The bug is open: `journal/bugs/reordered-batch-refused-after-return.md`.
 #[test]
 #[should_panic(expected = "is refused")]
-fn returned_row_is_paid_after_two_machines_without_the_manifests_reordered_its_file() {
-    repeat_last_file_after_return(&[&[1, 2], &[2, 1, 3], &[3, 2, 1, 4]]);
+fn returned_rows_of_two_manifests_are_paid_after_their_file_was_reordered_twice() {
+    repeat_last_file_after_returns(&[&[1, 2, 3], &[2, 3, 1, 4, 5], &[3, 4, 2, 5, 1, 6]], &[3, 0]);
 }
 
 #[test]
