@@ -69,6 +69,24 @@ seats wherever they are free. So the run shows that the draw works under load an
 
 The worst window was about 200 ms slower with the draw in each pair, although the ranges overlap. The report attributes every worst window to the injected fault. We have not found the cause.
 
+## Why the workload does not test the draw
+
+These figures are from a Monte Carlo model of the scaled run's orders, holds and order rate, without a network. It has three seeds per row. Its first row is within one point of the measured shares.
+
+| Bots order | Admission starts | Their seats without a draw, % | With one |
+|---|---|---|---|
+| One named seat, as in the workload | 1 s before the sale, as in the workload | 10.9 to 11.2 | 10.9 to 11.3 |
+| One named seat | With the sale | 10.9 to 11.2 | 4.7 to 5.0 |
+| 1 to 4 free seats, as fans do | 1 s before the sale | 50.6 to 51.6 | 49.3 to 51.1 |
+| 1 to 4 free seats | With the sale | 50.6 to 51.6 | 32.5 to 33.2 |
+
+- **The bots are weak.** They send 40% of the orders with 22% of the accounts, which alone would be a ratio of 1.8. But their order takes one seat and finds it free 42 to 45% of the time, and a fan's takes 2.5, of which it buys 70%.
+- **The draw delays no bot that matters.** All seats are held or sold after 0.37 s. The admission starts a second earlier, so about 2,200 admitted bots wait at the opening, and they fill the bots' rate for that whole time.
+- **Bots are no faster than fans.** Both arrive in one Poisson process from the same instant. With the draw every admitted bot orders, but only 16% of the admitted fans do.
+
+So the limit of 1.5 holds with and without the draw, for a reason that has nothing to do with it. A workload that tests it needs bots that take free seats, an admission that starts with the sale, and fans who all order.
+The fourth row has the first two, and falls from a ratio of 2.3 to 1.4. The workload is unchanged, so the evidence that a draw helps is still `fast_bots_win_only_in_proportion_to_their_accounts`.
+
 ## Not built
 
 An entry that reserves the price would make each further account cost capital. Without it, one balance can visit many accounts in the order of their admission.
