@@ -35,8 +35,13 @@ def test_cart_takes_effect_wholly_or_not_at_all(localnet):
     ]
 
     sold_leg = mojave.PurchaseLeg(promoter.account, concert, mojave.NamedSeats([11]), 1000)
-    with pytest.raises(mojave.RejectedError, match="seat_unavailable"):
-        ledger.submit(ledger.sign(fan, mojave.Cart([*legs, sold_leg])))
+    rejected = ledger.sign(fan, mojave.Cart([*legs, sold_leg]))
+    for _ in range(2):
+        with pytest.raises(mojave.RejectedError, match="seat_unavailable") as caught:
+            ledger.submit(rejected)
+        assert (caught.value.outcome.leg_index, caught.value.outcome.seats) == (3, [])
+    record = ledger.get_request(fan.account, caught.value.outcome.request_id)
+    assert (record.leg_index, record.seats) == (3, [])
     rejection = list_statement(ledger, fan.account, "cart_rejection")
     assert [entry.leg_index for entry in rejection if entry.status == "rejected"] == [3, 3]
     for seller in (reseller, garage):

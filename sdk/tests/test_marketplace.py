@@ -48,6 +48,8 @@ def test_command_line_controls_an_account(localnet):
     wait_until(lambda: list(ledger.list_listings(event)))
     run_json("control", "close", *by_treasury)
     assert run_json("control", "show", "controlled")["is_closed"]
+    assert run_json("account", "show", "controlled")["is_closed"]
+    assert "closed    yes" in localnet.run_command("account", "show", "controlled").stdout
     wait_until(lambda: not list(ledger.list_listings(event)))
     debit = ["control", "debit", *by_treasury, "--amount", 10]
     assert run_json(*debit, check=False)["code"] == "insufficient_funds"
@@ -60,3 +62,31 @@ def test_command_line_controls_an_account(localnet):
     for action in ("reopen", "unfreeze"):
         run_json("control", action, *by_treasury)
     wait_until(lambda: list(ledger.list_listings(event)))
+
+
+def test_controller_releases_the_escrow_of_a_closed_issuer(localnet):
+    def run_json(*arguments):
+        return json.loads(localnet.run_command(*arguments, "--json").stdout)
+
+    ledger, by_treasury = localnet.ledger, ["closed-issuer", "--from", "treasury"]
+    run_json("account", "open", "closed-issuer", "--controller", "treasury")
+    issuer = mojave.Signer.load(localnet.directory / "keys/closed-issuer.key")
+    event = mojave.EventId(issuer.account, 1)
+    localnet.settle_operations(issuer, [mojave.IssueTickets(1, mojave.SeatRange(1, 1, mojave.TicketTerms(5000, 0, 0)))])
+    localnet.settle_operations(issuer, [mojave.SetSaleRules(1, mojave.SaleRules(escrow_until_ms=1))])
+    run_json(
+        "ticket", "set-resale-cap", "--from", "closed-issuer", "--event", 1, "--seats", "1-1", "--resale-cap", 7000
+    )
+    assert ledger.get_event(event).ranges[0].terms.resale_cap == 7000
+    [fan] = localnet.open_wallets(1, 5000)
+    localnet.settle_operations(fan, [mojave.Purchase(issuer.account, event, mojave.AnySeats(1), 5000)])
+
+    run_json("control", "freeze", *by_treasury)
+    assert not run_json("account", "show", "closed-issuer")["is_closed"]
+    run_json("control", "close", *by_treasury)
+    run_json("control", "release-escrow", *by_treasury, "--event", 1)
+    fee = 5000 * ledger.network.fee_bps // 10_000
+    run_json("control", "debit", *by_treasury, "--amount", 5000 - fee)
+    assert ledger.get_account(issuer.account).balance == 0
+    releases = [row for row in run_json("statement", "closed-issuer") if row["kind"] == "control" and row["event"]]
+    assert [int(row["balance_change"]) for row in releases] == [-fee]

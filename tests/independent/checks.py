@@ -24,7 +24,7 @@ def check_single_outcome(history: History) -> None:
         key = get_key(outcome)
         require_equal(outcome.digest, digests.setdefault(key, outcome.digest), ("the digest of", key))
         if outcome.status != "saved":
-            result = (outcome.status, outcome.rejection, outcome.seats)
+            result = (outcome.status, outcome.rejection, outcome.seats, outcome.leg_index)
             require_equal(result, final_outcomes.setdefault(key, result), ("the outcome of", key))
     for answer in history.answers:
         submission = history.submissions[answer.digest]

@@ -290,8 +290,10 @@ impl Replay<'_, '_> {
             && is_permitted != Some(false)
             && self.bucket.check_restrictions(entry.account, operation).is_ok()
             && self.bucket.claims.check_reference(entry.account, entry.reference, operation).is_ok()
-            && let orders = self.apply_hop(position, |bucket, conditions| {
-                bucket.list_rated_orders(entry.account, operation, conditions)
+            && let is_unique = entry.reference.is_some_and(|reference| reference.is_unique)
+            && let Ok(orders) = self.apply_hop(position, |bucket, conditions| {
+                let usage = bucket.check_quota(entry.account, operation, is_unique, conditions);
+                usage.map(|_| bucket.list_rated_orders(entry.account, operation, conditions))
             })
             && !orders.is_empty()
         {

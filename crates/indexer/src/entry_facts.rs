@@ -5,7 +5,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use mojave_types::{
-    AccountId, Amount, CartLeg, CartReceipt, Entry, EventId, Operation, ReceiptBody, Step, decode, encode,
+    AccountAction, AccountId, Amount, CartLeg, CartReceipt, Entry, EventId, Operation, ReceiptBody, Step,
+    decode, encode,
 };
 
 use crate::database::{Connection, Parameter};
@@ -140,11 +141,15 @@ pub(crate) fn find_event(entry: &Entry) -> Option<EventId> {
             | SetSaleRules { event_number, .. }
             | AdmitAccounts { event_number, .. }
             | UpdateSeats { event_number, .. }
+            | SetResaleCap { event_number, .. }
             | SetRows { event_number, .. }
             | SetOrderLimits { event_number, .. }
             | ScheduleDraw { event_number, .. }
             | ReleaseEscrow { event_number } => {
                 Some(EventId { issuer: entry.account, number: *event_number })
+            }
+            ControlAccount { account, action: AccountAction::ReleaseEscrow { event_number } } => {
+                Some(EventId { issuer: *account, number: *event_number })
             }
             FreezeAccount
             | OpenControlledAccount { .. }
@@ -177,6 +182,9 @@ pub(crate) fn find_event(entry: &Entry) -> Option<EventId> {
                 receipt.get_carried_offers().iter().filter_map(|offer| Some(offer.sale.as_ref()?.event)),
             ),
             Scan { ticket, .. } | Recall { ticket, .. } => Some(ticket.event),
+            Control { action: AccountAction::ReleaseEscrow { event_number } } => {
+                Some(EventId { issuer: entry.account, number: *event_number })
+            }
             Open { .. }
             | Credit { .. }
             | Refund { .. }

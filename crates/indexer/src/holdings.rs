@@ -92,6 +92,7 @@ fn find_new_state(entry: &Entry) -> Option<HoldingState> {
             | SetSaleRules { .. }
             | AdmitAccounts { .. }
             | UpdateSeats { .. }
+            | SetResaleCap { .. }
             | SetRows { .. }
             | HoldSeats { .. }
             | ReleaseSeats { .. }

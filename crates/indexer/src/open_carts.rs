@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::{
-    Amount, CartLeg, CartReceipt, Entry, EventId, MAX_CART_LEGS, Operation, ReceiptBody, Status, Step,
+    AccountAction, Amount, CartLeg, CartReceipt, Entry, EventId, MAX_CART_LEGS, Operation, ReceiptBody,
+    Status, Step,
 };
 
 /// A set of hops of one cart. The lowest bits are those of the legs, followed by those of their answers.
@@ -19,7 +20,9 @@ pub(crate) fn describe_hop(entry: &Entry) -> (HopMask, HopMask) {
         Step::Request { operation: Operation::Cart { .. }, .. } => return (0, REQUEST_HOP),
         Step::Receipt(ReceiptBody::Cart(receipt)) => receipt,
         Step::Receipt(ReceiptBody::Royalty { .. } | ReceiptBody::Fee { .. }) => return (SETTLEMENT_HOP, 0),
-        Step::Receipt(ReceiptBody::Order { .. })
+        Step::Receipt(
+            ReceiptBody::Order { .. } | ReceiptBody::Control { action: AccountAction::ReleaseEscrow { .. } },
+        )
         | Step::Request { operation: Operation::ReleaseEscrow { .. }, .. } => return (0, SETTLEMENT_HOP),
         _ => return (0, 0),
     };

@@ -136,6 +136,7 @@ pub fn list_entry_tickets(entry: &Entry) -> Vec<TicketId> {
                 | Operation::SetSaleRules { .. }
                 | Operation::AdmitAccounts { .. }
                 | Operation::UpdateSeats { .. }
+                | Operation::SetResaleCap { .. }
                 | Operation::SetRows { .. }
                 | Operation::HoldSeats { .. }
                 | Operation::ReleaseSeats { .. }

@@ -1,10 +1,11 @@
 //! Controllers, and what they do to their accounts (`docs/controls.md`).
 
 use mojave_types::{
-    Account, AccountAction, AccountControls, AccountId, Amount, CartLeg, ControlFlags, Operation, RejectCode,
-    Restrictions,
+    Account, AccountAction, AccountControls, AccountId, Amount, CartLeg, ControlFlags, EventId, Operation,
+    RejectCode, Restrictions,
 };
 
+use crate::refunds::release_escrow;
 use crate::requests::Sender;
 use crate::reserves::{load_available_funds, load_reserves, write_reserves};
 use crate::rows::SaleKey;
@@ -77,6 +78,7 @@ fn is_blocked(restrictions: Restrictions, operation: &Operation) -> bool {
         | Operation::SetSaleRules { .. }
         | Operation::AdmitAccounts { .. }
         | Operation::UpdateSeats { .. }
+        | Operation::SetResaleCap { .. }
         | Operation::SetRows { .. }
         | Operation::ReleaseSeats { .. }
         | Operation::CaptureFunds { .. }
@@ -164,12 +166,13 @@ impl<Handle: Copy> ControlledAccount<Handle> {
         Ok(amount.min(available))
     }
 
+    /// Returns the fee that the caller debits.
     pub fn apply_action(
         self,
         state: &mut impl LedgerState<AccountHandle = Handle>,
         environment: &Environment<'_>,
         action: AccountAction,
-    ) -> Result<(), RejectCode> {
+    ) -> Result<Amount, RejectCode> {
         let Self { id, handle, mut controls } = self;
         let (mut is_frozen, time_ms) =
             (state.get_account(handle).is_frozen, state.get_account_time_ms(environment, id));
@@ -188,8 +191,9 @@ impl<Handle: Copy> ControlledAccount<Handle> {
                 (is_frozen, controls.is_freeze_locked) = (false, false);
             }
             AccountAction::Close => {
-                require(load_reserves(state, id, time_ms).escrow == 0, RejectCode::EscrowLocked)?;
-                write_reserves(state, id, handle, &Default::default());
+                let mut reserves = load_reserves(state, id, time_ms);
+                reserves.holds.clear();
+                write_reserves(state, id, handle, &reserves);
                 (is_frozen, controls.is_freeze_locked, controls.is_closed) = (true, true, true);
             }
             AccountAction::Reopen => controls.is_closed = false,
@@ -197,9 +201,17 @@ impl<Handle: Copy> ControlledAccount<Handle> {
                 require(controller != id, RejectCode::InvalidArgument)?;
                 state.write_sale_row(SaleKey::Controller(id), &Some(controller));
             }
+            AccountAction::ReleaseEscrow { event_number } => {
+                return release_escrow(
+                    state,
+                    environment,
+                    handle,
+                    EventId { issuer: id, number: event_number },
+                );
+            }
         }
         let control_flags = ControlFlags::new(&controls);
         state.update_account(handle, &Account { is_frozen, control_flags, ..state.get_account(handle) });
-        Ok(())
+        Ok(0)
     }
 }

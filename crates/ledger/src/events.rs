@@ -47,6 +47,12 @@ pub fn replace_ranges(state: &mut impl LedgerState, event: EventId, row: &EventR
     }
 }
 
+pub fn check_range_count(environment: &Environment<'_>, range_count: usize) -> Result<(), RejectCode> {
+    let has_code = environment.protocol.has_range_limit_code;
+    let code = if has_code { RejectCode::RangeLimitExceeded } else { RejectCode::InvalidArgument };
+    require(range_count <= MAX_RANGES_PER_EVENT, code)
+}
+
 pub fn issue_tickets(
     state: &mut impl LedgerState,
     environment: &Environment<'_>,
@@ -64,7 +70,7 @@ pub fn issue_tickets(
     let is_disjoint =
         row.ranges.get(find_index(&row)).is_none_or(|next| get_end_seat(&range) <= next.first_seat);
     require(is_disjoint, RejectCode::SeatsAlreadyIssued)?;
-    require(row.ranges.len() < MAX_RANGES_PER_EVENT, RejectCode::InvalidArgument)?;
+    check_range_count(environment, row.ranges.len() + 1)?;
 
     let page_index = if environment.protocol.has_paged_events { open_page_index } else { 0 };
     let mut page = state.load_event_page(event, page_index).unwrap_or_default();

@@ -2,7 +2,7 @@
 
 use mojave_crypto::PublicKey;
 use mojave_types::{
-    Account, Amount, EventId, FundsHold, Operation, ReceiptBody, RejectCode, Request, ScanPermit,
+    Account, Amount, EventId, FundsHold, Operation, ReceiptBody, RejectCode, Request, ScanPermit, SeatRange,
     SignedRequest, Status, TicketState,
 };
 
@@ -11,12 +11,11 @@ use crate::controls::{accept_controller, update_and_lock};
 use crate::events::{cancel_event, issue_tickets};
 use crate::managed_sale::ManagedSale;
 use crate::payouts::claim_slot;
-use crate::quotas::apply_within_quota;
 use crate::references::claim_reference;
 use crate::refunds::{release_escrow, start_recall};
 use crate::requests::Sender;
 use crate::reserves::hold_funds;
-use crate::rows::TicketRow;
+use crate::rows::{SaleKey, TicketRow};
 use crate::seat_grants::remove_grants;
 use crate::state::LedgerState;
 use crate::step::{AddressedReceipt, Environment, require, to_change};
@@ -43,15 +42,15 @@ pub fn apply_request<S: LedgerState>(
     signed: &SignedRequest,
     sender: &Sender<S::AccountHandle>,
 ) -> RequestEffects {
-    let (request, account) = (&signed.request, (sender.id, sender.account.balance));
-    let result = sender.check_request(state, signed).and_then(|()| {
-        apply_within_quota(state, environment, account, request, |state| {
-            apply_operation(state, environment, sender, request)
-        })
-    });
-    if result.is_ok() {
+    let request = &signed.request;
+    let result = sender.check_request(state, environment, signed).and_then(|usage| {
+        let receipt = apply_operation(state, environment, sender, request)?;
+        if let Some(usage) = usage {
+            state.write_sale_row(SaleKey::DailyUsage(sender.id), &usage);
+        }
         claim_reference(state, request);
-    }
+        Ok(receipt)
+    });
     let (status, receipt) = match result {
         Ok(Some(receipt)) if receipt.body.is_outside_route() => (Status::Settled, Some(receipt)),
         Ok(Some(receipt)) => (Status::Saved, Some(receipt)),
@@ -193,7 +192,21 @@ fn apply_operation<S: LedgerState>(
         }
         Operation::UpdateSeats { event_number, seats, face_price, opens_at_ms, is_withdrawn } => {
             let managed = ManagedSale::load_uncancelled(state, environment, get_own_event(event_number))?;
-            managed.update_seats(state, environment, seats, face_price, opens_at_ms, is_withdrawn)?;
+            let update = |range: &mut SeatRange| {
+                range.terms.face_price = face_price.unwrap_or(range.terms.face_price);
+                range.opens_at_ms = opens_at_ms.unwrap_or(range.opens_at_ms);
+            };
+            managed.update_seats(state, environment, seats, update, is_withdrawn)?;
+        }
+        Operation::SetResaleCap { event_number, seats, resale_cap } => {
+            let managed = ManagedSale::load_uncancelled(state, environment, get_own_event(event_number))?;
+            managed.update_seats(
+                state,
+                environment,
+                seats,
+                |range| range.terms.resale_cap = resale_cap,
+                None,
+            )?;
         }
         Operation::SetRows { event_number, first_seat, ref row_lengths } => {
             let managed = ManagedSale::load_uncancelled(state, environment, get_own_event(event_number))?;

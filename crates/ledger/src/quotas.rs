@@ -26,7 +26,7 @@ const BALANCE_PER_RECEIVED_TICKET: Amount = 10_000;
 
 /// What one account has used on the last day on which it used anything.
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
-struct DailyUsage {
+pub(crate) struct DailyUsage {
     /// Days since the Unix epoch.
     day_index: u64,
     state_units: u64,
@@ -78,6 +78,7 @@ fn count_state_units(
         | Operation::Cart { .. }
         | Operation::SetSaleRules { .. }
         | Operation::UpdateSeats { .. }
+        | Operation::SetResaleCap { .. }
         | Operation::HoldSeats { .. }
         | Operation::ReleaseSeats { .. }
         | Operation::HoldFunds { .. }
@@ -89,15 +90,14 @@ fn count_state_units(
     }
 }
 
-/// Runs `apply` if `request` is within the quota of `account`, which has `balance`, and charges it if that succeeds.
+/// Returns the usage of `account`, which has `balance`, after `request`, or `None` if that is free. It changes nothing.
 #[inline]
-pub fn apply_within_quota<S: LedgerState, T>(
-    state: &mut S,
+pub(crate) fn check_quota(
+    state: &mut impl LedgerState,
     environment: &Environment<'_>,
     (account, balance): (AccountId, Amount),
     request: &Request,
-    apply: impl FnOnce(&mut S) -> Result<T, RejectCode>,
-) -> Result<T, RejectCode> {
+) -> Result<Option<DailyUsage>, RejectCode> {
     let unit_count = if environment.protocol.has_state_quotas {
         count_state_units(state, environment, account, &request.operation)
             + u64::from(get_unique_reference(request).is_some())
@@ -112,11 +112,7 @@ pub fn apply_within_quota<S: LedgerState, T>(
         usage.is_none_or(|usage| usage.state_units <= FREE_STATE_UNITS + balance),
         RejectCode::QuotaExceeded,
     )?;
-    let result = apply(state)?;
-    if let Some(usage) = usage {
-        state.write_sale_row(SaleKey::DailyUsage(account), &usage);
-    }
-    Ok(result)
+    Ok(usage)
 }
 
 /// Counts a ticket that `account`, which has `balance`, is sent without having ordered it.

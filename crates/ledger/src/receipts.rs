@@ -120,11 +120,17 @@ fn apply_body<S: LedgerState>(
                 Err(code) => ReceiptEffects::reply(sender, ReceiptBody::Return { amount: 0, code }),
             }
         }
-        ReceiptBody::Control { action } => ReceiptEffects::finish(
-            ControlledAccount::authorize(state, (account, handle), sender)
-                .and_then(|controlled| controlled.apply_action(state, environment, action))
-                .map(|()| Vec::new()),
-        ),
+        ReceiptBody::Control { action } => {
+            let fee = ControlledAccount::authorize(state, (account, handle), sender)
+                .and_then(|controlled| controlled.apply_action(state, environment, action));
+            let mut effects = ReceiptEffects::finish(fee.map(|_| Vec::new()));
+            if let Ok(amount @ 1..) = fee {
+                effects.balance_change = -to_change(amount);
+                let (account, body) = (environment.settings.fee_account, ReceiptBody::Fee { amount });
+                effects.receipts.push(AddressedReceipt { account, body });
+            }
+            effects
+        }
         ReceiptBody::Ticket { event, seat } => {
             let balance = check_recipient(state, handle).map(|handle| state.get_account(handle).balance);
             if let Err(code) =
@@ -152,7 +158,7 @@ fn apply_body<S: LedgerState>(
                 Err(code) => {
                     let mut effects =
                         ReceiptEffects::reply(sender, ReceiptBody::Return { amount: payment, code });
-                    effects.receipts.extend(renew_grant(state, environment, account, &order));
+                    effects.receipts.extend(renew_grant(state, environment, account, &order, code));
                     effects
                 }
             }

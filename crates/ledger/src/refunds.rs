@@ -53,7 +53,9 @@ pub fn accept_refund_claim<S: LedgerState>(
     let (issuer, price) = (state.get_account(handle), seat.terms.face_price);
     let escrowed = managed.as_ref().map_or(0, |managed| managed.sale.escrow.min(price));
     let has_funds = price - escrowed <= load_available_funds(state, environment, event.issuer, &issuer);
-    require(!issuer.is_frozen && has_funds, RejectCode::IssuerCannotPay)?;
+    // A closure may be permanent, and the escrow belongs to the holders.
+    let may_pay = !issuer.is_frozen || issuer.control_flags.is_closed() && escrowed == price;
+    require(may_pay && has_funds, RejectCode::IssuerCannotPay)?;
     add_ticket(state, event.issuer, event, seat, TicketState::Void);
     if let Some(mut managed) = managed {
         debit_escrow(state, environment, &mut managed, handle, price);

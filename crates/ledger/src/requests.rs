@@ -3,6 +3,7 @@
 use mojave_types::{Account, AccountId, Amount, Operation, Refusal, RejectCode, SignedRequest};
 
 use crate::controls::check_restrictions;
+use crate::quotas::{DailyUsage, check_quota};
 use crate::references::check_reference;
 use crate::reserves::load_available_funds;
 use crate::state::LedgerState;
@@ -79,6 +80,7 @@ fn is_key_operation(operation: &Operation) -> bool {
         | Operation::SetSaleRules { .. }
         | Operation::AdmitAccounts { .. }
         | Operation::UpdateSeats { .. }
+        | Operation::SetResaleCap { .. }
         | Operation::SetRows { .. }
         | Operation::HoldSeats { .. }
         | Operation::ReleaseSeats { .. }
@@ -119,21 +121,23 @@ impl<Handle> Sender<Handle> {
         signed: &SignedRequest,
         max_total: Amount,
     ) -> bool {
-        self.check_request(state, signed)
-            .and_then(|()| self.check_funds(state, environment, max_total))
+        self.check_request(state, environment, signed)
+            .and_then(|_| self.check_funds(state, environment, max_total))
             .is_ok()
     }
 
-    /// Runs the checks that precede the quota and those of the operation.
+    /// Runs the checks that precede those of the operation. Returns the usage to store if that succeeds.
     #[inline]
     pub(crate) fn check_request(
         &self,
         state: &mut impl LedgerState,
+        environment: &Environment<'_>,
         signed: &SignedRequest,
-    ) -> Result<(), RejectCode> {
+    ) -> Result<Option<DailyUsage>, RejectCode> {
         self.check_permission(signed)?;
         check_restrictions(self.account.control_flags, &signed.request.operation)?;
-        check_reference(state, &signed.request)
+        check_reference(state, &signed.request)?;
+        check_quota(state, environment, (self.id, self.account.balance), &signed.request)
     }
 
     #[inline]

@@ -3,11 +3,10 @@
 use std::collections::BTreeSet;
 
 use mojave_types::{
-    AccountId, Amount, MAX_RANGES_PER_EVENT, MAX_RESERVATION_MS, MAX_SEATS_PER_UPDATE, RejectCode, SaleRules,
-    SeatRange, SeatSpan,
+    AccountId, MAX_RESERVATION_MS, MAX_SEATS_PER_UPDATE, RejectCode, SaleRules, SeatRange, SeatSpan,
 };
 
-use crate::events::replace_ranges;
+use crate::events::{check_range_count, replace_ranges};
 use crate::managed_sale::{ManagedSale, load_buyer};
 use crate::rows::{SaleKey, get_end_seat, get_seat_numbers, get_span_numbers};
 use crate::seat_blocks::{build_mask, list_block_indexes, locate_seat, update_block};
@@ -59,7 +58,7 @@ impl ManagedSale {
             }
             is_merged
         });
-        require(ranges.len() <= MAX_RANGES_PER_EVENT, RejectCode::InvalidArgument)?;
+        check_range_count(environment, ranges.len())?;
         if ranges != self.row.ranges {
             replace_ranges(state, self.event, &self.row, &ranges);
         }
@@ -99,16 +98,14 @@ impl ManagedSale {
         state: &mut impl LedgerState,
         environment: &Environment<'_>,
         span: SeatSpan,
-        face_price: Option<Amount>,
-        opens_at_ms: Option<u64>,
+        update: impl Fn(&mut SeatRange),
         is_withdrawn: Option<bool>,
     ) -> Result<(), RejectCode> {
         let seats = get_span_numbers(span);
         let is_within_limit = is_withdrawn.is_none() || span.seat_count <= MAX_SEATS_PER_UPDATE;
         require(is_within_limit && !self.row.find_ranges(&seats).is_empty(), RejectCode::InvalidArgument)?;
         let update = |mut range: SeatRange| {
-            range.terms.face_price = face_price.unwrap_or(range.terms.face_price);
-            range.opens_at_ms = opens_at_ms.unwrap_or(range.opens_at_ms);
+            update(&mut range);
             range
         };
         let ranges: Vec<_> =

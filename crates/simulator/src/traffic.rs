@@ -114,6 +114,7 @@ impl Traffic {
             | Operation::SetSaleRules { .. }
             | Operation::AdmitAccounts { .. }
             | Operation::UpdateSeats { .. }
+            | Operation::SetResaleCap { .. }
             | Operation::SetRows { .. }
             | Operation::HoldSeats { .. }
             | Operation::ReleaseSeats { .. }

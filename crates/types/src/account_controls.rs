@@ -33,13 +33,17 @@ pub enum AccountAction {
     /// Only the controller can undo it.
     Freeze,
     Unfreeze,
-    /// Freezes the account, voids its holds and makes transfers to it return. Its balance stays.
+    /// Freezes the account, voids its holds and makes transfers to it return. Its balance and its escrows stay.
     Close,
     /// Undoes a closure, but not its freeze.
     Reopen,
     /// Passes all rights of the controller to another account.
     SetController {
         controller: AccountId,
+    },
+    /// Sends `ReleaseEscrow` on behalf of the account, with the same checks and the same fee.
+    ReleaseEscrow {
+        event_number: u32,
     },
 }
 

@@ -111,6 +111,10 @@ pub enum RejectCode {
     AccountClosed,
     #[error("the account's controller has restricted this operation")]
     AccountRestricted,
+    #[error(
+        "the event would have more than 256 seat ranges; issue seats with equal terms as one range, or merge such ranges with SetRows"
+    )]
+    RangeLimitExceeded,
 }
 
 /// The state of a request after one hop.

@@ -79,6 +79,10 @@ pub struct Genesis {
     #[borsh(skip)]
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub handovers: Vec<Handover>,
+    /// `mojave restore --as-new-network` sets them, so that the copied draws verify. They are not part of the network id.
+    #[borsh(skip)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub source_coins: Vec<crate::SourceCoin>,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -56,6 +56,7 @@ impl Operation {
             | Self::RecallTicket { .. }
             | Self::ReleaseEscrow { .. } => ProtocolVersion::V3,
             Self::ScheduleDraw { .. }
+            | Self::SetResaleCap { .. }
             | Self::OpenControlledAccount { .. }
             | Self::AcceptController
             | Self::DebitAccount { .. }
@@ -110,6 +111,7 @@ impl Operation {
             | Self::SetSaleRules { .. }
             | Self::AdmitAccounts { .. }
             | Self::UpdateSeats { .. }
+            | Self::SetResaleCap { .. }
             | Self::SetRows { .. }
             | Self::HoldFunds { .. }
             | Self::ReleaseEscrow { .. }
@@ -148,6 +150,7 @@ impl Operation {
             | Self::SetSaleRules { .. }
             | Self::AdmitAccounts { .. }
             | Self::UpdateSeats { .. }
+            | Self::SetResaleCap { .. }
             | Self::SetRows { .. }
             | Self::HoldSeats { .. }
             | Self::ReleaseSeats { .. }
@@ -218,6 +221,7 @@ impl Operation {
             | Self::ListTicketForBuyer { .. }
             | Self::SetSaleRules { .. }
             | Self::UpdateSeats { .. }
+            | Self::SetResaleCap { .. }
             | Self::HoldFunds { .. }
             | Self::CaptureFunds { .. }
             | Self::RecallTicket { .. }

@@ -225,6 +225,12 @@ pub enum Operation {
         account: AccountId,
         action: crate::AccountAction,
     },
+    /// Replaces the `resale_cap` of `seats` in the sender's event. Sold and held seats keep theirs.
+    SetResaleCap {
+        event_number: u32,
+        seats: SeatSpan,
+        resale_cap: Amount,
+    },
 }
 
 /// The body of a request.

@@ -54,6 +54,10 @@ impl SaleScene<'_> {
             if rng.random_bool(0.4) {
                 return self.draw_schedule(rng);
             }
+            if rng.random_bool(0.2) {
+                let (seats, resale_cap) = (self.draw_span(rng), self.face_price * rng.random_range(1..4));
+                return Operation::SetResaleCap { event_number: self.event.number, seats, resale_cap };
+            }
             let limits = OrderLimits {
                 orders_per_s: rng.random_bool(0.6).then(|| rng.random_range(0..16)),
                 max_holds_per_account: rng.random_bool(0.4).then(|| rng.random_range(0..4)),

@@ -53,6 +53,7 @@ pub fn build_genesis(shard_count: u16, committee_size: u8) -> Genesis {
         restores: Vec::new(),
         governance: None,
         handovers: Vec::new(),
+        source_coins: Vec::new(),
     }
 }
 

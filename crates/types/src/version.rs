@@ -175,6 +175,8 @@ pub struct ProtocolConfig {
     pub replaces_version_signals: bool,
     /// Whether the parts of a split seat range merge once they are equal again.
     pub merges_seat_ranges: bool,
+    /// Whether too many seat ranges are rejected as `RangeLimitExceeded`. Otherwise the code is `InvalidArgument`.
+    pub has_range_limit_code: bool,
     /// Whether a recall is refused while another of its seat is in transit, and rejected at once if the ticket is void.
     pub serializes_recalls: bool,
     /// Whether some snapshots and all staged buckets get certified roots, and a header covers the digest of its commit.
@@ -240,6 +242,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     keeps_expired_revocations: false,
     replaces_version_signals: false,
     merges_seat_ranges: false,
+    has_range_limit_code: false,
     serializes_recalls: false,
     has_checkpoints: false,
     has_proposals: false,
@@ -297,6 +300,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     keeps_expired_revocations: false,
     replaces_version_signals: false,
     merges_seat_ranges: false,
+    has_range_limit_code: false,
     serializes_recalls: false,
     has_checkpoints: false,
     has_proposals: false,
@@ -352,6 +356,7 @@ const PROTOCOL_4: ProtocolConfig = ProtocolConfig {
 const PROTOCOL_5: ProtocolConfig = ProtocolConfig {
     version: ProtocolVersion::V5,
     merges_seat_ranges: true,
+    has_range_limit_code: true,
     serializes_recalls: true,
     has_checkpoints: true,
     has_order_rates: true,

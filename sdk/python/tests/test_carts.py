@@ -38,8 +38,9 @@ def test_malformed_cart_is_described(legs, message):
 
 
 def test_only_the_rejection_of_a_cart_names_a_leg():
-    assert [(item.rejection, item.leg_index) for item in OUTCOMES if item.leg_index is not None] == [
-        ("unknown_recipient", 1)
+    assert [(item.rejection, item.leg_index, item.seats) for item in OUTCOMES if item.leg_index is not None] == [
+        ("unknown_recipient", 1, []),
+        ("unknown_recipient", 0, []),
     ]
 
 

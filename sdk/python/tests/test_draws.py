@@ -49,3 +49,18 @@ def test_open_draw_has_no_times():
     draw = dataclasses.replace(DRAW, seed=None)
     NETWORK.verify_draw(draw)
     assert (draw.compute_rank(SIGNER.account), draw.compute_admission_time_ms(SIGNER.account)) == (None, None)
+
+
+def test_copy_of_the_network_verifies_the_seeds_up_to_its_cut(tmp_path):
+    def load_network(name):
+        (tmp_path / "genesis.json").write_text(VECTORS["draws"][name])
+        return mojave.Network.load(tmp_path / "genesis.json")
+
+    network = load_network("copy_genesis_json")
+    assert network.id != NETWORK.id
+    network.verify_draw(DRAW)
+    forged = dataclasses.replace(DRAW, seed=dataclasses.replace(SEED, value="00" * 32))
+    for verifier, draw in [(network, forged), (load_network("earlier_copy_genesis_json"), DRAW)]:
+        with pytest.raises(mojave.LedgerError) as raised:
+            verifier.verify_draw(draw)
+        assert raised.value.code == "invalid_proof"

@@ -53,4 +53,6 @@ OPERATIONS = [
     mojave.Cart([mojave.PurchaseLeg(OTHER, EVENT, mojave.NamedSeats([3, 17]), 9), mojave.PaymentLeg(OTHER, 2**53 + 1)]),
     mojave.ListTicketForBuyer(TICKET, 6000, OTHER),
     mojave.ScheduleDraw(7, mojave.DrawSchedule(1000, 2000, 3000)),
+    mojave.SetResaleCap(7, mojave.SeatSpan(1, 40), 2**53 + 1),
+    mojave.ControlAccount(OTHER, mojave.ReleaseEscrowAction(7)),
 ]

@@ -135,7 +135,16 @@ function isApprovedBy({ digest, approvals }: Addition, { validators }: wire.Comm
 }
 
 /** What a genesis.json has beyond the network id. */
+/** The coin of shard 0 in a network that `restore --as-new-network` has copied. */
+interface SourceCoin {
+  network_id: Digest;
+  first_height: bigint;
+  last_height: bigint;
+  committee: wire.Committee;
+}
+
 export interface TrustedDocument {
+  source_coins?: readonly SourceCoin[];
   restores?: readonly TrustedRestore[];
   handovers?: readonly wire.Handover[];
   governance?: { additions?: readonly { proposal: TrustedProposal }[] } | null;
@@ -146,6 +155,7 @@ export class Committees {
   handoverCount = 0;
   readonly #networkId: Digest;
   readonly #genesisShardCount: number;
+  readonly #sourceCoins: readonly SourceCoin[];
   #manifest: wire.ShardManifest[] = [];
   /** Indexed by generation, shard, and the number of earlier handovers. */
   readonly #terms: Term[][][];
@@ -162,6 +172,7 @@ export class Committees {
     const additions = (document.governance?.additions ?? []).map(({ proposal }) => convertAddition(proposal));
     this.#networkId = networkId;
     this.#genesisShardCount = genesis.committees.length;
+    this.#sourceCoins = document.source_coins ?? [];
     this.#terms = [genesis.committees.map((committee) => [createFirstTerm(committee)])];
     for (let generation = 0; generation <= restores.length; generation++) {
       for (const addition of additions) if (this.#isNextShard(addition)) this.#addShard(addition);
@@ -265,10 +276,12 @@ export class Committees {
     return terms;
   }
 
-  /** Returns that of shard 0 at `height`, which may precede a handover or a restore. */
-  getControlCommittee(height: number): wire.Committee | undefined {
+  /** Returns the network id and the committee of shard 0 at `height`, and those of the networks copied to this one. */
+  listDrawCoins(height: number): { network_id: Digest; committee: wire.Committee | undefined }[] {
     const terms = this.#terms.flatMap((shards) => shards[0] ?? []);
-    return (terms.filter(({ firstHeight }) => firstHeight <= height).at(-1) ?? terms[0])?.committee;
+    const committee = (terms.filter(({ firstHeight }) => firstHeight <= height).at(-1) ?? terms[0])?.committee;
+    const sources = this.#sourceCoins.filter((coin) => coin.first_height <= height && height <= coin.last_height);
+    return [{ network_id: this.#networkId, committee }, ...sources];
   }
 
   /** Returns whether a handover has ended the committee that signs at `height` since the last restore. */

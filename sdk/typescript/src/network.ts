@@ -128,11 +128,17 @@ export class Network {
   verifyDraw({ event, seed }: Draw): void {
     const cacheKey = JSON.stringify([event, seed]);
     if (seed === null || this.#verifiedSeeds.has(cacheKey)) return;
-    const keys =
-      this.#committees.getControlCommittee(seed.closing_height)?.validators.map(({ coin_key }) => coin_key) ?? [];
-    if (checkProof(() => computeSeed(this.id, event, keys, seed.shares)) !== seed.value) {
-      throw new LedgerError("invalid_proof", "the seed is not the one that its shares give");
-    }
+    const coins = this.#committees.listDrawCoins(seed.closing_height);
+    const isValid = coins.some(({ network_id, committee }, index) => {
+      const keys = committee?.validators.map(({ coin_key }) => coin_key) ?? [];
+      try {
+        return checkProof(() => computeSeed(network_id, event, keys, seed.shares)) === seed.value;
+      } catch (error) {
+        if (index === coins.length - 1) throw error;
+        return false;
+      }
+    });
+    if (!isValid) throw new LedgerError("invalid_proof", "the seed is not the one that its shares give");
     if (this.#verifiedSeeds.size >= SEED_CACHE_SIZE) this.#verifiedSeeds.clear();
     this.#verifiedSeeds.add(cacheKey);
   }
@@ -206,18 +212,21 @@ export class Network {
       if (tree && getKeptHash(tree, header.height, headerPath) !== hashHeader(header))
         throw new RangeError("a restore of the network has discarded the block");
       const cartHop = step.type === "receipt" && step.value.type === "cart" ? step.value.value : null;
+      // The replay of a cart's rejection has the index of the leg in `seats`.
+      const isRejected = status.type === "rejected";
+      const legIndex = cartHop?.type === "rejection" ? cartHop.leg_index : isRejected ? seats[0] : undefined;
       return {
         sender,
         request_id,
         digest,
         status: status.type,
         rejection: status.type === "rejected" ? status.value : null,
-        seats,
+        seats: isRejected ? [] : seats,
         shard: header.shard,
         height: Number(header.height),
         ledger_time_ms: Number(header.ledger_time_ms),
         proof: certificate + provenEntry,
-        ...(cartHop?.type === "rejection" && { leg_index: cartHop.leg_index }),
+        ...(legIndex !== undefined && { leg_index: legIndex }),
       };
     });
   }

@@ -174,12 +174,14 @@ export type AccountAction =
   /** Only the controller can undo it. */
   | { type: "freeze" }
   | { type: "unfreeze" }
-  /** Freezes the account, voids its holds and makes transfers to it return. Its balance stays. */
+  /** Freezes the account, voids its holds and makes transfers to it return. Its balance and its escrows stay. */
   | { type: "close" }
   /** Undoes a closure, but not its freeze. */
   | { type: "reopen" }
   /** Passes all rights of the controller to another account. */
-  | { type: "set_controller"; controller: AccountId };
+  | { type: "set_controller"; controller: AccountId }
+  /** Sends `ReleaseEscrow` on behalf of the account, with the same checks and the same fee. */
+  | { type: "release_escrow"; event_number: number };
 
 export type Operation =
   /** Only the registrar may send it. */
@@ -240,7 +242,9 @@ export type Operation =
   /** The controller of `account` takes `amount` from it, or with `allows_partial` as much of that as is available. */
   | { type: "debit_account"; account: AccountId; amount: Amount; allows_partial: boolean }
   /** The sender is the controller of `account`. */
-  | { type: "control_account"; account: AccountId; action: AccountAction };
+  | { type: "control_account"; account: AccountId; action: AccountAction }
+  /** Replaces the `resale_cap` of `seats` in the sender's event. Sold and held seats keep theirs. */
+  | { type: "set_resale_cap"; event_number: number; seats: SeatSpan; resale_cap: Amount };
 
 /** The body of a request. */
 export interface Request {

@@ -31,7 +31,7 @@ export interface Outcome {
   ledger_time_ms: number;
   /** In hexadecimal. It is what `mojave verify` reads. */
   proof: string;
-  /** The leg that has caused the rejection of a cart. The answer to a resend lacks it. */
+  /** The leg that has caused the rejection of a cart. */
   leg_index?: number;
 }
 
@@ -57,6 +57,8 @@ export interface RequestRecord {
   status: Status;
   rejection: RejectCode | null;
   seats: number[];
+  /** The leg that has caused the rejection of a cart. */
+  leg_index?: number;
 }
 
 export interface Scan {

@@ -124,6 +124,7 @@ export const accountAction: codec.Codec<operations.AccountAction> = codec.define
   close: {},
   reopen: {},
   set_controller: { controller: accountId },
+  release_escrow: { event_number: codec.u32 },
 });
 
 export const operation: codec.Codec<operations.Operation> = codec.defineUnion({
@@ -161,6 +162,7 @@ export const operation: codec.Codec<operations.Operation> = codec.defineUnion({
   accept_controller: {},
   debit_account: { account: accountId, amount: amount, allows_partial: codec.flag },
   control_account: { account: accountId, action: accountAction },
+  set_resale_cap: { event_number: codec.u32, seats: seatSpan, resale_cap: amount },
 });
 
 export const request: codec.Codec<operations.Request> = codec.defineStruct({
@@ -248,7 +250,7 @@ export const genesis = codec.defineStruct({
   fee_account: accountId,
   accounts: codec.defineList(genesisAccount),
   population: codec.defineOption(population),
-}, ["format_version", "restores", "governance", "handovers"]);
+}, ["format_version", "restores", "governance", "handovers", "source_coins"]);
 export type Genesis = codec.Decoded<typeof genesis>;
 
 export const shardId = codec.u16;
@@ -346,6 +348,7 @@ export const rejectCode = codec.defineEnum([
   "before_admission",
   "account_closed",
   "account_restricted",
+  "range_limit_exceeded",
 ]);
 export type RejectCode = codec.Decoded<typeof rejectCode>;
 

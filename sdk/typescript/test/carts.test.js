@@ -27,8 +27,8 @@ test("a malformed cart is described", () => {
 test("only the rejection of a cart names a leg", () => {
   const named = outcomes.filter((outcome) => "leg_index" in outcome);
   assert.deepEqual(
-    named.map((outcome) => [outcome.rejection, outcome.leg_index]),
-    [["unknown_recipient", 1]],
+    named.map((outcome) => [outcome.rejection, outcome.leg_index, outcome.seats]),
+    [1, 0].map((legIndex) => ["unknown_recipient", legIndex, []]),
   );
 });
 

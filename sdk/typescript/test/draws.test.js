@@ -46,3 +46,13 @@ test("reads refuse the draw of another network or event", async (context) => {
   await assert.rejects(ledger.getAdmission(draw.event, account), { code: "invalid_proof" });
   await assert.rejects(ledger.getDraw({ ...draw.event, number: 9 }), { code: "invalid_response" });
 });
+
+test("a copy of the network verifies the seeds up to its cut", () => {
+  const copy = Network.parse(vectors.draws.copy_genesis_json);
+  assert.notEqual(copy.id, network.id);
+  copy.verifyDraw(draw);
+  const forged = { ...draw, seed: { ...draw.seed, value: "00".repeat(32) } };
+  assert.throws(() => copy.verifyDraw(forged), { code: "invalid_proof" });
+  const earlierCopy = Network.parse(vectors.draws.earlier_copy_genesis_json);
+  assert.throws(() => earlierCopy.verifyDraw(draw), { code: "invalid_proof" });
+});

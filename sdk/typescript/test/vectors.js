@@ -91,4 +91,6 @@ export const operations = [
   },
   { type: "list_ticket_for_buyer", ticket, price: 6000n, buyer: other },
   { type: "schedule_draw", event_number: 7, schedule: { closes_at_ms: 1000, starts_at_ms: 2000, ends_at_ms: 3000 } },
+  { type: "set_resale_cap", event_number: 7, seats: { first_seat: 1, seat_count: 40 }, resale_cap: 2n ** 53n + 1n },
+  { type: "control_account", account: other, action: { type: "release_escrow", event_number: 7 } },
 ];

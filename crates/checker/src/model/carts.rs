@@ -51,10 +51,8 @@ impl Bucket<'_> {
         self.require_funds(key.account, total.ok_or(RejectCode::InsufficientFunds)?, conditions)?;
         let mut effect = Effect::new(Status::Saved);
         for (leg, leg_index) in legs.iter().zip(0..=u8::MAX) {
-            if let CartLeg::Purchase { seller, event, seats: SeatChoice::Held(numbers), max_total } = leg
-                && *seller == event.issuer
-            {
-                self.use_grants(key.account, *event, numbers, *max_total);
+            if let Some(order) = leg.get_primary_order() {
+                self.count_leg_grants(key.account, &order);
             }
             let receipt = CartReceipt::Leg { leg_index, leg: Box::new(leg.clone()) };
             effect.receipts.push((leg.get_account(), ReceiptBody::Cart(receipt)));
@@ -113,6 +111,11 @@ impl Bucket<'_> {
                 self.insert_seat(key.account, event, offered.seat, TicketState::Held);
                 effect.seats.push(offered.seat.number);
             }
+            let held = seats.iter().filter(|offered| matches!(offered.origin, SeatOrigin::Held { .. }));
+            let numbers: Vec<_> = held.map(|offered| offered.seat.number).collect();
+            if !numbers.is_empty() {
+                self.use_grants(key.account, event, &numbers, Amount::MAX);
+            }
             if royalty > 0 {
                 effect.receipts.push((event.issuer, ReceiptBody::Royalty { amount: royalty }));
             }
@@ -148,15 +151,7 @@ impl Bucket<'_> {
                 let seats = offer.list_tickets().map(|ticket| ticket.seat).collect();
                 Effect { seats, ..emit_hop(buyer, CartReceipt::LegOffer { offer }) }
             }
-            Err(code) => {
-                let mut effect = emit_hop(buyer, CartReceipt::LegRefusal { leg_index, code });
-                if let CartLeg::Purchase { event, seats: SeatChoice::Held(numbers), .. } = leg
-                    && account == event.issuer
-                {
-                    effect.receipts.extend(self.renew_grant(buyer, *event, numbers, conditions));
-                }
-                effect
-            }
+            Err(code) => emit_hop(buyer, CartReceipt::LegRefusal { leg_index, code }),
         }
     }
 
@@ -222,7 +217,7 @@ impl Bucket<'_> {
     }
 
     fn return_leg(&mut self, buyer: AccountId, offer: &LegOffer, conditions: &Conditions) -> Effect {
-        let mut effect = Effect::new(Status::Saved);
+        let effect = Effect::new(Status::Saved);
         let Some(sale @ &LegSale { event, .. }) = offer.sale.as_ref() else { return effect };
         if sale.is_escrowed {
             self.end_pending_leg(event);
@@ -245,10 +240,6 @@ impl Bucket<'_> {
                 }
                 self.total.tickets += 1;
             }
-        }
-        if offer.account == event.issuer {
-            let numbers: Vec<_> = sale.seats.iter().map(|offered| offered.seat.number).collect();
-            effect.receipts.extend(self.renew_grant(buyer, event, &numbers, conditions));
         }
         effect
     }

@@ -1,7 +1,7 @@
 //! Controllers, written from `docs/controls.md`.
 
 use mojave_types::{
-    AccountAction, AccountControls, AccountId, Amount, CartLeg, Operation, ReceiptBody, RejectCode,
+    AccountAction, AccountControls, AccountId, Amount, CartLeg, EventId, Operation, ReceiptBody, RejectCode,
     Restrictions,
 };
 
@@ -112,7 +112,6 @@ impl Bucket<'_> {
                 controls.is_freeze_locked = false;
             }
             AccountAction::Close => {
-                require(reserves.escrow == 0, RejectCode::EscrowLocked)?;
                 self.funds_holds.remove(&id);
                 (controls.is_freeze_locked, controls.is_closed) = (true, true);
             }
@@ -120,6 +119,9 @@ impl Bucket<'_> {
             AccountAction::SetController { controller } => {
                 require(controller != id, RejectCode::InvalidArgument)?;
                 controls.controller = controller;
+            }
+            AccountAction::ReleaseEscrow { event_number } => {
+                return self.release_escrow(EventId { issuer: id, number: event_number }, conditions);
             }
         }
         self.controls.insert(id, controls);

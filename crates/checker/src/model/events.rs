@@ -5,8 +5,8 @@ use std::ops::Range;
 
 use hashbrown::HashSet;
 use mojave_types::{
-    AccountId, Event, HeldSeat, MAX_RANGES_PER_EVENT, MAX_SEATS_PER_UPDATE, RejectCode, Seat, SeatChoice,
-    SeatRange, SeatSpan, SeatState, SeatStatus,
+    AccountId, Event, HeldSeat, MAX_RANGES_PER_EVENT, MAX_SEATS_PER_UPDATE, ProtocolConfig, RejectCode, Seat,
+    SeatChoice, SeatRange, SeatSpan, SeatState, SeatStatus,
 };
 
 use super::require;
@@ -47,13 +47,17 @@ pub struct EventState {
     pub is_cancellation_announced: bool,
 }
 
+fn get_range_limit_code(protocol: &ProtocolConfig) -> RejectCode {
+    if protocol.has_range_limit_code { RejectCode::RangeLimitExceeded } else { RejectCode::InvalidArgument }
+}
+
 impl EventState {
     /// The end of `range` fits in 32 bits.
-    pub fn check_new_range(&self, range: &SeatRange) -> Result<(), RejectCode> {
+    pub fn check_new_range(&self, range: &SeatRange, protocol: &ProtocolConfig) -> Result<(), RejectCode> {
         require(!self.is_cancelled, RejectCode::EventCancelled)?;
         let is_disjoint = self.list_ranges(range.first_seat..get_end(range)).next().is_none();
         require(is_disjoint, RejectCode::SeatsAlreadyIssued)?;
-        require(self.ranges.len() < MAX_RANGES_PER_EVENT, RejectCode::InvalidArgument)
+        require(self.ranges.len() < MAX_RANGES_PER_EVENT, get_range_limit_code(protocol))
     }
 
     pub fn insert_range(&mut self, range: SeatRange) {
@@ -261,7 +265,7 @@ impl EventState {
         span: SeatSpan,
         update: impl Fn(&mut SeatRange),
         is_withdrawn: Option<bool>,
-        merges_ranges: bool,
+        protocol: &ProtocolConfig,
     ) -> Result<(), RejectCode> {
         let seats = to_seats(span);
         let (mut ranges, mut boundaries) = (self.ranges.clone(), self.mergeable_boundaries.clone());
@@ -280,7 +284,9 @@ impl EventState {
                     ..range
                 };
                 let (start, end) = (old.first_seat.max(seats.start), get_end(old).min(seats.end));
-                let is_split = |seat: &u32| merges_ranges && old.first_seat < *seat && *seat < get_end(old);
+                let is_split = |seat: &u32| {
+                    protocol.merges_seat_ranges && old.first_seat < *seat && *seat < get_end(old)
+                };
                 boundaries.extend([start, end].into_iter().filter(is_split));
                 ranges.retain(|range| range != old);
                 ranges.extend([
@@ -293,7 +299,7 @@ impl EventState {
         ranges.retain(|range| range.seat_count > 0);
         ranges.sort_by_key(|range| range.first_seat);
         merge_ranges(&mut ranges, &boundaries);
-        require(ranges.len() <= MAX_RANGES_PER_EVENT, RejectCode::InvalidArgument)?;
+        require(ranges.len() <= MAX_RANGES_PER_EVENT, get_range_limit_code(protocol))?;
         (self.ranges, self.mergeable_boundaries) = (ranges, boundaries);
         if let Some(is_withdrawn) = is_withdrawn {
             for seat in seats {

@@ -1,11 +1,17 @@
 //! The grants of a buyer's holds, and an issuer's order limits, written from `docs/oversubscription.md`.
 
 use mojave_types::{
-    AccountId, Amount, CartLeg, EventId, HeldSeat, Operation, OrderLimits, PrimaryOrder, ReceiptBody,
-    RejectCode, Seat, SeatChoice, sum_max_totals,
+    AccountId, Amount, CartLeg, EventId, Operation, OrderLimits, PrimaryOrder, ReceiptBody, RejectCode, Seat,
+    SeatChoice, sum_max_totals,
 };
 
 use super::{Bucket, Conditions, Effect, require};
+
+pub struct Grant {
+    seat: Seat,
+    until_ms: u64,
+    remaining_cart_count: u8,
+}
 
 impl Bucket<'_> {
     pub(super) fn set_order_limits(
@@ -28,7 +34,7 @@ impl Bucket<'_> {
             grants.retain(|grant| grant.seat.number != seat.number);
             grants.insert(
                 grants.partition_point(|grant| grant.until_ms <= until_ms),
-                HeldSeat { seat, until_ms },
+                Grant { seat, until_ms, remaining_cart_count: 3 },
             );
         }
         grants.drain(..grants.len().saturating_sub(32));
@@ -45,6 +51,7 @@ impl Bucket<'_> {
         let mut effect = Effect::emit(buyer, ReceiptBody::Return { amount: body.get_amount(), code });
         if let ReceiptBody::Order { event, seats: SeatChoice::Held(ref numbers), .. } = *body
             && seller == event.issuer
+            && [RejectCode::HoldNotFound, RejectCode::RouteCongested].contains(&code)
             && conditions.protocol.has_order_rates
         {
             effect.receipts.extend(self.renew_grant(buyer, event, numbers, conditions));
@@ -53,7 +60,7 @@ impl Bucket<'_> {
     }
 
     /// Returns a grant for those of `numbers` that `buyer` holds.
-    pub(super) fn renew_grant(
+    fn renew_grant(
         &mut self,
         buyer: AccountId,
         event: EventId,
@@ -75,6 +82,22 @@ impl Bucket<'_> {
             .map(|grant| grant.seat.terms.face_price)
             .collect();
         prices.len() == numbers.len() && prices.into_iter().try_fold(max_total, Amount::checked_sub).is_some()
+    }
+
+    fn is_confirmation(&self, buyer: AccountId, order: &PrimaryOrder, is_leg: bool) -> bool {
+        let Some(numbers) = order.get_held_seats() else { return false };
+        let grants = self.grants.get(&(buyer, order.event)).into_iter().flatten();
+        let mut grants = grants.filter(|grant| numbers.contains(&grant.seat.number));
+        self.has_grants(buyer, order.event, numbers, order.max_total)
+            && (!is_leg || grants.all(|grant| grant.remaining_cart_count > 0))
+    }
+
+    pub(super) fn count_leg_grants(&mut self, buyer: AccountId, order: &PrimaryOrder) {
+        if let Some(numbers) = order.get_held_seats().filter(|_| self.is_confirmation(buyer, order, true)) {
+            for grant in self.grants.entry((buyer, order.event)).or_default() {
+                grant.remaining_cart_count -= u8::from(numbers.contains(&grant.seat.number));
+            }
+        }
     }
 
     pub(super) fn use_grants(
@@ -104,11 +127,7 @@ impl Bucket<'_> {
         if self.is_frozen(buyer) || self.require_funds(buyer, max_total, conditions).is_err() {
             return Vec::new();
         }
-        let is_unconfirmed = |order: &PrimaryOrder| {
-            !order
-                .get_held_seats()
-                .is_some_and(|numbers| self.has_grants(buyer, order.event, numbers, order.max_total))
-        };
+        let is_unconfirmed = |order: &PrimaryOrder| !self.is_confirmation(buyer, order, !legs.is_empty());
         order
             .into_iter()
             .chain(legs.iter().filter_map(CartLeg::get_primary_order))

@@ -23,7 +23,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use hashbrown::HashMap;
 use mojave_crypto::PublicKey;
 use mojave_types::{
-    Account, AccountId, Amount, BucketId, Draw, DrawSchedule, EventId, FundsHold, HeldSeat, ProtocolConfig,
+    Account, AccountId, Amount, BucketId, Draw, DrawSchedule, EventId, FundsHold, ProtocolConfig,
     ReceiptBody, RejectCode, Status, Ticket, TicketId, Value,
 };
 
@@ -108,7 +108,7 @@ pub struct Bucket<'a> {
     sales: BTreeMap<EventId, SaleState>,
     funds_holds: BTreeMap<AccountId, Vec<FundsHold>>,
     /// Per buyer and event, in the order in which they are dropped.
-    grants: BTreeMap<(AccountId, EventId), Vec<HeldSeat>>,
+    grants: BTreeMap<(AccountId, EventId), Vec<grants::Grant>>,
     carts: carts::Carts,
     /// Per holder and listed ticket, the only account that may buy it.
     reserved_buyers: BTreeMap<(AccountId, TicketId), AccountId>,

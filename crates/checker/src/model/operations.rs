@@ -36,6 +36,7 @@ fn is_key_operation(operation: &Operation) -> bool {
         | Operation::SetSaleRules { .. }
         | Operation::AdmitAccounts { .. }
         | Operation::UpdateSeats { .. }
+        | Operation::SetResaleCap { .. }
         | Operation::SetRows { .. }
         | Operation::HoldSeats { .. }
         | Operation::ReleaseSeats { .. }
@@ -93,6 +94,7 @@ impl Bucket<'_> {
             | Operation::SetSaleRules { .. }
             | Operation::AdmitAccounts { .. }
             | Operation::UpdateSeats { .. }
+            | Operation::SetResaleCap { .. }
             | Operation::SetRows { .. }
             | Operation::HoldSeats { .. }
             | Operation::ReleaseSeats { .. }
@@ -201,7 +203,7 @@ impl Bucket<'_> {
                 ))
             }
             Operation::IssueTickets { event_number, range } => {
-                self.issue_tickets(get_own_event(event_number), range)
+                self.issue_tickets(get_own_event(event_number), range, conditions)
             }
             Operation::CancelEvent { event_number } => {
                 self.cancel_event(get_own_event(event_number), conditions)
@@ -279,8 +281,18 @@ impl Bucket<'_> {
                     range.opens_at_ms = opens_at_ms.unwrap_or(range.opens_at_ms);
                 };
                 event
-                    .update_seats(seats, update, is_withdrawn, conditions.protocol.merges_seat_ranges)
+                    .update_seats(seats, update, is_withdrawn, conditions.protocol)
                     .map(|()| Effect::settle())
+            }
+            Operation::SetResaleCap { event_number, seats, resale_cap } => {
+                let (event, _) = self.find_uncancelled_sale(get_own_event(event_number), conditions)?;
+                event.update_seats(
+                    seats,
+                    |range| range.terms.resale_cap = resale_cap,
+                    None,
+                    conditions.protocol,
+                )?;
+                Ok(Effect::settle())
             }
             Operation::SetRows { event_number, first_seat, ref row_lengths } => {
                 let (event, _) = self.find_uncancelled_sale(get_own_event(event_number), conditions)?;
@@ -360,14 +372,19 @@ impl Bucket<'_> {
         Effect::settle()
     }
 
-    fn issue_tickets(&mut self, event: EventId, range: SeatRange) -> Result<Effect, RejectCode> {
+    fn issue_tickets(
+        &mut self,
+        event: EventId,
+        range: SeatRange,
+        conditions: &Conditions,
+    ) -> Result<Effect, RejectCode> {
         let is_valid = (1..=MAX_SEATS_PER_ISSUE).contains(&range.seat_count)
             && range.first_seat.checked_add(range.seat_count).is_some()
             && range.terms.royalty_bps <= BASIS_POINTS;
         require(is_valid, RejectCode::InvalidArgument)?;
         // A new event accepts any valid range, so a rejection never leaves an empty event behind.
         let event = self.events.entry(event).or_default();
-        event.check_new_range(&range)?;
+        event.check_new_range(&range, conditions.protocol)?;
         event.insert_range(range);
         self.total.tickets += u64::from(range.seat_count);
         Ok(Effect { issued_count: range.seat_count, ..Effect::settle() })

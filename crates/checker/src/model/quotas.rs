@@ -40,6 +40,7 @@ fn count_units(operation: &Operation) -> u64 {
         | Operation::Cart { .. }
         | Operation::SetSaleRules { .. }
         | Operation::UpdateSeats { .. }
+        | Operation::SetResaleCap { .. }
         | Operation::HoldSeats { .. }
         | Operation::ReleaseSeats { .. }
         | Operation::HoldFunds { .. }
@@ -61,7 +62,7 @@ impl Bucket<'_> {
     }
 
     /// Returns the usage to store if `operation` succeeds, unless it is free.
-    pub(super) fn check_quota(
+    pub fn check_quota(
         &mut self,
         sender: AccountId,
         operation: &Operation,

@@ -205,7 +205,11 @@ impl Bucket<'_> {
             self.events.get(&event).is_some_and(|event| event.is_cancelled),
             RejectCode::EventNotCancelled,
         )?;
-        require(!self.is_frozen(issuer), RejectCode::IssuerCannotPay)?;
+        let is_escrowed = self.sales.get(&event).map_or(0, |sale| sale.escrow) >= seat.terms.face_price;
+        require(
+            !self.is_frozen(issuer) || (self.is_closed(issuer) && is_escrowed),
+            RejectCode::IssuerCannotPay,
+        )?;
         self.debit_refund(event, seat.terms.face_price, 0, conditions).ok_or(RejectCode::IssuerCannotPay)?;
         self.insert_seat(issuer, event, seat, TicketState::Void);
         Ok(())

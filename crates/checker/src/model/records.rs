@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use hashbrown::HashMap;
-use mojave_types::{Entry, Height, ReceiptBody, Record, Refusal, RequestKey, Step};
+use mojave_types::{CartReceipt, Entry, Height, ReceiptBody, Record, Refusal, RequestKey, Step};
 
 use crate::Context;
 use crate::logs::BlockIndex;
@@ -90,7 +90,11 @@ fn build_record(height: Height, entry: &Entry) -> Record {
         Step::Request { operation, .. } => operation.get_counterparty().or(Some(entry.key.account)),
         Step::Receipt(_) | Step::Replay => Some(entry.key.account),
     };
-    Record { digest: entry.digest, status: entry.status, height, next_hop, seats: entry.seats.clone() }
+    let mut seats = entry.seats.clone();
+    if let Step::Receipt(ReceiptBody::Cart(CartReceipt::Rejection { leg_index, .. })) = entry.step {
+        seats = vec![leg_index.into()];
+    }
+    Record { digest: entry.digest, status: entry.status, height, next_hop, seats }
 }
 
 impl Records {

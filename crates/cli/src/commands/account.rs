@@ -92,14 +92,26 @@ fn create_keys(
     Ok((create_key(name)?, recovery_name.map(create_key).transpose()?))
 }
 
+/// The answer to `Query::Account` has a released format, which shows a closure only as a freeze.
+fn read_is_closed(session: &Session, id: AccountId) -> Result<bool> {
+    let version = session.client.get_control_view().wait()?.system_config.protocol_version;
+    Ok(version >= mojave_types::ProtocolVersion::V5
+        && matches!(
+            session.client.read(Query::AccountControls(id)).wait()?.answer,
+            Answer::AccountControls(Some(controls)) if controls.is_closed
+        ))
+}
+
 fn show_account(session: &Session, text: &str) -> Result<()> {
     let id = session.names.resolve_account(text)?;
     let read = session.client.read(Query::Account(id)).wait()?;
     let account = if let Answer::Account(account) = read.answer { account } else { None };
     let account = account.with_context(|| format!("account {id} does not exist"))?;
     let recovery_key = account.recovery_key.map_or("none".to_owned(), |key| key.to_string());
+    let is_closed = account.is_frozen && read_is_closed(session, id)?;
+    let closure = if is_closed { "closed    yes\n" } else { "" };
     let text = format!(
-        "account   {id}\nbalance   {}\nfrozen    {}\nkey       {}\nrecovery  {recovery_key}\nbucket    {} on shard {}",
+        "account   {id}\nbalance   {}\n{closure}frozen    {}\nkey       {}\nrecovery  {recovery_key}\nbucket    {} on shard {}",
         account.balance,
         if account.is_frozen { "yes" } else { "no" },
         account.key,
@@ -109,6 +121,7 @@ fn show_account(session: &Session, text: &str) -> Result<()> {
     let json = json!({
         "account": id, "balance": account.balance.to_string(), "is_frozen": account.is_frozen, "key": account.key,
         "recovery_key": account.recovery_key, "bucket": id.bucket(), "shard": read.shard, "height": read.height,
+        "is_closed": is_closed,
     });
     session.options.print(text, json)
 }

@@ -50,10 +50,18 @@ enum Command {
     Freeze(Target),
     /// End any freeze; holds that remain can be captured again
     Unfreeze(Target),
-    /// Freeze the account, void its holds and make transfers to it return; its balance stays
+    /// Freeze the account, void its holds and make transfers to it return; its balance and its escrows stay
     Close(Target),
     /// Undo a closure, but not its freeze
     Reopen(Target),
+    /// Free the proceeds of the account's event once its escrow has ended, and pay the fee on them
+    ReleaseEscrow {
+        #[command(flatten)]
+        target: Target,
+        /// The number of the account's event
+        #[arg(long = "event", value_name = "NUMBER")]
+        event_number: u32,
+    },
     /// Pass control to another account
     SetController {
         #[command(flatten)]
@@ -151,6 +159,9 @@ pub fn run(arguments: Arguments) -> Result<()> {
         Command::Unfreeze(target) => (target, AccountAction::Unfreeze),
         Command::Close(target) => (target, AccountAction::Close),
         Command::Reopen(target) => (target, AccountAction::Reopen),
+        Command::ReleaseEscrow { target, event_number } => {
+            (target, AccountAction::ReleaseEscrow { event_number })
+        }
         Command::SetController { target, to } => {
             (target, AccountAction::SetController { controller: resolve_controller(&session, &to)? })
         }

@@ -118,11 +118,15 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     let (status, mut json) = describe_status(found.record.status);
     let mut text = format!("status    {status}\nrequest   {} {}\n", key.account, key.id);
-    if !found.record.seats.is_empty() {
-        text += &format!("seats     {:?}\n", found.record.seats);
+    if !found.record.get_seats().is_empty() {
+        text += &format!("seats     {:?}\n", found.record.get_seats());
+    }
+    if let Some(leg_index) = found.record.get_rejected_leg_index() {
+        text += &format!("leg       {leg_index}, counted from 0\n");
+        json["leg_index"] = json!(leg_index);
     }
     (json["sender"], json["id"], json["seats"]) =
-        (json!(key.account), json!(key.id), json!(found.record.seats));
+        (json!(key.account), json!(key.id), json!(found.record.get_seats()));
     // The status is certain without the index.
     let hop_text;
     (hop_text, json["hops"]) = match read_hops(database, session.client.network(), key) {

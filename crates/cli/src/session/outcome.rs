@@ -23,8 +23,8 @@ pub fn describe_entry(entry: &Entry, header: &BlockHeader) -> Result<(String, Va
     let (status, mut json) = describe_status(entry.status);
     let mut text = format!("status    {status}\nrequest   {} {}\n", entry.key.account, entry.key.id);
     writeln!(text, "block     shard {}, height {}", header.shard, header.height)?;
-    if !entry.seats.is_empty() {
-        writeln!(text, "seats     {:?}", entry.seats)?;
+    if !entry.get_seats().is_empty() {
+        writeln!(text, "seats     {:?}", entry.get_seats())?;
     }
     if let Some(leg_index) = entry.get_rejected_leg_index() {
         writeln!(text, "leg       {leg_index}, counted from 0")?;
@@ -42,6 +42,6 @@ pub fn describe_entry(entry: &Entry, header: &BlockHeader) -> Result<(String, Va
     json["id"] = json!(entry.key.id);
     json["shard"] = json!(header.shard);
     json["height"] = json!(header.height);
-    json["seats"] = json!(entry.seats);
+    json["seats"] = json!(entry.get_seats());
     Ok((text, json))
 }

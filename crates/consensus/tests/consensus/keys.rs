@@ -50,6 +50,7 @@ impl Keys {
             restores: Vec::new(),
             governance: None,
             handovers: Vec::new(),
+            source_coins: Vec::new(),
         };
         Self { network: Arc::new(Network::new(genesis).unwrap()), secret_keys, coin_secrets }
     }

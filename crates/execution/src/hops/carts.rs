@@ -22,7 +22,7 @@ impl HopExecutor<'_> {
                 || !self
                     .ledger
                     .load_sale_row::<SeatGrants>(SaleKey::SeatGrants(buyer, order.event))
-                    .matches_order(order)
+                    .matches_leg(order)
         };
         legs.iter().filter_map(CartLeg::get_primary_order).filter(is_unconfirmed).collect()
     }
@@ -60,7 +60,7 @@ impl HopExecutor<'_> {
         Ok(OrderVerdict::LegSlots)
     }
 
-    /// Runs before the request, which uses up the grants.
+    /// Runs before the request, which counts against the grants.
     pub(super) fn take_leg_slots(&mut self, buyer: AccountId, legs: &[CartLeg]) {
         for order in self.list_unconfirmed_orders(buyer, legs) {
             self.order_rates.take_slot(buyer, order.event);

@@ -4,8 +4,8 @@ use mojave_crypto::Digest;
 use mojave_state::{FrozenRecord, State};
 use mojave_types::volume::RecordWitness;
 use mojave_types::{
-    AccountId, BucketId, Entry, Parameters, Receipt, ReceiptBody, Record, Refusal, Request, RequestKey,
-    Status, Step,
+    AccountId, BucketId, CartReceipt, Entry, Parameters, Receipt, ReceiptBody, Record, Refusal, Request,
+    RequestKey, Status, Step,
 };
 
 /// The status of a request and the seats that it bought.
@@ -179,7 +179,11 @@ impl RecordKeeper {
         status: Status,
         seats: &[u32],
     ) -> Option<Record> {
-        let (role, seats) = (RecordRole::for_receipt(&receipt.body)?, seats.to_vec());
+        let role = RecordRole::for_receipt(&receipt.body)?;
+        let mut seats = seats.to_vec();
+        if let ReceiptBody::Cart(CartReceipt::Rejection { leg_index, .. }) = receipt.body {
+            seats.push(leg_index.into());
+        }
         if let Some(request_outcome) = &mut self.request_outcome {
             *request_outcome = Outcome { status, seats };
             return None;

@@ -167,6 +167,13 @@ fn one_refusal_restores_every_listing_hold_and_limit() {
         let rejection = CartReceipt::Rejection { leg_index: bad_index as u8, code: UnknownRecipient };
         assert_eq!(test.settle(&signed).step, Step::Receipt(ReceiptBody::Cart(rejection)));
         assert_eq!(read_all(&mut test), before);
+        test.wait_for_snapshots();
+        test.restart_secondary(0);
+        let replay = test.submit(&signed).unwrap();
+        assert_eq!((&replay.step, replay.get_rejected_leg_index()), (&Step::Replay, Some(bad_index as u8)));
+        let record = test.get_record(signed.request.key, buyer).unwrap();
+        assert_eq!(record.get_rejected_leg_index(), Some(bad_index as u8));
+        assert!(record.get_seats().is_empty() && replay.get_seats().is_empty());
         assert_eq!(
             test.run(stranger, build_purchase(reseller, event, &[40], 9000)),
             Rejected(SeatUnavailable)

@@ -11,6 +11,8 @@ use crate::harness::*;
 use crate::references::sign_with_reference;
 
 const BALANCE: Amount = 20_000;
+const PRICE: Amount = DERIVED_TICKET_TERMS.face_price;
+const ESCROW_DURATION_MS: u64 = 3_600_000;
 
 /// `fan` is on shard 1 and its controller on shard 0.
 struct Scene {
@@ -23,7 +25,7 @@ struct Scene {
 
 impl Scene {
     fn new() -> Self {
-        let mut test = TestNetwork::new(2);
+        let mut test = TestNetwork::with_parameters(2, Parameters { fee_bps: 200, ..Parameters::default() });
         let ([controller, _, other], fan) = (test.get_wallets(), get_unknown_account(1));
         let (key, recovery_key) = (derive_key("fan"), Some(Box::new(derive_key("recovery").public_key())));
         let restrictions = Restrictions::default();
@@ -67,6 +69,32 @@ impl Scene {
 
     fn capture_funds(&mut self, hold: RequestId) -> Status {
         self.test.run(self.other, Operation::CaptureFunds { payer: self.fan, hold, amount: 1 })
+    }
+
+    /// Issues an event of the fan, and sells its only seat to `other`.
+    fn sell_ticket(&mut self, event_number: u32, has_escrow: bool) -> TicketId {
+        let event = EventId { issuer: self.fan, number: event_number };
+        let range = SeatRange { first_seat: 0, seat_count: 1, terms: DERIVED_TICKET_TERMS, opens_at_ms: 0 };
+        let escrow_until_ms = has_escrow.then_some(self.test.now_ms + ESCROW_DURATION_MS);
+        let rules = SaleRules { escrow_until_ms, ..SaleRules::default() };
+        assert_eq!(self.run_as_fan(Operation::IssueTickets { event_number, range }), Settled);
+        assert_eq!(self.run_as_fan(Operation::SetSaleRules { event_number, rules }), Settled);
+        assert_eq!(self.test.run(self.other, build_purchase(self.fan, event, &[0], PRICE)), Settled);
+        TicketId { event, seat: 0 }
+    }
+
+    /// Closes the fan's account while the first receipt of its `operation` is in transit to shard 0.
+    fn close_during_request(&mut self, operation: Operation) -> Status {
+        let closure =
+            self.test.sign(self.controller, Operation::ControlAccount { account: self.fan, action: Close });
+        let request = self.test.build_request(self.fan, operation);
+        let signed = self.test.sign_with(request, &self.key);
+        self.test.submit(&closure).unwrap();
+        assert_eq!(self.test.submit(&signed).unwrap().status, Status::Saved);
+        self.test.relay(0, 1);
+        assert_eq!(self.test.get_final_entry(closure.request.key).status, Settled);
+        self.test.drain();
+        self.test.get_final_entry(signed.request.key).status
     }
 
     fn read_controls(&mut self, account: AccountId) -> Option<AccountControls> {
@@ -262,23 +290,64 @@ fn closed_account_returns_what_is_sent_and_keeps_what_was_in_transit() {
 }
 
 #[test]
-fn escrow_is_neither_debited_nor_closed() {
+fn escrow_prevents_no_closure_and_is_debited_only_after_its_release() {
     let mut scene = Scene::new();
-    let event = EventId { issuer: scene.fan, number: 1 };
-    let range = SeatRange { first_seat: 0, seat_count: 1, terms: DERIVED_TICKET_TERMS, opens_at_ms: 0 };
-    let rules = SaleRules { escrow_until_ms: Some(scene.test.now_ms + 3_600_000), ..SaleRules::default() };
-    for operation in [
-        Operation::IssueTickets { event_number: 1, range },
-        Operation::SetSaleRules { event_number: 1, rules },
-    ] {
-        assert_eq!(scene.run_as_fan(operation), Settled);
-    }
-    assert_eq!(scene.test.run(scene.other, build_purchase(scene.fan, event, &[0], 5000)), Settled);
+    scene.sell_ticket(1, true);
     assert_eq!(scene.run_action(VoidHolds { hold: None }), Settled);
+    assert_eq!(scene.run_action(Close), Settled);
     assert_eq!(scene.debit(Amount::MAX, true), Settled);
-    assert_eq!(scene.test.get_balance(scene.fan), DERIVED_TICKET_TERMS.face_price);
-    assert_eq!(scene.run_action(Close), Rejected(EscrowLocked));
+    assert_eq!(scene.test.get_balance(scene.fan), PRICE);
+
+    let release = ReleaseEscrow { event_number: 1 };
+    assert_eq!(scene.run_action(release), Rejected(EscrowLocked));
+    scene.test.now_ms += ESCROW_DURATION_MS;
+    let operation = Operation::ControlAccount { account: scene.fan, action: release };
+    assert_eq!(scene.test.run(scene.other, operation), Rejected(NotAuthorized));
+    assert_eq!(scene.run_action(ReleaseEscrow { event_number: 2 }), Rejected(UnknownEvent));
+    let fee_account = scene.test.network.genesis.fee_account;
+    let fee_balance = scene.test.get_balance(fee_account);
+    assert_eq!(scene.run_action(release), Settled);
+    assert_eq!(scene.run_action(release), Rejected(InvalidArgument));
+    assert_eq!(scene.test.get_balance(fee_account), fee_balance + 100);
+    assert_eq!(scene.debit(PRICE - 100, false), Settled);
+    assert_eq!(scene.test.get_balance(scene.fan), 0);
     scene.test.verify_history();
+}
+
+#[test]
+fn closed_issuer_refunds_from_an_escrow_that_was_in_transit_and_from_nothing_else() {
+    let mut scene = Scene::new();
+    let [ticket, unescrowed] =
+        [(1, true), (2, false)].map(|(number, has_escrow)| scene.sell_ticket(number, has_escrow));
+    for event_number in [1, 2] {
+        assert_eq!(scene.run_as_fan(Operation::CancelEvent { event_number }), Settled);
+    }
+    let recall = Operation::RecallTicket { ticket, holder: scene.controller, refund: PRICE, premium: 0 };
+    assert_eq!(scene.close_during_request(recall), Rejected(TicketNotHeld));
+    scene.test.now_ms += ESCROW_DURATION_MS;
+    assert_eq!(scene.run_action(ReleaseEscrow { event_number: 1 }), Rejected(EscrowLocked));
+
+    let balance = scene.test.get_balance(scene.other);
+    for (ticket, expected) in [(unescrowed, Rejected(IssuerCannotPay)), (ticket, Settled)] {
+        assert_eq!(scene.test.run(scene.other, Operation::RefundTicket { ticket }), expected);
+    }
+    assert_eq!(scene.test.get_balance(scene.other), balance + PRICE);
+    assert_eq!(scene.debit(Amount::MAX, true), Settled);
+    assert_eq!(scene.test.get_balance(scene.fan), 0);
+    scene.test.verify_history();
+}
+
+#[test]
+fn pending_cart_prevents_no_closure_and_keeps_its_reserve() {
+    for (payee_index, expected, amount) in [(0, Settled, 700), (1, Rejected(UnknownRecipient), 0)] {
+        let mut scene = Scene::new();
+        let to = [scene.other, get_unknown_account(0)][payee_index];
+        let cart = Operation::Cart { legs: vec![CartLeg::Payment { to, amount: 700 }] };
+        assert_eq!(scene.close_during_request(cart), expected);
+        assert_eq!(scene.debit(BALANCE - amount, false), Settled);
+        assert_eq!(scene.test.get_balance(scene.fan), 0);
+        scene.test.verify_history();
+    }
 }
 
 /// A draw puts accounts that were opened after its close last.

@@ -1,9 +1,11 @@
 //! Draws. The issuer starts on shard 1, and wallet i on shard i modulo 3. Shard 0 is the control shard.
 
+use std::sync::Arc;
+
 use mojave_crypto::coin::{CoinSecret, deal};
 use mojave_types::RejectCode::*;
 use mojave_types::Status::{Rejected, Settled};
-use mojave_types::testing::derive_key;
+use mojave_types::testing::{certify_header, derive_key};
 use mojave_types::*;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -73,6 +75,38 @@ impl DrawnSale {
         for &index in indexes {
             self.commit_share(shard, index, self.create_share(shard, index, self.event));
         }
+    }
+
+    /// Proposes a handover of the control shard to a new coin, and returns its secrets.
+    fn replace_coin(&mut self) -> Vec<CoinSecret> {
+        let validators = &self.test.network.genesis.committees[0].validators;
+        let secrets = deal(4, 3, &mut ChaCha20Rng::seed_from_u64(2));
+        let build_member = |(index, (info, secret)): (u16, (&ValidatorInfo, &CoinSecret))| Member {
+            address: format!("127.0.0.1:{}", 7000 + index),
+            public_key: info.public_key,
+            coin_key: secret.public_key(),
+        };
+        let members = (0..).zip(validators.iter().zip(&secrets)).map(build_member).collect();
+        self.test
+            .propose_change(Change::ReplaceCommittee { shard: CONTROL_SHARD, members }, &["operator"], 4)
+            .unwrap();
+        secrets
+    }
+
+    /// Hands the control shard over before the close, and returns the seed under its new coin.
+    fn draw_after_handover(&mut self) -> DrawSeed {
+        self.secrets[0] = self.replace_coin();
+        let block = self.test.shards[0].blocks.last().unwrap();
+        let certificate = certify_header(&self.test.network, block.header.clone());
+        let handover = Handover::from_block(&certificate, &block.events).unwrap();
+        let genesis = Genesis { handovers: vec![handover], ..self.test.network.genesis.clone() };
+        self.test.network = Arc::new(Network::new(genesis).unwrap());
+        self.test.now_ms = SCHEDULE.closes_at_ms;
+        for index in 0..3 {
+            let share = Item::DrawShare { event: self.event, share: self.create_share(0, index, self.event) };
+            self.test.commit_from(0, vec![(ValidatorIndex(index), share)]);
+        }
+        self.read_draw(self.test.get_wallet(0)).0.seed.unwrap()
     }
 
     fn read_draw(&mut self, account: AccountId) -> (Draw, u64) {
@@ -360,17 +394,7 @@ fn many_draws_close_in_groups_across_restarts_and_state_sync() {
 fn handover_of_the_control_shard_waits_for_the_seed_of_a_closed_draw() {
     let mut sale = DrawnSale::with_schedule();
     sale.advance_time(SCHEDULE.closes_at_ms);
-    let validators = &sale.test.network.genesis.committees[0].validators;
-    let secrets = deal(4, 3, &mut ChaCha20Rng::seed_from_u64(2));
-    let build_member = |(index, (info, secret)): (u16, (&ValidatorInfo, CoinSecret))| Member {
-        address: format!("127.0.0.1:{}", 7000 + index),
-        public_key: info.public_key,
-        coin_key: secret.public_key(),
-    };
-    let members = (0..).zip(validators.iter().zip(secrets)).map(build_member).collect();
-    sale.test
-        .propose_change(Change::ReplaceCommittee { shard: CONTROL_SHARD, members }, &["operator"], 4)
-        .unwrap();
+    sale.replace_coin();
     for index in 0..3 {
         assert!(!sale.test.get_executor(0).has_ended_term());
         let share = Item::DrawShare { event: sale.event, share: sale.create_share(0, index, sale.event) };
@@ -379,6 +403,42 @@ fn handover_of_the_control_shard_waits_for_the_seed_of_a_closed_draw() {
     assert!(sale.test.get_executor(0).has_ended_term());
     let seed = sale.read_draw(sale.test.get_wallet(0)).0.seed;
     assert_eq!(seed, DrawnSale::with_seed().read_seed());
+}
+
+/// Returns `network` with another id and another coin, as `restore --as-new-network` copies it at `cut_height`.
+fn copy_network(network: &Network, cut_height: Height) -> Network {
+    let mut genesis = Genesis { handovers: Vec::new(), ..network.genesis.clone() };
+    genesis.name += "-copy";
+    genesis.committees.rotate_left(1);
+    Network::new(Genesis { source_coins: network.list_source_coins(cut_height), ..genesis }).unwrap()
+}
+
+#[test]
+fn copy_of_a_network_verifies_the_seeds_up_to_its_cut() {
+    let (mut first, mut handed_over) = (DrawnSale::with_seed(), DrawnSale::with_schedule());
+    for (seed, sale) in
+        [(first.read_seed().unwrap(), first), (handed_over.draw_after_handover(), handed_over)]
+    {
+        let (height, network) = (seed.closing_height, &sale.test.network);
+        let copy = copy_network(network, height);
+        assert!(seed.verify(&copy, sale.event) && seed.verify(&copy_network(&copy, height + 9), sale.event));
+        assert!(!seed.verify(&copy, EventId { number: 1, ..sale.event }));
+        assert!(!seed.verify(&copy_network(network, Height(height.0 - 1)), sale.event));
+    }
+}
+
+/// Both networks have the same blocks up to the schedule, as if a restore had cut the first one there.
+/// `journal/bugs/draw-after-restore.md` describes the limit.
+#[test]
+fn seed_after_a_discarded_handover_is_replaced_and_no_longer_verifies() {
+    let mut discarded = DrawnSale::with_schedule();
+    let discarded_seed = discarded.draw_after_handover();
+    assert!(discarded_seed.verify(&discarded.test.network, discarded.event));
+    let mut restored = DrawnSale::with_seed();
+    let seed = restored.read_seed().unwrap();
+    assert_ne!(seed.value, discarded_seed.value);
+    assert!(seed.verify(&restored.test.network, restored.event));
+    assert!(!discarded_seed.verify(&restored.test.network, restored.event));
 }
 
 /// Every fifth wallet is a bot, which orders in every step. A fan orders once: in the step after its admission, or without a

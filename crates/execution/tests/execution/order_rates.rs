@@ -5,6 +5,7 @@ use mojave_types::Status::{Rejected, Saved, Settled};
 use mojave_types::*;
 
 use crate::harness::*;
+use crate::references::sign_with_reference;
 
 const PRICE: Amount = 5000;
 
@@ -47,6 +48,11 @@ impl LimitedSale {
 
     fn build_hold(&self, seat: u32) -> Operation {
         Operation::HoldSeats { event: self.event, seats: SeatChoice::Named(vec![seat]), max_total: PRICE }
+    }
+
+    fn build_held_leg(&self, seat: u32) -> CartLeg {
+        let (event, seats) = (self.event, SeatChoice::Held(vec![seat]));
+        CartLeg::Purchase { seller: event.issuer, event, seats, max_total: PRICE }
     }
 
     /// Returns one purchase from each of the wallets of shard 0 with the given indexes among those.
@@ -164,13 +170,89 @@ fn a_confirmation_that_fails_on_the_issuer_leaves_the_grants_of_live_holds() {
         assert_eq!(sale.classify_operation(buyer, expired), OrderClass::RateLimited);
         assert_eq!(sale.classify_operation(buyer, live.clone()), OrderClass::Confirmation);
 
-        assert_eq!(sale.test.run(sale.event.issuer, Operation::FreezeAccount), Settled);
-        assert_eq!(sale.test.run(buyer, live.clone()), Rejected(SeatUnavailable));
-        assert_eq!(sale.test.run(sale.event.issuer, Operation::UnfreezeAccount), Settled);
-        assert_eq!(sale.classify_operation(buyer, live.clone()), OrderClass::Confirmation);
         assert_eq!(sale.test.run(buyer, live), Settled);
         sale.test.verify_history();
     }
+}
+
+/// Otherwise a bot with an event of its own would pass every window with one hold.
+#[test]
+fn a_frozen_issuer_and_a_cancelled_event_renew_no_grant() {
+    for (operation, code) in [
+        (Operation::FreezeAccount, SeatUnavailable),
+        (Operation::CancelEvent { event_number: 0 }, EventCancelled),
+    ] {
+        let mut sale = LimitedSale::with_rate();
+        let buyer = sale.test.get_wallet(0);
+        let confirmation = sale.build_purchase(SeatChoice::Held(vec![7]), PRICE);
+        assert_eq!(sale.test.run(buyer, sale.build_hold(7)), Settled);
+        assert_eq!(sale.test.run(sale.event.issuer, operation), Settled);
+        assert_eq!(sale.test.run(buyer, confirmation.clone()), Rejected(code));
+        assert_eq!(sale.classify_operation(buyer, confirmation.clone()), OrderClass::RateLimited);
+        if code == SeatUnavailable {
+            assert_eq!(sale.test.run(sale.event.issuer, Operation::UnfreezeAccount), Settled);
+            sale.test.now_ms += 1000;
+            assert_eq!(sale.test.run(buyer, confirmation), Settled);
+        }
+        sale.test.verify_history();
+    }
+}
+
+#[test]
+fn a_grant_exempts_three_carts_and_then_one_purchase() {
+    let mut sale = LimitedSale::with_rate();
+    let buyer = sale.test.get_wallet(0);
+    assert_eq!(sale.test.run(buyer, sale.build_hold(1007)), Settled);
+    let legs = vec![sale.build_held_leg(1007), CartLeg::Payment { to: get_unknown_account(1), amount: 1 }];
+    for cart_index in 0..4 {
+        sale.commit_purchases(1..50);
+        let signed = sale.test.sign(buyer, Operation::Cart { legs: legs.clone() });
+        let result = sale.test.submit(&signed).map(|entry| entry.status);
+        assert_eq!(result.is_ok(), cart_index < 3, "cart {cart_index} got {result:?}");
+        sale.test.drain();
+    }
+    let confirmation = sale.build_purchase(SeatChoice::Held(vec![1007]), PRICE);
+    sale.commit_purchases(1..50);
+    assert_eq!(sale.test.run(buyer, confirmation), Settled);
+    sale.test.verify_history();
+}
+
+#[test]
+fn a_settled_cart_uses_up_its_grants() {
+    let mut sale = LimitedSale::with_rate();
+    let buyer = sale.test.get_wallet(0);
+    assert_eq!(sale.test.run(buyer, sale.build_hold(7)), Settled);
+    let cart = Operation::Cart { legs: vec![sale.build_held_leg(7)] };
+    assert_eq!(sale.classify_operation(buyer, cart.clone()), OrderClass::Confirmation);
+    assert_eq!(sale.test.run(buyer, cart.clone()), Settled);
+    for operation in [cart, sale.build_purchase(SeatChoice::Held(vec![7]), PRICE)] {
+        assert_eq!(sale.classify_operation(buyer, operation), OrderClass::RateLimited);
+    }
+    sale.test.verify_history();
+}
+
+#[test]
+fn an_order_beyond_the_quota_of_its_reference_gets_no_exemption_and_no_slot() {
+    let mut sale = LimitedSale::with_rate();
+    let [buyer, other] = sale.test.get_wallets();
+    // They use 15,630 state units, and a balance of `PRICE` allows 15,000.
+    let range = SeatRange { first_seat: 0, seat_count: 100_000, terms: DERIVED_TICKET_TERMS, opens_at_ms: 0 };
+    for event_number in 0..10 {
+        assert_eq!(sale.test.run(buyer, Operation::IssueTickets { event_number, range }), Settled);
+    }
+    let transfer = Operation::Transfer { to: other, amount: INITIAL_BALANCE - PRICE };
+    for operation in [transfer, sale.build_hold(7)] {
+        assert_eq!(sale.test.run(buyer, operation), Settled);
+    }
+    let reference = Reference { id: ReferenceId([9; 16]), code: 0, is_unique: true };
+    for seats in [SeatChoice::Held(vec![7]), SeatChoice::Any(1)] {
+        let purchase = sale.build_purchase(seats, PRICE);
+        let signed = sign_with_reference(&mut sale.test, buyer, reference, purchase);
+        assert_eq!(sale.test.get_executor(0).classify_request(&signed), OrderClass::RateLimited);
+        sale.commit_purchases(1..50);
+        assert_eq!(sale.test.settle(&signed).status, Rejected(QuotaExceeded));
+    }
+    sale.test.verify_history();
 }
 
 #[test]

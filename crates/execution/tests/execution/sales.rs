@@ -235,7 +235,7 @@ fn update_splits_ranges_and_moves_the_opening() {
     for seat in (200..452).step_by(2) {
         assert_eq!(sale.update_seats(seat..seat + 1, Some(2), None, None), Settled);
     }
-    assert_eq!(sale.update_seats(600..601, Some(2), None, None), Rejected(InvalidArgument));
+    assert_eq!(sale.update_seats(600..601, Some(2), None, None), Rejected(RangeLimitExceeded));
     let Answer::Event(Some(event)) = sale.test.read(Query::Event(sale.event)) else {
         panic!("expected the event")
     };

@@ -38,7 +38,12 @@ fn seats_are_issued_once_and_within_limits() {
     for first_seat in (20..).take(MAX_RANGES_PER_EVENT - 1) {
         assert_eq!(test.run(issuer, build_issue(first_seat, 1, 0)), Settled);
     }
-    assert_eq!(test.run(issuer, build_issue(0, 10, 0)), Rejected(InvalidArgument));
+    assert_eq!(test.run(issuer, build_issue(0, 10, 0)), Rejected(RangeLimitExceeded));
+    assert!(RangeLimitExceeded.to_string().contains(&MAX_RANGES_PER_EVENT.to_string()));
+    let event_number = 1;
+    let rows = Operation::SetRows { event_number, first_seat: 20, row_lengths: vec![1; 255] };
+    assert_eq!(test.run(issuer, rows), Settled);
+    assert_eq!(test.run(issuer, build_issue(0, 10, 0)), Settled);
     test.verify_history();
 }
 
@@ -197,4 +202,46 @@ fn failed_claim_of_a_free_ticket_lists_its_seat_from_protocol_4() {
         assert_eq!(claim_refund(&mut test), (Settled, vec![]));
         test.verify_history();
     }
+}
+
+#[test]
+fn resale_cap_follows_a_higher_face_price_for_unsold_seats_only() {
+    let mut test = TestNetwork::new(2);
+    let ([buyer], event) = (test.get_wallets(), test.get_genesis_event());
+    let (sold, seats) = (test.buy_ticket(buyer, 1), SeatSpan { first_seat: 0, seat_count: 10 });
+    let build_updates = |face_price, resale_cap| {
+        let face_price = Some(face_price);
+        [
+            Operation::UpdateSeats {
+                event_number: 0,
+                seats,
+                face_price,
+                opens_at_ms: None,
+                is_withdrawn: None,
+            },
+            Operation::SetResaleCap { event_number: 0, seats, resale_cap },
+        ]
+    };
+    for operation in build_updates(12_000, 15_000) {
+        assert_eq!(test.run(buyer, operation.clone()), Rejected(UnknownEvent));
+        assert_eq!(test.run(event.issuer, operation), Settled);
+    }
+    assert_eq!(test.run(buyer, build_purchase(event.issuer, event, &[2], 12_000)), Settled);
+    let repriced = TicketId { event, seat: 2 };
+    for (ticket, resale_cap) in [(sold, 10_000), (repriced, 15_000)] {
+        for (price, expected) in [(resale_cap + 1, Rejected(AboveResaleCap)), (resale_cap, Settled)] {
+            assert_eq!(test.run(buyer, Operation::ListTicket { ticket, price }), expected);
+        }
+    }
+    for operation in build_updates(5000, 10_000) {
+        assert_eq!(test.run(event.issuer, operation), Settled);
+    }
+    assert!(
+        matches!(test.read(Query::Event(event)), Answer::Event(Some(Event { ranges, .. })) if ranges.len() == 1)
+    );
+    test.verify_history();
+
+    let mut test = TestNetwork::with_protocol(2, ProtocolVersion::V4);
+    let signed = test.sign(event.issuer, Operation::SetResaleCap { event_number: 0, seats, resale_cap: 1 });
+    assert_eq!(test.submit(&signed), Err(Refusal::Malformed));
 }

@@ -98,6 +98,9 @@ pub struct RequestRecord {
     state: RequestState,
     /// The seats of a settled purchase.
     seats: Vec<u32>,
+    /// The leg that has caused the rejection of a cart.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    leg_index: Option<u8>,
 }
 
 /// Look up a request
@@ -124,6 +127,7 @@ pub async fn get_request(
     Ok(Json(RequestRecord {
         digest: Digest(record.digest),
         state: record.status.into(),
-        seats: record.seats,
+        seats: record.get_seats().to_vec(),
+        leg_index: record.get_rejected_leg_index(),
     }))
 }

@@ -57,6 +57,7 @@ enum EntryKind {
     ReleaseEscrow,
     SetOrderLimits,
     ScheduleDraw,
+    SetResaleCap,
     OpenControlledAccount,
     AcceptController,
     DebitAccount,
@@ -111,7 +112,7 @@ impl EntryKind {
                 OpenAccount Transfer IssueTickets ListTicket CancelListing Purchase TransferTicket RedeemTicket
                 CancelEvent RefundTicket RotateKey FreezeAccount UnfreezeAccount Payout ScanTicket RepriceListing
                 SetSaleRules AdmitAccounts UpdateSeats SetRows HoldSeats ReleaseSeats HoldFunds CaptureFunds
-                RecallTicket Cart ListTicketForBuyer ReleaseEscrow SetOrderLimits ScheduleDraw)),
+                RecallTicket Cart ListTicketForBuyer ReleaseEscrow SetOrderLimits ScheduleDraw SetResaleCap)),
             Step::Receipt(ReceiptBody::Cart(receipt)) => Some(match receipt {
                 CartReceipt::Leg { .. } => Self::Leg,
                 CartReceipt::LegOffer { .. } => Self::LegOffer,

@@ -92,7 +92,7 @@ struct Outcome {
     /// The seats of a purchase: delivered if the status is `settled`, and allocated if it is `saved`. A settled cart has
     /// those of all legs, in their order.
     seats: Vec<u32>,
-    /// The leg that has caused the rejection of a cart. The answer to a resend lacks it.
+    /// The leg that has caused the rejection of a cart.
     #[serde(skip_serializing_if = "Option::is_none")]
     leg_index: Option<u8>,
     /// The index in `certificates`. That certificate followed by `proven_entry` is an encoded `OutcomeProof`.
@@ -145,7 +145,7 @@ impl CertificateTable {
             sender: AccountId(entry.key.account),
             request_id: RequestId(entry.key.id),
             state: entry.status.into(),
-            seats: entry.seats.clone(),
+            seats: entry.get_seats().to_vec(),
             leg_index: entry.get_rejected_leg_index(),
             certificate_index,
             proven_entry: Encoded::new(&outcome.to_proven_entry()),

@@ -147,6 +147,15 @@ fn list_requests() -> Vec<Request> {
             event_number: 7,
             schedule: mojave_types::DrawSchedule { closes_at_ms: 1000, starts_at_ms: 2000, ends_at_ms: 3000 },
         },
+        Operation::SetResaleCap {
+            event_number: 7,
+            seats: mojave_types::SeatSpan { first_seat: 1, seat_count: 40 },
+            resale_cap: AMOUNT,
+        },
+        Operation::ControlAccount {
+            account: OTHER,
+            action: mojave_types::AccountAction::ReleaseEscrow { event_number: 7 },
+        },
     ];
     let build_request = |(operation, index): (Operation, u128)| Request {
         key: RequestKey { account: SENDER, id: RequestId::new(1_800_000_000_000, index) },
@@ -242,6 +251,7 @@ fn list_entries(requests: &[Request]) -> Vec<Entry> {
     ];
     let rejection = Step::Receipt(ReceiptBody::Cart(CartReceipt::Rejection { leg_index: 1, code }));
     entries.push(build_entry(purchase, rejection, Status::Rejected(code)));
+    entries.push(Entry { seats: vec![0], ..build_entry(purchase, Step::Replay, Status::Rejected(code)) });
     entries.extend(receipts.into_iter().chain(cart_receipts.map(ReceiptBody::Cart)).map(|body| Entry {
         seats: vec![3, 17],
         ..build_entry(purchase, Step::Receipt(body), Status::Settled)
@@ -488,7 +498,20 @@ fn describe_draw() -> Json {
         let admitted_at_ms = draw.compute_admission_time_ms(SENDER, opened_at_ms);
         json!({"draw": draw, "opened_at_ms": opened_at_ms, "rank": rank, "admitted_at_ms": admitted_at_ms})
     };
-    json!({"genesis": encode_hex(&network.genesis), "admissions": Vec::from_iter((0..4).map(describe_event))})
+    let encode_copy = |cut_height| {
+        let source_coins = network.list_source_coins(Height(cut_height));
+        serde_json::to_string(&mojave_types::Genesis {
+            source_coins,
+            ..mojave_types::testing::build_genesis(1, 7)
+        })
+        .unwrap()
+    };
+    json!({
+        "genesis": encode_hex(&network.genesis),
+        "admissions": Vec::from_iter((0..4).map(describe_event)),
+        "copy_genesis_json": encode_copy(9),
+        "earlier_copy_genesis_json": encode_copy(8),
+    })
 }
 
 fn build_vectors() -> Json {
@@ -512,7 +535,7 @@ fn build_vectors() -> Json {
             status => (json!(status), None),
         };
         let mut vector = json!({"proven_entry": encode_hex(&prove(index)), "request_id": entry.key.id, "digest": entry.digest,
-            "status": status, "rejection": rejection, "seats": entry.seats});
+            "status": status, "rejection": rejection, "seats": entry.get_seats()});
         if let Some(leg_index) = entry.get_rejected_leg_index() {
             vector["leg_index"] = json!(leg_index);
         }

@@ -98,6 +98,27 @@ fn order_has_its_amounts_before_any_later_hop_is_indexed() {
 }
 
 #[test]
+fn feed_of_an_event_has_the_release_by_a_controller_and_its_fee() {
+    for block_sizes in [[1, 1, 1], [1, 2, 0], [2, 1, 0], [3, 0, 0]] {
+        let harness = Harness::new(1);
+        let action = mojave_types::AccountAction::ReleaseEscrow { event_number: 1 };
+        let release = build_receipt(4, 9, ReceiptBody::Control { action }, Settled);
+        let mut entries = [
+            build_request(4, 0, Operation::ControlAccount { account: build_account(9), action }, Saved),
+            Entry { balance_change: -5, ..release },
+            build_receipt(4, 8, ReceiptBody::Fee { amount: 5 }, Saved),
+        ]
+        .into_iter();
+        for block_size in block_sizes {
+            harness.append_block(0, vec![], entries.by_ref().take(block_size).collect());
+        }
+        harness.index_until(&[3]);
+        let accounts = Vec::from_iter(list_event_feed(&harness).iter().map(|indexed| indexed.entry.account));
+        assert_eq!(accounts, [0, 9, 8].map(build_account), "{block_sizes:?}");
+    }
+}
+
+#[test]
 fn feed_of_an_event_has_every_hop_and_each_names_its_counterparty() {
     let harness = Harness::new(1);
     let release = build_request(4, 9, Operation::ReleaseEscrow { event_number: 1 }, Settled);

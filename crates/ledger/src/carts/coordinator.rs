@@ -5,8 +5,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::planted_bugs::{self, PlantedBug};
 use mojave_types::{
-    AccountId, Amount, CartLeg, CartReceipt, LegOffer, ReceiptBody, RejectCode, RequestKey, Status,
-    TicketState, sum_max_totals,
+    AccountId, Amount, CartLeg, CartReceipt, LegOffer, ReceiptBody, RejectCode, RequestKey, SeatOrigin,
+    Status, TicketState, sum_max_totals,
 };
 
 use super::address_receipt;
@@ -14,7 +14,7 @@ use crate::receipts::ReceiptEffects;
 use crate::requests::Sender;
 use crate::reserves::change_escrow;
 use crate::rows::SaleKey;
-use crate::seat_grants::remove_grants;
+use crate::seat_grants::{count_cart_leg, remove_grants};
 use crate::state::{EventReader, LedgerState};
 use crate::step::{AddressedReceipt, Environment, to_change};
 use crate::tickets::add_ticket;
@@ -57,9 +57,7 @@ pub(crate) fn start_cart<S: LedgerState>(
     sender.check_funds(state, environment, reserved_amount)?;
     change_reserve(state, environment, (sender.id, sender.handle), to_change(reserved_amount));
     for order in legs.iter().filter_map(CartLeg::get_primary_order) {
-        if let Some(numbers) = order.get_held_seats() {
-            remove_grants(state, sender.id, order.event, numbers, order.max_total);
-        }
+        count_cart_leg(state, sender.id, &order);
     }
     let unanswered_mask = u16::MAX >> (u16::BITS as usize - legs.len());
     PendingCart { is_undecided: true, unanswered_mask, reserved_amount, offers: Vec::new() }.save(state, key);
@@ -186,6 +184,10 @@ pub(super) fn settle_cart<S: LedgerState>(
         for offered in &sale.seats {
             add_ticket(state, buyer.0, sale.event, offered.seat, TicketState::Held);
             effects.seats.push(offered.seat.number);
+        }
+        if sale.seats.iter().all(|offered| matches!(offered.origin, SeatOrigin::Held { .. })) {
+            let numbers = Vec::from_iter(offer.list_tickets().map(|ticket| ticket.seat));
+            remove_grants(state, buyer.0, sale.event, &numbers, Amount::MAX);
         }
         let shares = [
             (sale.event.issuer, ReceiptBody::Royalty { amount: sale.royalty }),

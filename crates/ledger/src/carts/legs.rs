@@ -15,7 +15,6 @@ use crate::receipts::ReceiptEffects;
 use crate::refunds::refill_escrow;
 use crate::rows::{SaleKey, TicketRow};
 use crate::seat_blocks::update_seat_blocks;
-use crate::seat_grants::renew_grant;
 use crate::state::LedgerState;
 use crate::step::Environment;
 
@@ -27,14 +26,12 @@ pub(super) fn answer_leg<S: LedgerState>(
     leg: &CartLeg,
     handle: Option<S::AccountHandle>,
 ) -> ReceiptEffects {
-    let (account, mut grant) = (leg.get_account(), None);
+    let account = leg.get_account();
     let answer = match *leg {
         CartLeg::Payment { amount, .. } => check_recipient(state, handle).map(|_| (amount, None)),
         CartLeg::Purchase { event, ref seats, max_total, .. } => {
             let order = Order { buyer, event, choice: seats, payment: max_total, is_leg: true };
-            offer_seats(state, environment, account, handle, &order)
-                .map(|(total, sale)| (total, Some(sale)))
-                .inspect_err(|_| grant = renew_grant(state, environment, account, &order))
+            offer_seats(state, environment, account, handle, &order).map(|(total, sale)| (total, Some(sale)))
         }
     };
     let mut effects = ReceiptEffects::new(Status::Saved, 0);
@@ -46,7 +43,7 @@ pub(super) fn answer_leg<S: LedgerState>(
         }
         Err(code) => CartReceipt::LegRefusal { leg_index, code },
     };
-    effects.receipts.extend([address_receipt(buyer, answer)].into_iter().chain(grant));
+    effects.receipts.push(address_receipt(buyer, answer));
     effects
 }
 
@@ -153,7 +150,7 @@ pub(super) fn restore_seats(
     buyer: AccountId,
     offer: &LegOffer,
 ) -> ReceiptEffects {
-    let mut effects = ReceiptEffects::new(Status::Saved, 0);
+    let effects = ReceiptEffects::new(Status::Saved, 0);
     let Some(sale @ &LegSale { event, .. }) = offer.sale.as_ref() else { return effects };
     if offer.account != event.issuer {
         for &OfferedSeat { seat, origin } in &sale.seats {
@@ -191,8 +188,6 @@ pub(super) fn restore_seats(
     if row != old_row {
         row.holds.sort_by_key(|hold| hold.seat.number);
         state.write_sale_row(SaleKey::Buyer(event, buyer), &row);
-        let order = Order { buyer, event, choice: &SeatChoice::Held(numbers), payment: 0, is_leg: true };
-        effects.receipts.extend(renew_grant(state, environment, offer.account, &order));
     }
     effects
 }

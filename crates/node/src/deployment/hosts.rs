@@ -171,6 +171,7 @@ impl HostsFile {
             restores: Vec::new(),
             governance: None,
             handovers: Vec::new(),
+            source_coins: Vec::new(),
         })
     }
 }

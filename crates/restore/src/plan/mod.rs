@@ -319,7 +319,12 @@ pub fn restore_network(
         let restored = Network::new(genesis)?;
         let plan = match new_genesis {
             Some(genesis) => Plan {
-                genesis: Genesis { restores, handovers: Vec::new(), ..genesis },
+                genesis: Genesis {
+                    restores,
+                    handovers: Vec::new(),
+                    source_coins: restored.list_source_coins(cuts[0].get_header().height),
+                    ..genesis
+                },
                 source_genesis: Some(restored.genesis.clone()),
             },
             None => {

@@ -122,6 +122,16 @@ class Addition:
         )
 
 
+@dataclass(frozen=True, slots=True)
+class SourceCoin:
+    """The coin of shard 0 in a network that `restore --as-new-network` has copied."""
+
+    network_id: Digest
+    first_height: int
+    last_height: int
+    committee: _wire.Committee
+
+
 class Committees:
     """`document` must be the user's genesis.json. A gateway's list of restores could admit the blocks of a drill."""
 
@@ -130,6 +140,7 @@ class Committees:
         handovers = [convert_json(_wire.Handover, value) for value in (document or {}).get("handovers", [])]
         governance = (document or {}).get("governance") or {}
         additions = [Addition.from_json(signed["proposal"]) for signed in governance.get("additions", [])]
+        self._source_coins = [convert_json(SourceCoin, value) for value in (document or {}).get("source_coins", [])]
         self._network_id = network_id
         self._genesis_shard_count = len(genesis.committees)
         self._manifest: list[_wire.ShardManifest] = []
@@ -222,10 +233,12 @@ class Committees:
             raise ValueError(describe_unknown_generation(generation))
         return shards[shard]
 
-    def get_control_committee(self, height: int) -> _wire.Committee:
-        """Returns that of shard 0 at `height`, which may precede a handover or a restore."""
+    def list_draw_coins(self, height: int) -> list[tuple[Digest, _wire.Committee]]:
+        """Returns the network id and the committee of shard 0 at `height`, and those of the networks copied to this."""
         terms = [term for shards in self._terms for term in shards[0]]
-        return next((term for term in reversed(terms) if term.first_height <= height), terms[0]).committee
+        committee = next((term for term in reversed(terms) if term.first_height <= height), terms[0]).committee
+        sources = [coin for coin in self._source_coins if coin.first_height <= height <= coin.last_height]
+        return [(self._network_id, committee), *((coin.network_id, coin.committee) for coin in sources)]
 
     def is_superseded(self, shard: int, height: int) -> bool:
         """Returns whether a handover has ended the committee that signs at `height` since the last restore."""

@@ -226,6 +226,7 @@ RejectCode = Literal[
     "before_admission",
     "account_closed",
     "account_restricted",
+    "range_limit_exceeded",
 ]
 """Why a request was finally rejected. Every rejection is recorded and moves no value."""
 

@@ -48,11 +48,12 @@ def split_proof(proof: bytes) -> tuple[_wire.BlockHeader, bytes]:
     return header, proof[: reader.offset]
 
 
-def _find_rejected_leg_index(step: _wire.Step) -> int | None:
-    match step:
+def _find_rejected_leg_index(entry: _wire.Entry) -> int | None:
+    """`entry` is a rejection. The replay of that of a cart has the index in `seats`."""
+    match entry.step:
         case _wire.ReceiptStep(_wire.CartReceiptBody(_wire.RejectionCartReceipt(leg_index))):
             return leg_index
-    return None
+    return entry.seats[0] if entry.seats else None
 
 
 class Network:
@@ -150,13 +151,15 @@ class Network:
         """Verifies offline that the seed, if any, is the coin of the event. Raises the code `invalid_proof`."""
         if draw.seed is None:
             return
-        committee = self._committees.get_control_committee(draw.seed.closing_height)
-        keys = tuple(validator.coin_key for validator in committee.validators)
-        try:
-            if compute_seed(self.id, draw.event, keys, tuple(draw.seed.shares)) != draw.seed.value:
-                raise ValueError("the seed is not the one that its shares give")
-        except ValueError as error:
-            raise LedgerError("invalid_proof", str(error)) from None
+        for network_id, committee in self._committees.list_draw_coins(draw.seed.closing_height):
+            keys = tuple(validator.coin_key for validator in committee.validators)
+            try:
+                if compute_seed(network_id, draw.event, keys, tuple(draw.seed.shares)) == draw.seed.value:
+                    return
+                message = "the seed is not the one that its shares give"
+            except ValueError as error:
+                message = str(error)
+        raise LedgerError("invalid_proof", message)
 
     def verify_proof(self, proof: bytes) -> Outcome:
         """Verifies `Outcome.proof` offline. Raises the code `invalid_proof`, or `missing_path` after a restore."""
@@ -191,10 +194,10 @@ class Network:
             digest=entry.digest,
             status="rejected" if rejection else "saved" if is_saved else "settled",
             rejection=rejection,
-            seats=entry.seats,
+            seats=[] if rejection else entry.seats,
             shard=header.shard,
             height=header.height,
             ledger_time_ms=header.ledger_time_ms,
             proof=certificate + proven_entry,
-            leg_index=_find_rejected_leg_index(entry.step) if rejection else None,
+            leg_index=_find_rejected_leg_index(entry) if rejection else None,
         )

@@ -259,7 +259,7 @@ class UnfreezeAction:
 
 @dataclass(frozen=True, slots=True)
 class CloseAction:
-    """Freezes the account, voids its holds and makes transfers to it return. Its balance stays."""
+    """Freezes the account, voids its holds and makes transfers to it return. Its balance and its escrows stay."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -273,6 +273,12 @@ class SetControllerAction:
     controller: AccountId
 
 
+@dataclass(frozen=True, slots=True)
+class ReleaseEscrowAction:
+    """Sends `ReleaseEscrow` on behalf of the account, with the same checks and the same fee."""
+    event_number: U32
+
+
 AccountAction = (
     VoidHoldsAction
     | RestrictAction
@@ -281,6 +287,7 @@ AccountAction = (
     | CloseAction
     | ReopenAction
     | SetControllerAction
+    | ReleaseEscrowAction
 )
 
 
@@ -522,6 +529,14 @@ class ControlAccount:
     action: AccountAction
 
 
+@dataclass(frozen=True, slots=True)
+class SetResaleCap:
+    """Replaces the `resale_cap` of `seats` in the sender's event. Sold and held seats keep theirs."""
+    event_number: U32
+    seats: SeatSpan
+    resale_cap: Amount
+
+
 Operation = (
     OpenAccount
     | Transfer
@@ -557,6 +572,7 @@ Operation = (
     | AcceptController
     | DebitAccount
     | ControlAccount
+    | SetResaleCap
 )
 
 

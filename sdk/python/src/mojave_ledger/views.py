@@ -26,7 +26,7 @@ Status = Literal["saved", "settled", "rejected"]
 class Outcome:
     """A verified entry of a certified block. `proof.hex()` is what `mojave verify` reads.
 
-    `leg_index` is the leg that has caused the rejection of a cart. The answer to a resend lacks it.
+    `leg_index` is the leg that has caused the rejection of a cart.
     """
 
     sender: AccountId
@@ -68,6 +68,7 @@ class RequestRecord:
     status: Status
     rejection: RejectCode | None
     seats: list[int]
+    leg_index: int | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -46,6 +46,8 @@ enum Command {
     SetRows(Signed<sale::RowsArguments>),
     /// Reprice, reschedule, withdraw or restore unsold seats
     UpdateSeats(Signed<sale::UpdateArguments>),
+    /// Change the highest resale price of unsold seats
+    SetResaleCap(Signed<sale::ResaleCapArguments>),
     /// Take seats off sale for a checkout; `buy --held` confirms it
     Hold(Signed<OrderArguments>),
     /// End a hold of seats
@@ -295,6 +297,7 @@ pub fn run(Arguments { command, network }: Arguments) -> Result<()> {
         Command::Admit(signed) => signed.execute(network, sale::build_admission),
         Command::SetRows(signed) => signed.execute(network, sale::build_rows),
         Command::UpdateSeats(signed) => signed.execute(network, sale::build_update),
+        Command::SetResaleCap(signed) => signed.execute(network, sale::build_resale_cap),
         Command::Recall(signed) => signed.execute(network, sale::build_recall),
         Command::Hold(signed) => signed.execute(network, |order, names| {
             let (seats, event) = (build_choice(&order, false)?, names.resolve_event(&order.event)?);

@@ -156,7 +156,8 @@ impl Premiums {
     /// Returns `None` if the ticket must not be recalled now, since no later run could add its premium.
     pub fn find_premium(&self, &Holding { seat, face_price, resale_price, .. }: &Holding) -> Option<Amount> {
         let is_confirmed = self.max_refund.is_some()
-            || find_resale_cap(&self.ranges, seat).is_some()
+            // The range may have got its cap after the sale of this ticket.
+            || find_resale_cap(&self.ranges, seat).is_some_and(|cap| resale_price <= cap)
             || resale_price <= face_price.saturating_mul(MAX_UNCONFIRMED_MULTIPLE);
         let premium = resale_price.min(self.max_refund.unwrap_or(Amount::MAX)).saturating_sub(face_price);
         (premium == 0 || is_confirmed && self.funded_seats.contains(&seat)).then_some(premium)

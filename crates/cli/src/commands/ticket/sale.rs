@@ -116,7 +116,7 @@ pub struct UpdateArguments {
     /// The seats to change
     #[arg(long, value_name = "FIRST-LAST", value_parser = parse_span)]
     seats: SeatSpan,
-    /// The new face price
+    /// The new face price; the resale cap stays, and `set-resale-cap` changes it
     #[arg(long, group = "change", value_name = "AMOUNT")]
     price: Option<Amount>,
     /// The new start of the sale, in milliseconds since the Unix epoch
@@ -140,6 +140,23 @@ pub fn build_update(fields: UpdateArguments, _: &Names) -> Result<Operation> {
         opens_at_ms,
         is_withdrawn,
     })
+}
+
+#[derive(clap::Args)]
+pub struct ResaleCapArguments {
+    #[command(flatten)]
+    event: EventNumberArgument,
+    /// The seats to change; sold and held ones keep their cap
+    #[arg(long, value_name = "FIRST-LAST", value_parser = parse_span)]
+    seats: SeatSpan,
+    /// The highest resale price, or 18446744073709551615 for none
+    #[arg(long, value_name = "AMOUNT")]
+    resale_cap: Amount,
+}
+
+pub fn build_resale_cap(fields: ResaleCapArguments, _: &Names) -> Result<Operation> {
+    let ResaleCapArguments { event, seats, resale_cap } = fields;
+    Ok(Operation::SetResaleCap { event_number: event.event_number, seats, resale_cap })
 }
 
 #[derive(clap::Args)]

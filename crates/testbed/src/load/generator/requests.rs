@@ -206,6 +206,7 @@ impl Generator<'_> {
             | Operation::SetSaleRules { .. }
             | Operation::AdmitAccounts { .. }
             | Operation::UpdateSeats { .. }
+            | Operation::SetResaleCap { .. }
             | Operation::SetRows { .. }
             | Operation::ReleaseSeats { .. }
             | Operation::HoldFunds { .. }

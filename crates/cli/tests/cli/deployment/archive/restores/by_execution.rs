@@ -2,6 +2,8 @@
 
 use std::process::{Output, Stdio};
 
+use mojave_types::{DERIVED_TICKET_TERMS, SeatRange};
+
 use super::*;
 
 const ARCHIVE_OPTION: &str = "--archive storage/bucket/ledger";
@@ -34,6 +36,30 @@ impl Fixture {
 
     pub(super) fn restore_network(&self, hosts: &[usize], options: &str) -> serde_json::Value {
         let output = self.run_plan(hosts, &format!("--json {options}"));
+        assert!(output.status.success(), "{output:?}");
+        serde_json::from_slice(&output.stdout).unwrap()
+    }
+
+    /// Gives event 0 of wallet 0 a draw that closes at once, and waits for its seed.
+    fn finish_draw(&self) {
+        let issuer = self.get_wallet(0);
+        let key = self.client.network().genesis.population.as_ref().unwrap().derive_secret_key(issuer);
+        let range = SeatRange { first_seat: 0, seat_count: 1, terms: DERIVED_TICKET_TERMS, opens_at_ms: 0 };
+        for operation in [
+            Operation::IssueTickets { event_number: 0, range },
+            Operation::ScheduleDraw { event_number: 0, schedule: Default::default() },
+        ] {
+            let outcome = self.client.submit(self.client.sign(issuer, &key, operation)).wait().unwrap();
+            assert_eq!(outcome.status(), Status::Settled);
+        }
+        wait_until("the draw has its seed", || self.show_draw()["seed"].is_object());
+    }
+
+    /// The command fails unless the seed verifies.
+    fn show_draw(&self) -> serde_json::Value {
+        let output =
+            self.start_command(&format!("ticket show-draw {}/0 --network h1 --json", self.get_wallet(0)));
+        let output = output.wait_with_output().unwrap();
         assert!(output.status.success(), "{output:?}");
         serde_json::from_slice(&output.stdout).unwrap()
     }
@@ -254,6 +280,7 @@ fn archiver_that_starts_late_continues_from_a_checkpoint() {
 fn drill_copies_a_running_network_under_another_id_and_leaves_it_alone() {
     let _lock = lock_machine();
     let mut production = Fixture::create_for_execution(FREQUENT_SNAPSHOTS);
+    production.finish_draw();
     (0..60).for_each(|index| production.settle_transfer(index, index + 1));
     production.wait_until_archived();
     let mut drill = Fixture::create_with_settings(false, "");
@@ -267,6 +294,7 @@ fn drill_copies_a_running_network_under_another_id_and_leaves_it_alone() {
     drill.start_restored_network();
     assert_ne!(drill.client.network().id, production.client.network().id);
     assert_eq!(drill.get_balances(), production.get_balances());
+    assert_eq!(drill.show_draw(), production.show_draw());
     drill.requests.clone_from(&production.requests);
     drill.settle_transfer(0, 1);
     drill.assert_each_request_is_paid_once();
