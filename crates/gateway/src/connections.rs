@@ -109,6 +109,8 @@ impl HttpServer {
         // Without vectored writes, hyper would copy a response into a buffer that no lease covers.
         builder.http1().max_buf_size(MAX_BUFFER_BYTES).writev(true);
         builder.http2().max_concurrent_streams(MAX_STREAMS_PER_CONNECTION);
+        // A gateway that is behind reads calls together with their cancellations. By default, 21 close the connection.
+        builder.http2().max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize);
         let stream = TokioIo::new(CoalescedWrites::new(stream, caller.clone()));
         run_connection(watcher.watch(builder.serve_connection(stream, service)), executor).await;
     }

@@ -1,6 +1,6 @@
 //! HTTP/2 callers, whose calls share a connection.
 
-use std::io::Read;
+use std::io::{Read, Write};
 use std::time::Duration;
 
 use axum::body::Bytes;
@@ -117,4 +117,43 @@ fn streams_without_bodies_count_as_buffered_bytes() {
         });
     }
     assert_write_is_admitted(&fixture);
+}
+
+fn encode_frame(frame_type: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Vec<u8> {
+    [&(payload.len() as u32).to_be_bytes()[1..], &[frame_type, flags], &stream_id.to_be_bytes(), payload]
+        .concat()
+}
+
+/// A gateway that is behind reads each call together with its cancellation.
+#[test]
+fn calls_that_are_cancelled_before_they_are_read_leave_their_connection_open() {
+    const HEADERS: u8 = 1;
+    const RST_STREAM: u8 = 3;
+    const SETTINGS: u8 = 4;
+    const GOAWAY: u8 = 7;
+    const END_STREAM_AND_HEADERS: u8 = 5;
+    const CANCEL: u32 = 8;
+    // HPACK for `GET http://localhost/health`.
+    let head = b"\x82\x86\x01\x09localhost\x04\x07/health";
+    let last_stream_id = 401;
+    let mut bytes = [b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &encode_frame(SETTINGS, 0, 0, &[])[..]].concat();
+    for stream_id in (1..last_stream_id).step_by(2) {
+        bytes.extend(encode_frame(HEADERS, END_STREAM_AND_HEADERS, stream_id, head));
+        bytes.extend(encode_frame(RST_STREAM, 0, stream_id, &CANCEL.to_be_bytes()));
+    }
+    bytes.extend(encode_frame(HEADERS, END_STREAM_AND_HEADERS, last_stream_id, head));
+
+    let fixture = start_gateway(ConnectionLimits::default());
+    let mut stream = fixture.connect_stream();
+    stream.write_all(&bytes).unwrap();
+    loop {
+        let mut header = [0; 9];
+        stream.read_exact(&mut header).unwrap();
+        let mut payload = vec![0; u32::from_be_bytes([0, header[0], header[1], header[2]]) as usize];
+        stream.read_exact(&mut payload).unwrap();
+        assert_ne!(header[3], GOAWAY, "{}", String::from_utf8_lossy(&payload));
+        if header[3] == HEADERS && header[5..] == last_stream_id.to_be_bytes() {
+            return;
+        }
+    }
 }
