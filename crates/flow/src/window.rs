@@ -27,6 +27,10 @@ const PARTIAL_PROBE_FRACTION: f64 = 0.75;
 const MAX_BURST_FACTOR: f64 = 1.5;
 /// A mean of fewer latencies is mostly noise.
 const MIN_SAMPLE_COUNT: u64 = 8;
+/// A window gets a new [`SlowStart`] after this many periods in a row in which it was not full.
+const MIN_UNFILLED_PERIOD_COUNT: u32 = 3;
+/// The slots that a timely completion adds in a slow start, so the window triples per round trip.
+const SLOW_START_GROWTH: usize = 2;
 
 #[derive(Clone, Copy, Debug)]
 pub struct WindowConfig {
@@ -37,17 +41,19 @@ pub struct WindowConfig {
     /// The slack is the base latency divided by `slack_divisor`, and at least `min_slack`.
     pub min_slack: Micros,
     pub slack_divisor: Micros,
+    /// Whether the window follows a sudden demand within a few round trips. Otherwise it grows only by its slack.
+    pub has_slow_start: bool,
 }
 
 impl WindowConfig {
     /// For requests that should get the whole throughput.
     pub fn for_throughput(min_size: usize, initial_size: usize) -> Self {
-        Self { min_size, initial_size, min_slack: 200_000, slack_divisor: 2 }
+        Self { min_size, initial_size, min_slack: 200_000, slack_divisor: 2, has_slow_start: true }
     }
 
     /// For requests that should get only the capacity that others leave at a nearly normal latency.
     pub fn for_spare_capacity(min_size: usize) -> Self {
-        Self { min_size, initial_size: min_size, min_slack: 20_000, slack_divisor: 8 }
+        Self { min_size, initial_size: min_size, min_slack: 20_000, slack_divisor: 8, has_slow_start: false }
     }
 }
 
@@ -63,6 +69,13 @@ struct Period {
     shared_count: u64,
     /// The slots in use when a request last found none free. If none did, demand has limited the rate.
     full_size: Option<usize>,
+}
+
+/// Grows a full window with each completion, until the latency exceeds its earlier mean by half of the slack.
+#[derive(Clone, Copy)]
+struct SlowStart {
+    max_latency: Micros,
+    size: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -91,6 +104,8 @@ pub struct Window {
     external_delay: Micros,
     late_period_count: u32,
     has_found_capacity: bool,
+    unfilled_period_count: u32,
+    slow_start: Option<SlowStart>,
     period: Period,
     probe: Option<Probe>,
     /// The size during `probe`. It is above `min_size` in a partial one.
@@ -114,6 +129,8 @@ impl Window {
             external_delay: 0,
             late_period_count: 0,
             has_found_capacity: false,
+            unfilled_period_count: 0,
+            slow_start: None,
             period: Period::default(),
             probe: None,
             probe_size: config.min_size,
@@ -126,6 +143,7 @@ impl Window {
             return self.probe_size;
         }
         let size = self.config.min_size.saturating_add(self.count_drained_within(self.get_target_latency()));
+        let size = size.max(self.slow_start.map_or(0, |slow_start| slow_start.size));
         if self.has_found_capacity {
             return size;
         }
@@ -203,6 +221,13 @@ impl Window {
     pub fn complete_request(&mut self, latency: Micros, now: Micros) {
         self.record_latency(latency, now);
         self.period.completed_count += 1;
+        let (size, is_full) = (self.get_size(), self.period.full_size.or(self.last_full_size).is_some());
+        if let Some(slow_start) = &mut self.slow_start
+            && is_full
+            && latency <= slow_start.max_latency
+        {
+            slow_start.size = size.saturating_add(SLOW_START_GROWTH);
+        }
         self.free_slot();
     }
 
@@ -253,7 +278,7 @@ impl Window {
 
     fn start_probe(&mut self, size: usize, now: Micros) {
         (self.probe, self.probe_size) = (Some(Probe::Draining), size.max(self.config.min_size));
-        self.last_full_size = None;
+        (self.last_full_size, self.slow_start) = (None, None);
         self.period = Period { started_at: now, ..Period::default() };
     }
 
@@ -319,9 +344,19 @@ impl Window {
         self.last_rate = rate;
         self.timely_rate = if is_late { self.timely_rate.max(rate) } else { self.drain_rate };
         self.has_found_capacity |= was_full && is_late;
+        self.update_slow_start(was_full, mean_latency);
 
         let probe_at = self.find_probe_time(now).filter(|_| was_full);
         self.next_probe_at = probe_at.map(|time| time.min(self.next_probe_at.unwrap_or(time)));
+    }
+
+    fn update_slow_start(&mut self, was_full: bool, mean_latency: Micros) {
+        self.unfilled_period_count = if was_full { 0 } else { self.unfilled_period_count.saturating_add(1) };
+        if self.unfilled_period_count >= MIN_UNFILLED_PERIOD_COUNT && self.config.has_slow_start {
+            let max_latency = mean_latency.saturating_add(self.get_slack() / 2);
+            self.slow_start = Some(SlowStart { max_latency, size: 0 });
+        }
+        self.slow_start.take_if(|slow_start| mean_latency > slow_start.max_latency);
     }
 
     fn is_far_above_target(&self, latency: Micros) -> bool {

@@ -33,7 +33,12 @@ impl Measurement {
 impl Model {
     /// Its capacity is 50,000 requests/s, and its base latency 150 ms.
     fn new() -> Self {
-        let windows = (0..4).map(|_| Window::new(WindowConfig::for_throughput(MIN_SIZE, 4096))).collect();
+        Self::with_windows(MIN_SIZE, 4096)
+    }
+
+    fn with_windows(min_size: usize, initial_size: usize) -> Self {
+        let config = WindowConfig::for_throughput(min_size, initial_size);
+        let windows = (0..4).map(|_| Window::new(config)).collect();
         Self { windows, rounds: VecDeque::new(), round_delay: 50_000, request_cost: 20, now: 1000 * SECOND }
     }
 
@@ -93,6 +98,21 @@ fn low_demand_does_not_shrink_the_window() {
     model.run_phase(100_000, 10);
     model.run_phase(500, 60);
     assert_eq!(model.run_phase(45_000, 5).refused_count, 0);
+}
+
+/// In the second case the latency has risen to the target before the step, so the slack alone would allow no growth.
+#[test]
+fn small_window_follows_a_step_within_a_few_round_trips() {
+    for round_delay in [200_000, 300_000] {
+        let mut model = Model::with_windows(16, 64);
+        model.round_delay = 200_000;
+        model.run_phase(120, 10);
+        model.round_delay = round_delay;
+        model.run_phase(120, 10);
+        model.run_phase(20_000, 6);
+        let result = model.run_phase(20_000, 3);
+        assert_eq!(result.refused_count, 0, "round_delay {round_delay}: {result:?}");
+    }
 }
 
 #[test]

@@ -63,10 +63,12 @@ impl Window {
             RequestKind::OneWay | RequestKind::SeatHold => INITIAL_SIZE,
             RequestKind::RoundTrip | RequestKind::SoldOutOrder => INITIAL_ORDER_SIZE,
         };
-        let slots = mojave_flow::Window::new(WindowConfig::for_throughput(MIN_SIZE, initial_size));
+        // Only busy accounts need these slots, and their flood should not reach the ledger at once.
+        let config =
+            WindowConfig { has_slow_start: false, ..WindowConfig::for_throughput(MIN_SIZE, initial_size) };
         Self {
             kind,
-            slots,
+            slots: mojave_flow::Window::new(config),
             used_reserve_count: 0,
             request_counts: HashMap::new(),
             queue: SlotQueue::default(),

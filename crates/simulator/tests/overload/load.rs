@@ -94,10 +94,19 @@ impl Load {
 
     /// Returns the p99 of the payments between wallets that started in `seconds`. An unfinished one counts as infinite.
     pub fn measure_p99_ms(&self, seconds: Range<u64>) -> u64 {
+        self.measure_class_p99_ms(seconds, false)
+    }
+
+    /// Like [`Self::measure_p99_ms`], for the payments to the hot account.
+    pub fn measure_hot_p99_ms(&self, seconds: Range<u64>) -> u64 {
+        self.measure_class_p99_ms(seconds, true)
+    }
+
+    fn measure_class_p99_ms(&self, seconds: Range<u64>, is_hot: bool) -> u64 {
         let selected = self
             .payments
             .iter()
-            .filter(|payment| !payment.is_hot && self.is_within(&seconds, payment.started_at));
+            .filter(|payment| payment.is_hot == is_hot && self.is_within(&seconds, payment.started_at));
         let get_latency = |payment: &Payment| {
             let times = self.world.get_result_times(payment.key);
             times.map_or(Micros::MAX, |(_, ended_at)| ended_at - payment.started_at)
@@ -121,11 +130,12 @@ impl Load {
             format!("{name:14}{}\n", cells.collect::<String>())
         };
         println!(
-            "{label}: {} payments, {:?}\n{}{}{}",
+            "{label}: {} payments, {:?}\n{}{}{}{}",
             self.payments.len(),
             self.world.get_client_counters(),
             format_row("goodput", Self::measure_goodput),
             format_row("p99_ms", Self::measure_p99_ms),
+            format_row("hot_p99_ms", Self::measure_hot_p99_ms),
             format_row("completion_ms", Self::measure_max_completion_ms),
         );
     }

@@ -83,3 +83,16 @@ fn long_round_trip_keeps_the_goodput_from_a_cold_start() -> TestResult {
     assert!(load.measure_p99_ms(7..12) < 2200);
     load.world.finish().map(drop)
 }
+
+/// One account's payments rise from none to about ten times what its channels' windows admit at first.
+#[test]
+fn step_within_the_capacity_fills_the_channels_within_seconds() -> TestResult {
+    let mut load = Load::start(Scenario { base_delay: 50 * MILLISECOND, ..create_scenario(4, 4) })?;
+    load.run_phase(9, 800, 0)?;
+    load.run_phase(4, 800, 15_000)?;
+    load.run_phase(4, 800, 0)?;
+    load.print_timeline("step");
+    assert!(load.measure_hot_p99_ms(9..13) < 3000);
+    assert!(load.measure_p99_ms(9..13) < 1000);
+    Ok(())
+}
