@@ -1,5 +1,6 @@
 """Proofs of committees that have taken over from others, and of retired keys."""
 
+import json
 import pickle
 from pathlib import Path
 from typing import Any
@@ -65,6 +66,15 @@ def test_added_shard_needs_a_quorum_of_a_control_committee_that_is_not_known_to_
         assert ledger.verify_proof(proof).shard == 2
     restored = load_network(tmp_path, added["restored_genesis_json"])
     assert restored.verify_proof(bytes.fromhex(added["restored_proof"])).shard == 2
+
+
+def test_proof_of_a_retired_shard_is_valid_but_superseded(tmp_path: Path) -> None:
+    added = VECTORS["added_shard"]
+    document, proof = json.loads(added["restored_genesis_json"]), bytes.fromhex(added["restored_proof"])
+    for retired_shards, expected in [({}, False), ({"1": {"shard": 1}}, False), ({"2": {"shard": 2}}, True)]:
+        document["governance"]["retired_shards"] = retired_shards
+        network = load_network(tmp_path, json.dumps(document))
+        assert network.is_superseded(network.verify_proof(proof)) == expected
 
 
 def test_gateway_cannot_forge_or_skip_a_handover(gateway: Any) -> None:

@@ -147,7 +147,10 @@ export interface TrustedDocument {
   source_coins?: readonly SourceCoin[];
   restores?: readonly TrustedRestore[];
   handovers?: readonly wire.Handover[];
-  governance?: { additions?: readonly { proposal: TrustedProposal }[] } | null;
+  governance?: {
+    additions?: readonly { proposal: TrustedProposal }[];
+    retired_shards?: Record<string, unknown>;
+  } | null;
 }
 
 export class Committees {
@@ -155,6 +158,7 @@ export class Committees {
   handoverCount = 0;
   readonly #networkId: Digest;
   readonly #genesisShardCount: number;
+  readonly #retiredShards: Set<number>;
   readonly #sourceCoins: readonly SourceCoin[];
   #manifest: wire.ShardManifest[] = [];
   /** Indexed by generation, shard, and the number of earlier handovers. */
@@ -170,6 +174,7 @@ export class Committees {
       handoverTimeMs: 0n,
     });
     const additions = (document.governance?.additions ?? []).map(({ proposal }) => convertAddition(proposal));
+    this.#retiredShards = new Set(Object.keys(document.governance?.retired_shards ?? {}).map(Number));
     this.#networkId = networkId;
     this.#genesisShardCount = genesis.committees.length;
     this.#sourceCoins = document.source_coins ?? [];
@@ -284,10 +289,10 @@ export class Committees {
     return [{ network_id: this.#networkId, committee }, ...sources];
   }
 
-  /** Returns whether a handover has ended the committee that signs at `height` since the last restore. */
+  /** Returns whether `shard` has retired, or a handover since the last restore has ended the term of `height`. */
   isSuperseded(shard: number, height: bigint): boolean {
     const laterTerms = this.#getTerms(shard, this.#terms.length - 1).slice(1);
-    return laterTerms.some(({ firstHeight }) => height < firstHeight);
+    return this.#retiredShards.has(shard) || laterTerms.some(({ firstHeight }) => height < firstHeight);
   }
 
   /** Throws unless the committee of its height has signed it. */

@@ -155,7 +155,7 @@ export class Network {
     }
   }
 
-  /** Returns whether a known handover has retired the committee that has signed `outcome`. */
+  /** Returns whether a known handover or retirement has ended the committee that has signed `outcome`. */
   isSuperseded({ shard, height }: Outcome): boolean {
     return this.#committees.isSuperseded(shard, BigInt(height));
   }

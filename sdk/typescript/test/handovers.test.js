@@ -65,6 +65,16 @@ test("added shard needs a quorum of a control committee that is not known to be 
   assert.equal(loadNetwork(context, added.restored_genesis_json).verifyProof(added.restored_proof).shard, 2);
 });
 
+test("proof of a retired shard is valid but superseded", (context) => {
+  const { added_shard: added } = vectors;
+  const results = ["{}", '{"1": {"shard": 1}}', '{"2": {"shard": 2}}'].map((shards) => {
+    const json = added.restored_genesis_json.replace(/("retired_shards":\s*)\{\}/, `$1${shards}`);
+    const pinned = loadNetwork(context, json);
+    return pinned.isSuperseded(pinned.verifyProof(added.restored_proof));
+  });
+  assert.deepEqual(results, [false, false, true]);
+});
+
 test("gateway cannot forge or skip a handover", async (context) => {
   const gateway = await startGateway(context, []);
   const [first, second] = handovers.encoded;

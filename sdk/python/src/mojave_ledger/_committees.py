@@ -141,6 +141,7 @@ class Committees:
         governance = (document or {}).get("governance") or {}
         additions = [Addition.from_json(signed["proposal"]) for signed in governance.get("additions", [])]
         self._source_coins = [convert_json(SourceCoin, value) for value in (document or {}).get("source_coins", [])]
+        self._retired_shards = {int(shard) for shard in governance.get("retired_shards", {})}
         self._network_id = network_id
         self._genesis_shard_count = len(genesis.committees)
         self._manifest: list[_wire.ShardManifest] = []
@@ -241,9 +242,9 @@ class Committees:
         return [(self._network_id, committee), *((coin.network_id, coin.committee) for coin in sources)]
 
     def is_superseded(self, shard: int, height: int) -> bool:
-        """Returns whether a handover has ended the committee that signs at `height` since the last restore."""
+        """Returns whether `shard` has retired, or a handover since the last restore has ended the term of `height`."""
         terms = self._get_terms(shard, len(self._terms) - 1)
-        return len(terms) > 1 and height < terms[-1].first_height
+        return shard in self._retired_shards or (len(terms) > 1 and height < terms[-1].first_height)
 
     def verify_certificate(self, certificate: _wire.Certificate) -> None:
         """Raises `ValueError` unless the committee of its height has signed it."""

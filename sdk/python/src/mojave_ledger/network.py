@@ -109,7 +109,7 @@ class Network:
             raise LedgerError("invalid_response", f"the response to /v1/network is invalid: {error}") from None
 
     def is_superseded(self, outcome: Outcome) -> bool:
-        """Returns whether a known handover has retired the committee that has signed `outcome`."""
+        """Returns whether a known handover or retirement has ended the committee that has signed `outcome`."""
         return self._committees.is_superseded(outcome.shard, outcome.height)
 
     @classmethod
