@@ -179,6 +179,7 @@ Entries describe the code as it was when they were written, and some decisions e
 - [A validator forgot its own vote after a restart during a state sync](bugs/own-vote-forgotten-after-restart.md)
 - [A paced queue stopped when it pruned a new class](bugs/paced-queue-pruning.md)
 - [Padded approvals filled the governance](bugs/padded-approvals-filled-governance.md)
+- [The limit on ranges had no name, and a resale cap could not change](bugs/range-limit-and-resale-cap.md)
 - [A replay could build a certificate that no peer accepts](bugs/replay-builds-long-certificate.md)
 - [The keys of a retired shard could still change the registry](bugs/retired-shard-changed-registry.md)
 - [A faulty vertex shadowed the fetch of a correct batch](bugs/shadowed-batch-fetch.md)
@@ -278,6 +279,7 @@ Entries describe the code as it was when they were written, and some decisions e
 - [A survivor that has lost certificates in a crash does not report its newest blocks](bugs/crashed-survivor-pauses-its-replay.md)
 - [A restore ignored the blocks of a damaged data directory](bugs/damaged-survivor-blocks-discarded.md)
 - [A restore discarded uncertified blocks without consent](bugs/damaged-uncertified-block-not-counted.md)
+- [A draw after a restore](bugs/draw-after-restore.md)
 - [A drill replaced production, and a revoked key signed the state](bugs/drill-replaced-production.md)
 - [A restore without a block hid the blocks after its cut](bugs/early-start-hides-discarded-blocks.md)
 - [An ended hold came back after a restore, or after a move and a long stop](bugs/ended-hold-after-restore.md)
@@ -350,8 +352,11 @@ Entries describe the code as it was when they were written, and some decisions e
 
 ### Ledger operations
 
+- [An escrow prevented a closure, or was stranded by it](bugs/escrow-prevented-closure.md)
 - [A fully refunded escrow was charged a fee](bugs/fee-on-refunded-escrow.md)
 - [A payer voided a hold by freezing itself](bugs/freeze-voided-hold.md)
+- [Rejected orders kept their exemption from the order rate and the windows](bugs/rejected-orders-kept-their-exemption.md)
+- [The replay of a cart's rejection lacked its leg](bugs/replayed-cart-rejection-lacked-its-leg.md)
 - [A shard retired with the timeout of a cart](bugs/retirement-dropped-cart-timeout.md)
 - [A restored price left its ranges split](bugs/seat-ranges-never-merged.md)
 
@@ -506,6 +511,7 @@ Entries describe the code as it was when they were written, and some decisions e
 ### SDKs
 
 - [The guide's programs failed when shards' clocks differed](bugs/guide-assumed-equal-clocks.md)
+- [The SDKs accepted a new outcome from a retired shard](bugs/sdk-accepted-outcome-of-retired-shard.md)
 - [An SDK that pinned the network id accepted discarded proofs](bugs/sdk-accepts-discarded-proof.md)
 - [`close` left concurrent Python calls blocked](bugs/sdk-close-strands-calls.md)
 - [The SDKs did not retry an unreachable gateway when they connected](bugs/sdk-connect-did-not-retry.md)
