@@ -81,7 +81,9 @@ def test_controller_releases_the_escrow_of_a_closed_issuer(localnet):
     [fan] = localnet.open_wallets(1, 5000)
     localnet.settle_operations(fan, [mojave.Purchase(issuer.account, event, mojave.AnySeats(1), 5000)])
 
-    run_json("control", "freeze", *by_treasury)
+    localnet.settle_operations(issuer, [mojave.FreezeAccount()])
+    assert "state       frozen until its holder" in localnet.run_command("control", "show", "closed-issuer").stdout
+    assert run_json("control", "show", "closed-issuer")["is_frozen"]
     assert not run_json("account", "show", "closed-issuer")["is_closed"]
     run_json("control", "close", *by_treasury)
     run_json("control", "release-escrow", *by_treasury, "--event", 1)

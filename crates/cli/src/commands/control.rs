@@ -116,7 +116,8 @@ pub fn resolve_controller(session: &Session, text: &str) -> Result<AccountId> {
 
 fn show_controls(session: &Session, text: &str) -> Result<()> {
     let id = session.names.resolve_account(text)?;
-    ensure!(session.client.get_account(id).wait()?.is_some(), "account {id} does not exist");
+    let account =
+        session.client.get_account(id).wait()?.with_context(|| format!("account {id} does not exist"))?;
     let select = |answer| if let Answer::AccountControls(controls) = answer { Some(controls) } else { None };
     let controls = session.client.read_with(Query::AccountControls(id), select).wait();
     let Some(controls) = controls.context("cannot read the controls, which need protocol 5")? else {
@@ -135,11 +136,14 @@ fn show_controls(session: &Session, text: &str) -> Result<()> {
     let state = match (controls.is_closed, controls.is_freeze_locked) {
         (true, _) => "closed",
         (false, true) => "frozen until the controller unfreezes it",
+        (false, false) if account.is_frozen => "frozen until its holder or the controller unfreezes it",
         (false, false) => "open",
     };
     let blocked = if names.is_empty() { "nothing".to_owned() } else { names.join(",") };
     let text = format!("controller  {}\nblocked     {blocked}\nstate       {state}", controls.controller);
-    session.options.print(text, json!(controls))
+    let mut json = json!(controls);
+    json["is_frozen"] = json!(account.is_frozen);
+    session.options.print(text, json)
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
