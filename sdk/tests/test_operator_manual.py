@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-import random
 import re
 import shutil
 import socket
@@ -13,7 +12,7 @@ from manual_examples import Shell, list_scripts, stop_process, wait_for_success
 from support import wait_until
 
 COMMITTEE_SIZE = 4
-# No other test uses these ports, and they are below those of outgoing connections.
+# These are below the ports of `mojave localnet` and those of outgoing connections.
 PORTS = range(8000, 8600)
 
 # test_manual.py runs the last one, which needs several shards.
@@ -22,16 +21,23 @@ START_ARCHIVER, VERIFY_ARCHIVE = list_scripts("docs/archive.md")
 REHEARSE_RESTORE, RESTORE_HOST, PLAN_RESTORE, PLAN_DRILL = list_scripts("docs/restore.md")
 
 
-def list_free_ports():
-    """Yields each port at most once."""
-    for port in random.SystemRandom().sample(PORTS, len(PORTS)):
-        with contextlib.suppress(OSError):
-            with socket.socket() as listener:
-                listener.bind(("", port))
+def reserve_ports():
+    """Yields free ports. As in `mojave localnet`, an abstract socket reserves each one until this process ends."""
+    locks = []
+    for port in PORTS:
+        locks.append(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
+        try:
+            locks[-1].bind(f"\0mojave-port-{port}")
+            for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
+                with socket.socket(type=kind) as probe:
+                    probe.bind(("", port))
+        except OSError:
+            locks.pop().close()
+        else:
             yield port
 
 
-FREE_PORTS = list_free_ports()
+FREE_PORTS = reserve_ports()
 
 
 class Network:
