@@ -74,6 +74,18 @@ fn format_checked_key(network_id: Digest, key: PublicKey) -> String {
     format!("{key}-{}", hex::encode(&hash_value("mojave/credential-checksum:", &(network_id, key)).0[..4]))
 }
 
+/// Returns the key in `text`, or `None` if it is no key. Its checksum is optional, but must not be wrong.
+pub(super) fn parse_checked_key(network_id: Digest, text: &str) -> Result<Option<PublicKey>> {
+    let key_text = text.split_once('-').map_or(text, |(key_text, _)| key_text);
+    let Ok(key) = key_text.parse::<PublicKey>() else { return Ok(None) };
+    ensure!(
+        key.is_registrable()
+            && (key_text == text || text.eq_ignore_ascii_case(&format_checked_key(network_id, key))),
+        "the key {text} is mistyped or of another network"
+    );
+    Ok(Some(key))
+}
+
 fn print_credential(options: &NetworkArguments, path: &Path, credential: &Credential) -> Result<()> {
     let Credential { name, expires_at_ms, .. } = credential;
     let key = format_checked_key(credential.network_id, credential.client_key);
@@ -166,9 +178,7 @@ fn find_local_credential(key: PublicKey, network: &Network) -> Option<Credential
 
 /// Returns the key to revoke and its expiry. Validators accept any key, so `target` must prove that it has no typo.
 fn resolve_target(target: &str, is_unchecked: bool, network: &Network) -> Result<(PublicKey, u64)> {
-    let (key_text, checksum) =
-        target.split_once('-').map_or((target, None), |(key, checksum)| (key, Some(checksum)));
-    let Ok(key) = key_text.parse::<PublicKey>() else {
+    let Some(key) = parse_checked_key(network.id, target).context("nothing was revoked")? else {
         let paths = [PathBuf::from(target), format!("{target}{FILE_SUFFIX}").into()];
         let Some(path) = paths.iter().find(|path| path.exists() && !path.is_dir()) else {
             bail!(
@@ -179,11 +189,6 @@ fn resolve_target(target: &str, is_unchecked: bool, network: &Network) -> Result
         let credential = load_authentic_credential(path, network)?;
         return Ok((credential.client_key, credential.expires_at_ms));
     };
-    ensure!(
-        key.is_registrable()
-            && (checksum.is_none() || target.eq_ignore_ascii_case(&format_checked_key(network.id, key))),
-        "the key {target} is mistyped or of another network; nothing was revoked"
-    );
     let has_key = |id: &_| network.get_validator(*id).is_some_and(|validator| validator.public_key == key);
     if let Some(id) = network.validators().find(has_key) {
         bail!(
@@ -197,7 +202,7 @@ fn resolve_target(target: &str, is_unchecked: bool, network: &Network) -> Result
     if let Some(credential) = find_local_credential(key, network) {
         return Ok((key, credential.expires_at_ms));
     }
-    if checksum.is_none() {
+    if !target.contains('-') {
         ensure!(
             is_unchecked,
             "the key {key} has no checksum, so it may be mistyped; nothing was revoked. Pass the credential's file, or \

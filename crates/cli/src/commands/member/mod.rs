@@ -14,10 +14,10 @@ use mojave_node::deployment::{
     initialize_candidate, parse_validator_id,
 };
 use mojave_node::{Candidacy, load_handovers, load_network, save_genesis};
-use mojave_types::{GovernanceView, Network, ValidatorId, is_valid_address};
+use mojave_types::{GovernanceView, Network, ShardId, ValidatorId, is_valid_address};
 use serde_json::json;
 
-use super::proposal::{apply_proposal, load_secret_key, write_proposal};
+use super::proposal::{apply_proposal, load_secret_key, read_proposal, write_proposal};
 use crate::session::{NetworkArguments, Session, compute_expiry_ms};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -233,11 +233,12 @@ fn approve_replacement(
     )
 }
 
-fn build_plan(
+/// Returns the committees of `candidates`, in which nothing else changes.
+fn plan_committees(
     network: &Network,
     view: &GovernanceView,
     candidates: &[(ValidatorId, PlannedMember)],
-) -> Result<ReplacementPlan> {
+) -> Result<BTreeMap<ShardId, Vec<PlannedMember>>> {
     let mut committees = BTreeMap::new();
     for (index, (id, candidate)) in candidates.iter().enumerate() {
         ensure!(candidates[..index].iter().all(|(other, _)| other != id), "validator {id} is repeated");
@@ -256,14 +257,22 @@ fn build_plan(
                 .map(plan_member)
                 .collect()
         });
-        ensure!(
-            members[id.index.index()].public_key != candidate.public_key,
-            "validator {id} has the key {} already; `mojave member status` shows its handover",
-            candidate.public_key
-        );
         members[id.index.index()] = candidate.clone();
     }
-    for (id, PlannedMember { address, .. }) in candidates {
+    Ok(committees)
+}
+
+fn build_plan(
+    network: &Network,
+    view: &GovernanceView,
+    candidates: &[(ValidatorId, PlannedMember)],
+) -> Result<ReplacementPlan> {
+    let committees = plan_committees(network, view, candidates)?;
+    for (id, PlannedMember { address, public_key }) in candidates {
+        ensure!(
+            view.committees[id.shard.index()].validators[id.index.index()].public_key != *public_key,
+            "validator {id} has the key {public_key} already; `mojave member status` shows its handover"
+        );
         let get_address = |other: ValidatorId| match committees.get(&other.shard) {
             Some(members) => Some(members[other.index.index()].address.clone()),
             None => network.find_address(other),
@@ -301,16 +310,23 @@ fn replace_members(
         Replacement::publish_plan(exchange, network, plan)?;
     }
     let replacement = Replacement::open(exchange, network.clone())?;
-    if !candidates
-        .iter()
-        .all(|(id, member)| replacement.plan.iter_members().any(|planned| planned == (*id, member)))
-    {
-        bail!("{} has the plan of another replacement; use a new directory", exchange.display());
-    }
+    // Every party can write to `exchange`, and the operator's keys sign what its plan says.
+    ensure!(
+        replacement.plan.committees == plan_committees(network, &view, candidates)?,
+        "{} has the plan of another replacement; use a new directory",
+        exchange.display()
+    );
     options.print_progress(describe_plan(&replacement.plan, network));
     let mut signed = wait_for_files(options, || replacement.collect_approvals())?;
-    keys.iter().for_each(|key| signed.add_approval(key));
     let path = exchange.join("proposal.json");
+    if path.try_exists()? {
+        // Other operators may have approved it since an earlier run.
+        let stored = read_proposal(std::slice::from_ref(&path))?;
+        ensure!(stored.proposal == signed.proposal, "{} holds another proposal", path.display());
+        signed.approvals.retain(|own| stored.approvals.iter().all(|other| other.key != own.key));
+        signed.approvals.extend(stored.approvals);
+    }
+    keys.iter().for_each(|key| signed.add_approval(key));
     write_proposal(&path, &signed)?;
     apply_proposal(session, &signed).with_context(|| {
         format!("the proposal is in {}; `mojave proposal approve` adds operator keys, and `mojave proposal submit` submits it", path.display())

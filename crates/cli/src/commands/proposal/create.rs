@@ -10,6 +10,7 @@ use mojave_node::deployment::{ExchangeDirectory, HostsFile, Placement, assemble_
 use mojave_types::{Change, GovernanceView, Parameters, Proposal, SignedProposal};
 
 use super::{show, write_proposal};
+use crate::commands::credential::parse_checked_key;
 use crate::session::{Session, compute_expiry_ms};
 
 #[derive(clap::Args)]
@@ -59,13 +60,12 @@ fn resolve_key(session: &Session, text: &str) -> Result<PublicKey> {
         .with_context(|| format!("{text:?} is neither a public key nor a key file"))
 }
 
-fn resolve_client_key(text: &str) -> Result<PublicKey> {
+fn resolve_client_key(session: &Session, text: &str) -> Result<PublicKey> {
     let load = || load_credential(text).map(|credential| credential.secret_key.public_key());
-    let key_text = text.split_once('-').map_or(text, |(key_text, _checksum)| key_text);
-    key_text
-        .parse()
-        .or_else(|_| load())
-        .with_context(|| format!("{text:?} is neither a key nor a credential's file"))
+    match parse_checked_key(session.client.network().id, text)? {
+        Some(key) => Ok(key),
+        None => load().with_context(|| format!("{text:?} is neither a key nor a credential's file")),
+    }
 }
 
 fn assign_parameters(parameters: &Parameters, assignments: &[String]) -> Result<Parameters> {
@@ -96,7 +96,7 @@ fn list_changes(session: &Session, view: &GovernanceView, arguments: &Arguments)
         changes.push(Change::SetOperatorKeys { keys, threshold });
     }
     if let Some(text) = &arguments.limit_credentials {
-        let client_keys = arguments.keep_credential.iter().map(|text| resolve_client_key(text));
+        let client_keys = arguments.keep_credential.iter().map(|text| resolve_client_key(session, text));
         changes.push(Change::LimitCredentials {
             issuer: resolve_key(session, text)?,
             client_keys: client_keys.collect::<Result<_>>()?,

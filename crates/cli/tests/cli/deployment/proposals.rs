@@ -49,6 +49,11 @@ pub(super) fn check_replacement_of_operator_key(deployment: &Deployment) {
     for name in ["fresh", "leaked"] {
         deployment.run_command(&format!("status --network h2 --credential {name}.credential.key"));
     }
+    let mistyped = format!("{}-00000000", old_operator.network().genesis.planner_key);
+    refuse(
+        &format!("create limit.json --limit-credentials operator.key --keep-credential {mistyped}"),
+        "mistyped",
+    );
     run("create limit.json --limit-credentials operator.key --keep-credential h2/credential.key");
     refuse("approve limit.json --key a.key --key operator.key", "counts for none of the approvals");
     run("approve limit.json --key a.key");

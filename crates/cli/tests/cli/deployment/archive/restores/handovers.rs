@@ -18,6 +18,9 @@ impl Fixture {
         let mut operator =
             start(format!("member replace {} --network h1 --key operator {exchange}", candidates.join(" ")));
         let digest = operator.read_until("plan  ").split_whitespace().last().unwrap().to_owned();
+        // A plan that does more than the operator has asked for gets no signature.
+        let line = format!("member replace {} --network h1 --key operator {exchange}", candidates[0]);
+        self.deployment.assert_command_fails(&line, "the plan of another replacement");
         let approve = |host: &usize, digest: &str| {
             format!("member approve --directory h{host} --plan {digest} {exchange}")
         };
