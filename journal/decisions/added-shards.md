@@ -39,9 +39,19 @@ load average near 90 on 32 cores, so the latencies say little. The check passed 
 The planner waits for each batch of `max_concurrent_moves` before the next, and a move took 1.4 s at the median. The worst window, the first, had a p99 of 1,965 ms.
 On an idle network with 1,024 concurrent moves and a retention of 8 s, filling took about 7 s, draining 6 s, and the retirement 3 to 6 s more.
 
+## A copy to a new network
+
+`--as-new-network` first refused a network with added or retired shards, which could then run no drill.
+
+| Option | Verdict |
+|---|---|
+| Make every shard a shard of the copy's genesis | Stored ownership is a difference from that of genesis, so each shard's row would have to be rewritten. |
+| **Keep them added, with the copy's members in each addition** | The state stays as it is. The additions have no approvals, so only the copy's `genesis.json` proves them; a verifier needs that file after any restore. |
+
+An epoch marker or a scheduled handover in the cut would bring production's keys into the copy, also without an added shard. The plan refuses such a cut, which lasts for a few blocks after a proposal. No test reaches that refusal.
+
 ## Not built
 
-- A copy to a new network (`--as-new-network`) would need the added committees and the retired totals rewritten under the copy's keys.
 - A restore takes the set of shards from `genesis.json`, and refuses a cut with another. It could read the additions from the archive instead.
 - The Python checker knows nothing of proposals.
 

@@ -31,14 +31,15 @@ pub fn spread_buckets(
     for buckets in &mut movable {
         buckets.sort_by_key(|bucket| std::cmp::Reverse(view.loads[bucket.index()].size_bytes));
     }
-    let mut routes = Vec::new();
+    let (governance, mut routes) = (network.get_known_governance(), Vec::new());
+    let destinations = shards.iter().copied().filter(|shard| governance.accepts_buckets(*shard));
     while let Some(source) = shards
         .iter()
         .copied()
         .filter(|shard| !movable[shard.index()].is_empty())
         .max_by_key(|shard| counts[shard.index()])
         && let Some(destination) =
-            shards.iter().copied().min_by_key(|shard| (counts[shard.index()], loads[shard.index()]))
+            destinations.clone().min_by_key(|shard| (counts[shard.index()], loads[shard.index()]))
         && counts[source.index()] > counts[destination.index()] + 1
         && let Some(bucket) = movable[source.index()].pop()
     {

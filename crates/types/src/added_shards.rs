@@ -84,6 +84,12 @@ impl Network {
         self.find_retirement(shard).is_some()
     }
 
+    /// Returns whether `shard` had retired before the newest restore, which has therefore given its validators no state.
+    pub fn is_omitted_by_restore(&self, shard: ShardId) -> bool {
+        let manifest = self.genesis.restores.last().and_then(|restore| restore.manifest.get(shard.index()));
+        manifest.is_some_and(|manifest| manifest.nonces.is_empty())
+    }
+
     /// Iterates over the shards that have not retired. A retired one keeps its id, and its proofs stay valid.
     pub fn live_shards(&self) -> impl Iterator<Item = ShardId> + Clone + use<> {
         let governance = self.governance.clone();

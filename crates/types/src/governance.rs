@@ -106,10 +106,13 @@ impl Governance {
     }
 
     /// Returns the governance of a copy of the state in the network of `genesis`, which has its own keys and addresses.
-    pub fn into_copy(self, genesis: &Genesis) -> Self {
+    /// `additions` replace its own, and have the members of that network.
+    pub fn into_copy(self, genesis: &Genesis, additions: &[crate::SignedProposal]) -> Self {
         let (mut copy, Settings { parameters, registrar, .. }) = (Self::for_genesis(genesis), self.settings);
         (copy.settings.parameters, copy.settings.registrar) = (parameters, registrar);
-        Self { applied_digests: self.applied_digests, draining_shards: self.draining_shards, ..copy }
+        additions.iter().take(self.additions.len()).for_each(|signed| copy.apply_proposal(signed));
+        let Self { applied_digests, draining_shards, retired_shards, .. } = self;
+        Self { applied_digests, draining_shards, retired_shards, ..copy }
     }
 
     /// Returns a number that grows with each proposal and announcement, so that the newer of two states is known.

@@ -53,7 +53,13 @@ pub fn run(arguments: Arguments) -> Result<()> {
         network.genesis.name
     );
     let validators = directory.list_validators()?;
-    for id in &validators {
+    let is_running = |id: &ValidatorId| !network.is_omitted_by_restore(id.shard);
+    ensure!(
+        validators.iter().any(is_running),
+        "all validators in {} belong to shards that had retired before the last restore",
+        directory.0.display()
+    );
+    for id in validators.iter().filter(|id| is_running(id)) {
         let key_path = directory.get_key_path(*id);
         let (owner, _) = ValidatorKeys::load_for_network(&key_path, &network)?;
         ensure!(owner == *id, "{} holds the keys of validator {owner}", key_path.display());
@@ -71,6 +77,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     let commands = validators
         .iter()
         .enumerate()
+        .filter(|(_, id)| is_running(id))
         .map(|(ordinal, id)| Ok((id.to_string(), build_command(&arguments, &directory, *id, ordinal)?)));
     exit_if_halted(supervise_processes(commands.collect::<Result<_>>()?)?);
     Ok(())

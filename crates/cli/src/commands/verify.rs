@@ -43,7 +43,7 @@ fn fetch_handovers(arguments: &Arguments, network: &Arc<Network>) -> Result<()> 
     }
     let client = arguments.network.clone().connect()?.client;
     // Each validator sends them before its reply. One that does not answer soon counts as down.
-    let calls = Vec::from_iter(network.validators().map(|id| client.get_validator_status(id)));
+    let calls = Vec::from_iter(network.live_validators().map(|id| client.get_validator_status(id)));
     ensure!(calls.into_iter().filter_map(|call| call.wait().ok()).count() > 0, "no validator answers");
     Ok(client
         .network()

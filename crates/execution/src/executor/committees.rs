@@ -89,9 +89,13 @@ impl Executor {
         self.committees.successors.push_back(members);
     }
 
+    pub fn has_pending_handover(&self) -> bool {
+        !self.committees.successors.is_empty()
+    }
+
     /// Returns whether the next commit ends the committee.
     pub(super) fn is_handover_due(&self) -> bool {
-        !self.committees.successors.is_empty() && !self.awaits_draw_seed()
+        self.has_pending_handover() && !self.awaits_draw_seed()
     }
 
     /// Runs after the last block of a commit. It adds a block with only the event, so that a handover has a bounded size.

@@ -109,7 +109,7 @@ pub(super) fn load_network(
     let stored: Option<(Digest, Governance)> = load_optional_row(store, RowKey::for_governance());
     let stored = stored.map(|(network_id, governance)| match network_id == network.id {
         true => governance,
-        false => governance.into_copy(&network.genesis),
+        false => governance.into_copy(&network.genesis, &network.governance.additions),
     });
     Arc::new(network.with_governance(
         stored.unwrap_or_else(|| super::added_shards::build_first_governance(network, shard)),

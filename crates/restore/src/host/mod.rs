@@ -81,7 +81,8 @@ fn install_plan(
 ) -> Result<HostReport> {
     progress.set_stage("Replaying this host's shards")?;
     let network = Arc::new(Network::new(genesis.clone())?);
-    for (id, server) in validators.iter().zip(servers) {
+    let is_live = |id: &ValidatorId| !network.is_retired(id.shard);
+    for (id, server) in validators.iter().zip(servers).filter(|(id, _)| is_live(id)) {
         let manifest = genesis.restores.last().and_then(|restore| restore.manifest.get(id.shard.index()));
         let nonces = manifest.into_iter().flat_map(|manifest| &manifest.nonces);
         ensure!(
@@ -89,6 +90,7 @@ fn install_plan(
             "the plan has not reached validator {id}; run it again"
         );
     }
+    let validators = Vec::from_iter(validators.iter().copied().filter(is_live));
     let source = source_genesis.clone().map(Network::new).transpose()?.map_or(network.clone(), Arc::new);
     let generations = Generations::new(&source);
     let archive = Archive::open(location, network.clone())?.with_retries().without_later_restores();
@@ -107,9 +109,9 @@ fn install_plan(
     progress.set_stage("Writing the data directories")?;
     // An open database would act on the directory that takes its path.
     servers.iter().for_each(|server| *lock(&server.disk) = SurvivingDisk::default());
-    install_stores(directory, workspace, &network, validators)?;
+    install_stores(directory, workspace, &network, &validators)?;
     let generation_id = network.compute_generation_id().to_string();
-    Ok(HostReport { generation: network.get_generation(), generation_id, validators: validators.to_vec() })
+    Ok(HostReport { generation: network.get_generation(), generation_id, validators })
 }
 
 /// Returns once this host has installed a plan. Until it starts to, it changes no ledger data.
@@ -130,6 +132,11 @@ pub fn restore_host(
         );
     }
     let network = crate::generations::load_host_network(directory)?;
+    ensure!(
+        validators.iter().any(|id| !network.is_retired(id.shard)),
+        "all validators in {} belong to retired shards, which take no part in a restore",
+        directory.0.display()
+    );
     let generations = Generations::new(&network);
     let started = validators.iter().map(|id| start_server(directory, &generations, *id));
     let (servers, endpoints): (Vec<_>, Vec<_>) = started.collect::<Result<_>>()?;
@@ -172,10 +179,17 @@ pub fn restore_host(
             Ok(_) => HostOutcome::Restored,
             Err(error) => HostOutcome::Failed(format!("{error:#}")),
         });
+        let governance = host.plan.get().and_then(|plan| plan.genesis.governance.as_ref());
+        let is_retired = |id: &ValidatorId| {
+            governance.is_some_and(|governance| governance.retired_shards.contains_key(&id.shard))
+        };
         let deadline =
             Instant::now() + if host.plan.get().is_some() { REPORT_TIMEOUT } else { Duration::ZERO };
         while Instant::now() < deadline
-            && !servers.iter().all(|server| server.has_reported.load(Ordering::Relaxed))
+            && !validators
+                .iter()
+                .zip(&servers)
+                .all(|(id, server)| is_retired(id) || server.has_reported.load(Ordering::Relaxed))
         {
             std::thread::sleep(POLL_INTERVAL);
         }

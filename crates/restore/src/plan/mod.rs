@@ -15,7 +15,8 @@ use mojave_archive::{Archive, ArchiveLocation, ArchivedInputs};
 use mojave_node::deployment::HostDirectory;
 use mojave_recovery::{Generations, InputSource, ShardCut};
 use mojave_types::{
-    ClientCredential, Genesis, HeaderTree, Height, Network, Restore, RestoreNonce, ShardManifest,
+    Change, ClientCredential, Genesis, Governance, HeaderTree, Height, Network, Proposal, Restore,
+    RestoreNonce, ShardAddition, ShardManifest, ShardStart, SignedProposal,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -172,20 +173,19 @@ pub fn rehearse_restore(options: &PlanOptions, progress: &RestoreProgress) -> Re
 /// Returns the genesis of a new network: the ledger of `source` with the name, the validators and the keys of `own`.
 fn derive_genesis(source: &Network, own: &Network) -> Result<Genesis> {
     ensure!(
-        source.governance.count_shard_changes() == 0,
-        "a network with added or retired shards cannot be copied to a new one yet"
-    );
-    ensure!(
         (own.shard_count(), own.committee_size) == (source.shard_count(), source.committee_size),
         "the new network needs {} shards of {} validators",
         source.shard_count(),
         source.committee_size.0
     );
     ensure!(
-        own.genesis.committees != source.genesis.committees,
+        own.genesis.committees[0] != source.genesis.committees[0],
         "--directory has the validators of the network to copy; create new ones with `mojave genesis`"
     );
-    let Genesis { name, committees, operator_key, planner_key, is_test_network, .. } = own.genesis.clone();
+    let Genesis { name, mut committees, operator_key, planner_key, is_test_network, .. } =
+        own.genesis.clone();
+    // Stored ownership is relative to the shards of genesis, so the others stay added ones.
+    committees.truncate(source.genesis.committees.len());
     // The network id covers the name but no address, and each copy needs another one.
     let name = format!("{name}-copy-{:016x}", rand::random::<u64>());
     let is_test_network = is_test_network || source.genesis.is_test_network;
@@ -198,6 +198,34 @@ fn derive_genesis(source: &Network, own: &Network) -> Result<Genesis> {
         governance: None,
         ..source.genesis.clone()
     })
+}
+
+/// Returns the governance with which the new network of `genesis` starts from `cuts`. Each added shard gets the members that
+/// it has in `own`. Nobody has approved those, so only this genesis.json proves them.
+fn derive_governance(genesis: &Genesis, own: &Network, cuts: &[ShardCut]) -> Result<Governance> {
+    let source = cuts[0].replay.get_executor().get_governance();
+    let executors = cuts.iter().map(|cut| cut.replay.get_executor());
+    for executor in
+        executors.filter(|executor| !source.retired_shards.contains_key(&executor.get_header().shard))
+    {
+        // The copy would apply it with the keys of the source.
+        ensure!(
+            executor.get_governance().get_version() == source.get_version()
+                && !executor.has_pending_handover(),
+            "shard {} has not completed a proposal at the cut; run the plan again once the archive has its next blocks",
+            executor.get_header().shard
+        );
+    }
+    let network_id =
+        Network::new(Genesis { restores: Vec::new(), handovers: Vec::new(), ..genesis.clone() })?.id;
+    let replace_members = |SignedProposal { proposal, .. }: &SignedProposal| {
+        let start = ShardStart { records: Vec::new(), ..proposal.find_addition()?.start.clone() };
+        let members = own.get_committee(start.shard)?.to_members();
+        let changes = vec![Change::AddShard(ShardAddition { members, start })];
+        Some(SignedProposal::new(Proposal { network_id, changes, ..proposal.clone() }))
+    };
+    let additions = Vec::from_iter(source.additions.iter().filter_map(replace_members));
+    Ok(Governance::clone(source).into_copy(genesis, &additions))
 }
 
 /// Fails if a host knows a restore that the plan does not.
@@ -267,8 +295,13 @@ pub fn restore_network(
     let new_genesis = options.source.as_ref().map(|_| derive_genesis(&lost, &own)).transpose()?;
     let archive = open_archive(location, &lost)?;
     archive.probe_reading()?;
-    // The hosts may know later handovers than the archive.
-    let own = if new_genesis.is_none() { lost.clone() } else { own };
+    let own = if new_genesis.is_none() {
+        // The hosts may know later handovers than the archive.
+        lost.clone()
+    } else {
+        let retired_shards = lost.governance.retired_shards.clone();
+        Arc::new(own.with_governance(Governance { retired_shards, ..Governance::clone(&own.governance) }))
+    };
     let hosts = Hosts::connect(&own, credential, options.max_missing_validator_count, progress)?;
     let generations = Generations::new(&lost);
     let mut survivors: Vec<_> = lost.shards().map(|_| Vec::new()).collect();
@@ -295,7 +328,11 @@ pub fn restore_network(
             "{expected} shards were added or retired up to the cut, but genesis.json has {actual}; use one in which \
              `mojave proposal install` has written exactly those"
         );
-        let governance = (governance.get_version() > 0).then(|| (**governance).clone());
+        let governance = match &new_genesis {
+            Some(genesis) => derive_governance(genesis, &own, &cuts)?,
+            None => Governance::clone(governance),
+        };
+        let governance = (governance.get_version() > 0).then_some(governance);
         report.generation = find_unused_generation(&archive, &lost)?;
         report.discarded_block_count =
             report.discarded_block_count.saturating_add((!forked_validators.is_empty()).into());
@@ -322,6 +359,7 @@ pub fn restore_network(
                 genesis: Genesis {
                     restores,
                     handovers: Vec::new(),
+                    governance,
                     source_coins: restored.list_source_coins(cuts[0].get_header().height),
                     ..genesis
                 },

@@ -133,6 +133,7 @@ fn describe_state(state: MemberState) -> &'static str {
 fn collect_reports(session: &Session) -> Result<Vec<ShardReport>> {
     let view = session.client.require_governance()?;
     let committees = session.client.network().shards().zip(&view.committees);
+    let committees = committees.filter(|(shard, _)| !view.governance.retired_shards.contains_key(shard));
     Ok(committees.map(|(shard, approved)| build_report(session, shard, approved)).collect())
 }
 

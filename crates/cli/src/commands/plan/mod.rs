@@ -117,7 +117,7 @@ fn partition_shards(session: &Session) -> (Vec<ShardId>, Vec<ShardId>) {
     // `--timeout` must cover the moves, so it can be far longer than a status takes.
     let max_wait = session.options.get_explicit_timeout().map_or(Duration::MAX, |_| DEFAULT_TIMEOUT);
     let committees = CommitteeReports::fetch_all_within(&session.client, max_wait);
-    session.client.network().shards().partition(|shard| committees[shard.index()].has_quorum())
+    session.client.network().live_shards().partition(|shard| committees[shard.index()].has_quorum())
 }
 
 /// Waits until `--timeout`, or without it for as long as the shards of the unfinished moves have a quorum.

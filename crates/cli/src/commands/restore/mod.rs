@@ -186,10 +186,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
         return require_complete_rehearsal(&report, arguments.max_discarded_blocks);
     }
     let network = load_network(options.directory.get_genesis_path())?;
-    if arguments.role.is_none()
-        && options.directory.list_validators()?.len() < network.live_validators().count()
-    {
-        return arguments.run_host(&options);
+    if arguments.role.is_none() {
+        let validators = options.directory.list_validators()?;
+        if network.live_validators().any(|id| !validators.contains(&id)) {
+            return arguments.run_host(&options);
+        }
     }
     let credential = arguments
         .credential

@@ -13,15 +13,20 @@ pub fn wait_for_returns(
     payer: AccountId,
     restores: &[Restore],
 ) -> Result<BTreeSet<Payment>, ClientError> {
-    let mut payments = BTreeSet::new();
-    for restore in restores {
+    let (mut payments, mut error) = (BTreeSet::new(), None);
+    let governance = client.network().get_known_governance();
+    // A restore by execution keeps the channels, and so delivers no receipt itself.
+    for restore in restores.iter().filter(|restore| !restore.is_executed()) {
         for (shard, kept_height) in client.network().shards().zip(&restore.heights) {
-            if let Some(first_height) = kept_height.0.checked_add(1) {
-                payments.extend(wait_for_shard_returns(client, payer, shard, Height(first_height))?);
+            let Some(height) = kept_height.0.checked_add(1).map(Height) else { continue };
+            if governance.retired_shards.contains_key(&shard) {
+                error = Some(ClientError::BlocksUnavailable { shard, height, next_height: None });
+            } else {
+                payments.extend(wait_for_shard_returns(client, payer, shard, height)?);
             }
         }
     }
-    Ok(payments)
+    error.map_or(Ok(payments), Err)
 }
 
 fn wait_for_shard_returns(

@@ -61,6 +61,10 @@ impl Fixture {
     fn create_with_settings(uses_s3: bool, settings: &str) -> Self {
         let deployment = Deployment::new();
         deployment.write_hosts_file(settings);
+        Self::from_hosts_file(deployment, uses_s3)
+    }
+
+    fn from_hosts_file(deployment: Deployment, uses_s3: bool) -> Self {
         deployment.run_on_hosts("genesis --hosts hosts.toml --test-network --directory HOST --host HOST");
         deployment.run_on_hosts("host --directory HOST --initialize");
         deployment.run_command("credential issue archiver --archiver --network h1");
@@ -165,7 +169,7 @@ impl Fixture {
     fn list_statuses(&self) -> Vec<ValidatorStatus> {
         let fetch_status =
             |id| (0..30).find_map(|_| self.client.get_validator_status(id).wait().ok()).unwrap();
-        self.client.network().validators().map(fetch_status).collect()
+        self.client.network().live_validators().map(fetch_status).collect()
     }
 
     /// Pays until every validator of a shard has a volume that is not archived.

@@ -10,6 +10,7 @@ mod late_archive;
 mod manifests;
 mod returned_payouts;
 mod second_store;
+mod shard_changes;
 mod slow_survivor;
 
 use std::collections::BTreeMap;
