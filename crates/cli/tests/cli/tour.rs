@@ -579,6 +579,25 @@ fn refund_needs_a_current_index() {
     assert_eq!([&promoter, &fan].map(|name| shell.get_balance(name)), [initial_balance - 100, 1000]);
 }
 
+#[test]
+fn refund_needs_no_shard_without_the_issuer_or_a_holder() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let localnet = Background::start_localnet(shell.0, &["--shards", "2", "--no-planner"]);
+    let [promoter, fan] = [0, 1].map(|shard| open_account_on_shard(&shell, shard));
+    shell.run(&format!("plan submit {fan} --to 0"));
+    shell.run(&format!("transfer --from treasury --to {fan} --amount 1000"));
+    shell.run(&format!("ticket issue --from {promoter} --event 1 --count 1 --price 100"));
+    shell.run(&format!("ticket buy {promoter}/1 --from {fan} --max-total 100"));
+    shell.run(&format!("ticket cancel-event --from {promoter} --event 1"));
+    // It waits until the index has the blocks of shard 1 on which those of shard 0 depend.
+    let time_ms = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_millis();
+    shell.run(&format!("statement {promoter} --until-ms {time_ms}"));
+    let _paused_shard = PausedShard::pause_validators(&localnet, 1);
+    assert_eq!(shell.run(&format!("ticket refund-event --from {promoter} --event 1"))["refunded_count"], 1);
+    assert_eq!([&promoter, &fan].map(|name| shell.get_balance(name)), [0, 1000]);
+}
+
 /// A source without the entries whose step `is_omitted` selects.
 struct FilteredSource {
     client: Client,

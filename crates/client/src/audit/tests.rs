@@ -137,6 +137,50 @@ fn receipt_that_is_acknowledged_without_a_credit_is_missing() {
     assert!(!report.is_balanced() && report.missing == build_money(9), "{report}");
 }
 
+/// Shard 0 issues 3 tickets, and sends them with money 40 in a bucket.
+fn start_handoff() -> (Ledger, Value) {
+    let (mut ledger, value) = (Ledger::new(), Value { money: 40, tickets: 3 });
+    ledger.add_block(0, |totals, channel| {
+        (totals.held.money, totals.sent, totals.issued_tickets) = (totals.held.money - 40, value, 3);
+        channel.queued_count += 1;
+        channel.segment_values.push(SegmentValue { total: value, moving: value });
+    });
+    (ledger, value)
+}
+
+#[test]
+fn moving_bucket_balances_only_if_its_money_and_tickets_arrive_whole() {
+    let (ledger, sent) = start_handoff();
+    let report = ledger.audit(None).unwrap();
+    assert!(report.is_balanced() && report.moving == sent, "{report}");
+    for (money, tickets) in [(40, 3), (39, 3), (41, 3), (40, 2), (40, 4)] {
+        let (mut ledger, arrived) = (start_handoff().0, Value { money, tickets });
+        ledger.add_block(1, |totals, channel| {
+            (totals.held, totals.received) = (totals.held.wrapping_add(arrived), arrived);
+            channel.executed_count += 1;
+        });
+        let report = ledger.audit(None).unwrap();
+        assert_eq!((report.is_balanced(), report.moving), (arrived == sent, Value::default()), "{report}");
+    }
+}
+
+#[test]
+fn parked_receipt_balances_until_it_is_dropped_or_applied_twice() {
+    for (parked_money, credited_money, is_balanced) in
+        [(9, 0, true), (0, 9, true), (0, 0, false), (9, 9, false)]
+    {
+        let mut ledger = Ledger::new();
+        ledger.send(0, 9);
+        ledger.add_block(1, |totals, channel| {
+            (totals.parked.money, totals.received.money) = (parked_money, 9);
+            totals.held.money += credited_money;
+            channel.executed_count += 1;
+        });
+        let report = ledger.audit(None).unwrap();
+        assert_eq!(report.is_balanced(), is_balanced, "{report}");
+    }
+}
+
 #[test]
 fn rollback_of_either_end_breaks_the_channel() {
     for rolled_back_shard in 0..2 {

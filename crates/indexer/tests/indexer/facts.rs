@@ -146,6 +146,22 @@ fn feed_of_an_event_has_every_hop_and_each_names_its_counterparty() {
 }
 
 #[test]
+fn sale_is_refused_until_the_migration_has_derived_its_amounts() {
+    let (harness, issuer) = (Harness::new(1), get_event().issuer);
+    let entries = [vec![build_issue(1, 0..1, 500, 0)], build_sale(2, 9, &[0], [500, 12, 0])];
+    harness.append_block(0, vec![], entries.concat());
+    harness.index_until(&[1]);
+    harness.downgrade_to_version_2(&[]);
+    let reader = harness.open_reader();
+    let read_sale =
+        || reader.list_account_entries(issuer, None, 1).map(|page| page.entries[0].get_sale_amounts());
+    assert!(matches!(read_sale(), Err(IndexError::BooksBehind { .. })));
+    let _indexer = harness.start_indexer();
+    wait_until(|| read_sale().is_ok());
+    assert_eq!(read_sale().unwrap(), Some(SaleAmounts { gross: 500, fee: 12, royalty: 0 }));
+}
+
+#[test]
 fn fee_waits_for_its_sale() {
     let harness = Harness::new(3);
     let (issue, sale) = (build_issue(1, 0..1, 500, 0), build_sale(2, 9, &[0], [500, 12, 0]));

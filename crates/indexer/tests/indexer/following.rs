@@ -98,6 +98,17 @@ fn order_of_hops_does_not_depend_on_clocks() {
     assert_eq!(harness.list_feed()[140_000..], [request, order, refund]);
 }
 
+#[test]
+fn independent_blocks_are_indexed_while_another_shard_is_stopped() {
+    let harness = Harness::new(2);
+    harness.set_hidden(1, true);
+    harness.append_block(0, vec![], (100..140_100).map(build_freeze).collect());
+    harness.append_freezes(0, 2..31);
+    harness.set_page_size(0, 1);
+    harness.index_until(&[30, 0]);
+    assert_eq!(harness.list_feed()[140_000..], Vec::from_iter((2..31).map(build_freeze)));
+}
+
 /// The first debit is in the snapshot of open requests, and the second follows it.
 #[test]
 fn receipts_in_transit_survive_a_restart() {
