@@ -7,12 +7,25 @@ from dataclasses import replace
 
 import mojave_ledger as mojave
 
-from history import History, Read, RequestKey, ViolationError, get_key, is_failed_hop, require_equal
-from model import AccountState, Model, Version
+from history import (
+    History,
+    Read,
+    ReadValue,
+    RequestKey,
+    SeatStates,
+    ViolationError,
+    get_key,
+    is_failed_hop,
+    require_equal,
+)
+from index_checks import check_balance_lists, check_holdings, check_periods
+from model import AccountState, Version, replay_history
 
 # The layout of a block header, with which a proof starts (docs/wire-format.md).
 HEADER_BYTES = 262
 PARENT_HASH = slice(10, 42)
+# The age of an id is the sum of two clocks' readings, between which a thread may be descheduled.
+CLOCK_ERROR_MS = 30_000
 FINAL_ERROR_CODES = ("bad_signature", "malformed", "invalid_parameter", "invalid_proof", "outcome_unknown")
 
 
@@ -28,7 +41,8 @@ def check_single_outcome(history: History) -> None:
             require_equal(result, final_outcomes.setdefault(key, result), ("the outcome of", key))
     for answer in history.answers:
         submission = history.submissions[answer.digest]
-        is_pruned = submission.kind == "backdated" and answer.error_code == "outcome_unknown"
+        id_age_ms = submission.id_age_ms + 1000 * (answer.finished_at - submission.created_at)
+        is_pruned = answer.error_code == "outcome_unknown" and id_age_ms > history.record_retention_ms - CLOCK_ERROR_MS
         if submission.kind != "forged" and answer.error_code in FINAL_ERROR_CODES and not is_pruned:
             raise ViolationError(f"the valid request {submission.body} was refused as {answer.error_code}")
     for submission in history.submissions.values():
@@ -52,9 +66,16 @@ def check_saved_never_reverts(history: History) -> None:
             require_equal(header[PARENT_HASH], parent_hash, f"the parent of block {height} of shard {shard}")
 
 
+def check_restores(history: History) -> None:
+    """A restore loses nothing that f+1 disks or the archive had."""
+    for restore in history.restores:
+        lost = [answer.outcome for answer in restore.lost_answers if answer.finished_at < restore.durable_until]
+        require_equal(lost[:1], [], "durable outcomes that a restore has lost")
+
+
 def check_execution(history: History) -> None:
     """Every entry, every sold seat and the final state equal the model's."""
-    model = Model(history)
+    model = replay_history(history)
     for outcome in history.list_outcomes():
         if outcome.status == "settled":
             require_equal(outcome.seats, model.sold_seats.get(get_key(outcome), []), ("the seats of", outcome))
@@ -64,6 +85,8 @@ def check_execution(history: History) -> None:
             if not matches_state(value, state):
                 raise ViolationError(f"the final state of {name}: expected {state}, got {value}")
     require_equal(history.controls, model.controls.by_account, "the controls")
+    for name, reserves in history.reserves.items():
+        require_equal((reserves.total, reserves.escrow), (model.controls.sum_holds(name), 0), ("the reserves of", name))
     expected_seats = {event: sorted(state.unsold_seats) for event, state in model.events.items()}
     require_equal(history.unsold_seats, expected_seats, "the unsold seats")
     for event, event_state in model.events.items():
@@ -196,12 +219,14 @@ def check_references(history: History) -> None:
         require_equal([entry.sequence for entry in entries], by_request[key], ("the hops of", key))
     for key, entries in history.reference_entries.items():
         require_equal([entry.sequence for entry in entries], by_reference[key][::-1], ("the hops with", key))
-    claims = {key: body.request_id for key, body in Model(history).claims.requests.items()}
+    claims = {key: body.request_id for key, body in replay_history(history).claims.requests.items()}
     for claim_key, request_id in history.reference_claims.items():
         require_equal(request_id, claims.get(claim_key), ("the claim of", claim_key))
 
 
-def matches_state(value: mojave.Account | list[mojave.Ticket] | None, state: AccountState | None) -> bool:
+def matches_state(value: ReadValue, state: AccountState | None) -> bool:
+    if isinstance(value, SeatStates):
+        return state is not None and state.seat_states.get(value.event_number) == value
     if isinstance(value, list):
         tickets = state.tickets if state else {}
         return len(value) == len(tickets) and {ticket.id: ticket for ticket in value} == tickets
@@ -241,7 +266,7 @@ class VersionIndex:
 
 def check_linearizability(history: History) -> None:
     """Sweeps over time with the heights that any answer or read has revealed. Later calls must respect them."""
-    model = Model(history)
+    model = replay_history(history)
     hops = history.group_feed_by_request()
     indexes = {name: VersionIndex(versions) for name, versions in model.versions.items()}
     executed = [item for item in history.find_executed_submissions().values() if item.key in hops]
@@ -270,6 +295,7 @@ def check_linearizability(history: History) -> None:
 CHECKS = (
     check_single_outcome,
     check_saved_never_reverts,
+    check_restores,
     check_execution,
     check_conservation,
     check_purchases,
@@ -277,6 +303,9 @@ CHECKS = (
     check_payout_files,
     check_archive,
     check_statements,
+    check_periods,
+    check_balance_lists,
+    check_holdings,
     check_lookups,
     check_references,
     check_linearizability,

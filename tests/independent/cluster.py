@@ -2,6 +2,7 @@
 
 import contextlib
 import hashlib
+import itertools
 import json
 import os
 import random
@@ -14,16 +15,18 @@ from pathlib import Path
 
 import httpx
 
+# In genesis. A run may add one.
 SHARD_COUNT = 3
-COMMITTEE_SIZE = 4
 # It only ends a run that hangs. No check depends on its value.
 HANG_TIMEOUT_S = 240
-VALIDATORS = [f"{shard}-{index}" for shard in range(SHARD_COUNT) for index in range(COMMITTEE_SIZE)]
 SERVERS = ["gateway", "indexer"]
 ARCHIVERS = ["archiver-a", "archiver-b"]
+PLANNER = "planner"
 # It starts after the load, with an empty database, and reads the archive.
 SECOND_INDEXER = "second-indexer"
 HTTP_SERVERS = [*SERVERS, SECOND_INDEXER]
+# For each validator: its address, its metrics, a relay and two successors.
+PORTS_PER_VALIDATOR = 5
 # Validators delete archived blocks within the run.
 DELETION_DELAY_S = 5
 # Frequent snapshots make a short run flush, release its log, use state sync, and seal its records every 10 s.
@@ -32,9 +35,12 @@ PARAMETERS = "[parameters]\nfee_bps = 250\nsnapshot_interval_ms = 2000\n"
 # balances, so `mojave audit --accounts` fails if one is lost.
 LARGE_BUCKET = 7
 LARGE_BUCKET_ACCOUNT = f"{LARGE_BUCKET:032x}"
+IDLE_ACCOUNT_COUNT = 160_000
+IDLE_BALANCE = 3
 POPULATION = (
-    "[population]\nseed = 1\nwallet_count = 0\ninitial_balance = 3\n"
-    f"promoter_accounts = [{{ bucket = {LARGE_BUCKET}, ticket_count = 0, extra_wallet_count = 160_000 }}]\n"
+    f"[population]\nseed = 1\nwallet_count = 0\ninitial_balance = {IDLE_BALANCE}\n"
+    f"[[population.promoter_accounts]]\nbucket = {LARGE_BUCKET}\nticket_count = 0\n"
+    f"extra_wallet_count = {IDLE_ACCOUNT_COUNT}\n"
 )
 
 
@@ -48,6 +54,10 @@ def find_free_ports(count: int) -> range:
             return range(first_port, first_port + count)
 
 
+def get_shard(validator: str) -> int:
+    return int(validator.partition("-")[0])
+
+
 def poll_until(condition: Callable[[], bool], description: str) -> None:
     deadline = time.monotonic() + HANG_TIMEOUT_S
     while not condition():
@@ -57,35 +67,58 @@ def poll_until(condition: Callable[[], bool], description: str) -> None:
 
 
 class Cluster:
-    def __init__(self, executable: Path, directory: Path) -> None:
+    """`shards` are those whose validators run, and `serving_shards` those that own wallets and take more."""
+
+    def __init__(self, executable: Path, directory: Path, committee_size: int, record_retention_ms: int) -> None:
         self.directory = directory
+        self.committee_size = committee_size
+        self.max_faulty_count = (committee_size - 1) // 3
+        self.shards = list(range(SHARD_COUNT))
+        self.serving_shards = list(self.shards)
         self.archive_directory = directory / "archive"
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         # Each validator's host directory, which a replacement changes.
-        self.host_directories = dict.fromkeys(VALIDATORS, directory)
+        self.host_directories = dict.fromkeys(self.list_validators(), directory)
         self._executable = executable
         self._environment = {**os.environ, "MOJAVE_NETWORK": str(directory), "NO_COLOR": "1"}
         for variable in ("MOJAVE_DATABASE", "MOJAVE_ARCHIVE"):
             self._environment.pop(variable, None)
         self._http = httpx.Client(trust_env=False)
-        ports = find_free_ports(2 * len(VALIDATORS) + len(HTTP_SERVERS))
-        self._http_ports = dict(zip(VALIDATORS + HTTP_SERVERS, ports[len(VALIDATORS) :], strict=True))
-        hosts = "".join(
-            f'[[hosts]]\naddress = "127.0.0.1"\nname = "h{index}"\nsite = "s{index}"\n'
-            f"first_port = {ports[index * SHARD_COUNT]}\n"
-            for index in range(COMMITTEE_SIZE)
-        )
-        header = f'name = "promises-{ports[0]}"\nshards = {SHARD_COUNT}\nvalidators_per_shard = {COMMITTEE_SIZE}\n'
-        # The first fault activates protocols 3, 4 and 5.
-        header += "protocol_version = 2\n"
+        # One search for the whole run, since a later one could find the port of a killed validator.
+        ports = find_free_ports(PORTS_PER_VALIDATOR * (SHARD_COUNT + 1) * committee_size + len(HTTP_SERVERS))
+        self._unused_ports = iter(ports)
+        self._network_name = f"promises-{ports[0]}"
+        names = HTTP_SERVERS + [name for shard in range(SHARD_COUNT + 1) for name in self.list_committee(shard)]
+        self._http_ports = dict(zip(names, self.allocate_ports(len(names)), strict=True))
         (directory / "logs").mkdir()
-        (directory / "hosts.toml").write_text(header + hosts + PARAMETERS + POPULATION)
+        # The first fault activates protocols 3, 4 and 5.
+        hosts = "protocol_version = 2\n" + self.format_hosts(SHARD_COUNT)
+        retention = f"record_retention_ms = {record_retention_ms}\n"
+        (directory / "hosts.toml").write_text(hosts + PARAMETERS + retention + POPULATION)
         self.require_command("genesis", "--hosts", "hosts.toml", "--directory", ".", "--test-network")
         self.require_command("host", "--directory", ".", "--initialize")
         self.require_command("credential", "issue", "promises", "--output", "credential.key")
         for name in ARCHIVERS:
             self.require_command("credential", "issue", name, "--archiver", "--output", f"{name}.key")
         self._environment["MOJAVE_CREDENTIAL"] = str(directory / "credential.key")
+
+    def allocate_ports(self, count: int) -> list[int]:
+        """Returns consecutive ports that no earlier call has returned."""
+        return list(itertools.islice(self._unused_ports, count))
+
+    def format_hosts(self, shard_count: int) -> str:
+        """Returns a hosts file with new ports, in which each host has one validator per shard."""
+        text = f'name = "{self._network_name}"\nshards = {shard_count}\nvalidators_per_shard = {self.committee_size}\n'
+        for index in range(self.committee_size):
+            text += f'[[hosts]]\naddress = "127.0.0.1"\nname = "h{index}"\nsite = "s{index}"\n'
+            text += f"first_port = {self.allocate_ports(shard_count)[0]}\n"
+        return text
+
+    def list_committee(self, shard: int) -> list[str]:
+        return [f"{shard}-{index}" for index in range(self.committee_size)]
+
+    def list_validators(self) -> list[str]:
+        return [name for shard in self.shards for name in self.list_committee(shard)]
 
     def run_command(self, *arguments: str) -> subprocess.CompletedProcess[str]:
         return subprocess.run(
@@ -114,19 +147,23 @@ class Cluster:
     def get_data_directory(self, name: str) -> Path:
         return self.host_directories[name] / "validators" / name / "data"
 
+    def get_key_path(self, name: str) -> Path:
+        return self.get_data_directory(name).with_name("validator.key")
+
     def _list_arguments(self, name: str) -> list[str]:
         archive_option = ["--archive", str(self.archive_directory)]
         if name in ARCHIVERS:
             return ["archiver", *archive_option, "--credential", f"{name}.key", "--supervised"]
+        if name == PLANNER:
+            return ["planner", "--genesis", "genesis.json", "--key", "keys/planner.key", "--supervised"]
         address = f"127.0.0.1:{self._http_ports[name]}"
         if name == SECOND_INDEXER:
             return ["indexer", "--listen", address, "--database", f"{name}.sqlite", *archive_option]
         if name in SERVERS:
             return [name, "--listen", address]
-        data_directory = self.get_data_directory(name)
-        arguments = ["validator", "--genesis", "genesis.json", "--key", str(data_directory.with_name("validator.key"))]
-        arguments += ["--data-directory", str(data_directory), "--metrics-listen", address]
-        arguments += ["--genesis-store", f"genesis-stores/{name.partition('-')[0]}", "--stop-at-eof"]
+        arguments = ["validator", "--genesis", "genesis.json", "--key", str(self.get_key_path(name))]
+        arguments += ["--data-directory", str(self.get_data_directory(name)), "--metrics-listen", address]
+        arguments += ["--genesis-store", f"genesis-stores/{get_shard(name)}", "--supervised"]
         return [*arguments, *archive_option, "--deletion-delay-s", str(DELETION_DELAY_S)]
 
     def spawn_command(self, log_name: str, *arguments: str) -> subprocess.Popen[bytes]:
@@ -149,6 +186,15 @@ class Cluster:
     def send_signal(self, names: Iterable[str], number: signal.Signals) -> None:
         for name in names:
             self.processes[name].send_signal(number)
+
+    def set_unreachable(self, names: Iterable[str], peers: list[str]) -> None:
+        """Each of `names` drops all frames to and from `peers`, until the next call or its restart."""
+        ids = [{"shard": get_shard(peer), "index": int(peer.partition("-")[2])} for peer in peers]
+        for name in names:
+            pipe = self.processes[name].stdin
+            assert pipe
+            pipe.write(json.dumps({"SetUnreachable": ids}).encode() + b"\n")
+            pipe.flush()
 
     def kill_processes(self, names: list[str]) -> None:
         self.require_running()
@@ -204,5 +250,12 @@ class Cluster:
 
     def hash_archived_objects(self) -> dict[str, str]:
         """Returns the SHA-256 hash of each object by its name. An unfinished write has `#` in its name."""
-        paths = (path for path in self.archive_directory.rglob("*") if "#" not in path.name and path.is_file())
-        return {str(p.relative_to(self.archive_directory)): hashlib.sha256(p.read_bytes()).hexdigest() for p in paths}
+        hashes = {}
+        for directory, _, names in os.walk(self.archive_directory):
+            for path in (Path(directory, name) for name in names if "#" not in name):
+                # An archiver may delete old inputs and expired volumes meanwhile.
+                with contextlib.suppress(FileNotFoundError):
+                    hashes[str(path.relative_to(self.archive_directory))] = hashlib.sha256(
+                        path.read_bytes()
+                    ).hexdigest()
+        return hashes

@@ -1,28 +1,23 @@
-"""The fault schedule. At most one validator per committee has a lost disk, an old disk or a Byzantine behavior."""
+"""Faults of processes, disks and links. At most f validators per committee lie or have a lost or old disk."""
 
 import contextlib
 import json
 import os
 import random
-import re
 import resource
 import shutil
 import signal
-import subprocess
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 
 from cluster import (
     ARCHIVERS,
-    COMMITTEE_SIZE,
     HANG_TIMEOUT_S,
     LARGE_BUCKET,
     LARGE_BUCKET_ACCOUNT,
     SERVERS,
-    SHARD_COUNT,
-    VALIDATORS,
     Cluster,
-    find_free_ports,
+    get_shard,
 )
 from recorder import Recorder
 from relay import LOOPBACK, Mode, Relay
@@ -31,12 +26,10 @@ EXIT_CODE_IO_ERROR = 74
 BLOCKS_PER_STEP = 8
 MIN_STEP_DURATION_S = 1.5
 MIN_REPLY_PACKETS = 50
+OVERLOAD_DURATION_S = 15
 BEHAVIORS = ["equivocate", "forge_items", "corrupt_snapshot", "withhold", "mutate_messages", "skip_signatures"]
 COMPOSING_BEHAVIORS = ["split_certificates", "compose_vertices", "vary_delivery", "omit_links"]
-
-
-def list_committee(shard: int) -> list[str]:
-    return [f"{shard}-{index}" for index in range(COMMITTEE_SIZE)]
+COSTLY_BEHAVIORS = ["collude", "compose_batches", "flood_requests", "pad_bundles", "pad_certificates"]
 
 
 class FaultInjector:
@@ -45,37 +38,9 @@ class FaultInjector:
         self._recorder = recorder
         self._random = random.Random(seed)
 
-    def inject_all_faults(self) -> None:
-        for inject_fault in (
-            self.activate_protocol,
-            self.pause_validators,
-            self.interrupt_leaders,
-            self.interrupt_certification,
-            self.disturb_datagrams,
-            self.kill_everything,
-            self.restore_old_disks,
-            self.stop_shards,
-            self.kill_random_subsets,
-            self.fail_disk_writes,
-            self.empty_disks,
-            self.damage_volumes,
-            self.start_archivers,
-            self.replace_members,
-            self.run_byzantine_validators,
-            self.split_views,
-            self.rotate_faulty_validators,
-            self.interrupt_large_moves,
-        ):
-            started_at = time.monotonic()
-            inject_fault()
-            self._cluster.wait_until_ready(VALIDATORS + SERVERS)
-            self._cluster.require_command("audit", "--timeout", str(HANG_TIMEOUT_S))
-            self._recorder.record_archived_objects()
-            request_count = len(self._recorder.history.submissions)
-            print(f"{inject_fault.__name__}: {time.monotonic() - started_at:.1f} s, {request_count} requests so far")
-
-    def _wait_for_progress(self, shards: Iterable[int] = range(SHARD_COUNT)) -> None:
-        """Promise 5: clients receive certificates of new blocks from each of `shards`."""
+    def _wait_for_progress(self, excluded: Collection[int] = ()) -> None:
+        """Promise 5: clients receive certificates of new blocks from each serving shard but those in `excluded`."""
+        shards = [shard for shard in self._cluster.serving_shards if shard not in excluded]
         targets = {shard: self._recorder.heights[shard] + BLOCKS_PER_STEP for shard in shards}
 
         def has_progressed() -> bool:
@@ -85,22 +50,30 @@ class FaultInjector:
         time.sleep(MIN_STEP_DURATION_S)
         self._cluster.wait_until(has_progressed, f"the heights {targets}")
 
-    def _pick_one_per_committee(self, excluded: Iterable[str] = ()) -> list[str]:
-        committees = (sorted(set(list_committee(shard)) - set(excluded)) for shard in range(SHARD_COUNT))
-        return [self._random.choice(committee) for committee in committees]
+    def _pick_minorities(self, excluded: Iterable[str] = ()) -> list[str]:
+        """Returns f validators of each committee."""
+        cluster = self._cluster
+        committees = (sorted(set(cluster.list_committee(shard)) - set(excluded)) for shard in cluster.shards)
+        return [name for committee in committees for name in self._random.sample(committee, cluster.max_faulty_count)]
+
+    def _split_committee(self, shard: int) -> tuple[list[str], list[str]]:
+        """Returns two random halves, neither of which is a quorum."""
+        size = self._cluster.committee_size
+        committee = self._random.sample(self._cluster.list_committee(shard), size)
+        return committee[: size // 2], committee[size // 2 :]
 
     def _require_in_quorum(self, names: list[str]) -> None:
-        """Kills one peer of each of `names`, so that every certificate needs the signature of `names`."""
-        peers = self._pick_one_per_committee(excluded=names)
+        """Kills f other validators of each committee, so that every certificate needs the signature of `names`."""
+        peers = self._pick_minorities(excluded=names)
         self._cluster.wait_until_ready(names)
         self._cluster.kill_processes(peers)
         self._wait_for_progress()
         self._cluster.start_processes(peers)
 
     def activate_protocol(self) -> None:
-        """One validator per committee is down during all activations, and every quorum needs it afterwards."""
+        """A minority of each committee is down during all activations, and every quorum needs it afterwards."""
         self._wait_for_progress()
-        names = self._pick_one_per_committee()
+        names = self._pick_minorities()
         self._cluster.kill_processes(names)
         for version in ("3", "4", "5"):
             self._cluster.require_command("protocol", "activate", version, "--timeout", str(HANG_TIMEOUT_S))
@@ -110,11 +83,11 @@ class FaultInjector:
         self._require_in_quorum(names)
 
     def pause_validators(self) -> None:
-        names = self._pick_one_per_committee()
+        names = self._pick_minorities()
         self._cluster.send_signal(names, signal.SIGSTOP)
         self._wait_for_progress()
         # The stale validators wake up just as their committees need them.
-        peers = self._pick_one_per_committee(excluded=names)
+        peers = self._pick_minorities(excluded=names)
         self._cluster.send_signal(peers, signal.SIGSTOP)
         self._cluster.send_signal(names, signal.SIGCONT)
         self._wait_for_progress()
@@ -123,7 +96,7 @@ class FaultInjector:
     def _pause_briefly(self, excluded: list[str]) -> None:
         """Each pause is about as long as the wait for a leader, so some peers vote for it and others abstain."""
         for _ in range(20):
-            names = self._pick_one_per_committee(excluded)
+            names = self._pick_minorities(excluded)
             self._cluster.send_signal(names, signal.SIGSTOP)
             time.sleep(self._random.uniform(0.01, 0.12))
             self._cluster.send_signal(names, signal.SIGCONT)
@@ -132,12 +105,12 @@ class FaultInjector:
     def interrupt_leaders(self) -> None:
         """A restart must keep the abstentions, and a bare quorum must not abstain itself into a halt."""
         self._pause_briefly(excluded=[])
-        faulty = self._pick_one_per_committee()
+        faulty = self._pick_minorities()
         for behavior in ("withhold", "equivocate"):
             self._cluster.kill_processes(faulty)
             self._cluster.start_processes(faulty, "--behavior", behavior)
             self._pause_briefly(excluded=faulty)
-            names = self._pick_one_per_committee(excluded=faulty)
+            names = self._pick_minorities(excluded=faulty)
             self._cluster.kill_processes(names)
             self._cluster.start_processes(names)
             self._wait_for_progress()
@@ -146,9 +119,8 @@ class FaultInjector:
 
     def interrupt_certification(self) -> None:
         """Half of a committee pauses. The rest is killed with blocks that it has signed and relayed, uncertified."""
-        for shard in [*range(SHARD_COUNT)] * 2:
-            committee = self._random.sample(list_committee(shard), COMMITTEE_SIZE)
-            paused, killed = committee[: COMMITTEE_SIZE // 2], committee[COMMITTEE_SIZE // 2 :]
+        for shard in self._cluster.shards * 2:
+            paused, killed = self._split_committee(shard)
             self._cluster.send_signal(paused, signal.SIGSTOP)
             time.sleep(self._random.uniform(0.0, 0.05))
             self._cluster.kill_processes(killed)
@@ -156,17 +128,49 @@ class FaultInjector:
             self._cluster.start_processes(killed)
             self._wait_for_progress()
 
+    def partition_validators(self) -> None:
+        """Clients still reach both sides, so a side without a quorum has the chance to give them a stale answer."""
+        cluster, everyone = self._cluster, self._cluster.list_validators()
+        cluster.wait_until_ready(everyone)
+        isolated = self._pick_minorities()
+        cluster.set_unreachable(isolated, everyone)
+        self._wait_for_progress()
+        # The stale validators return just as their committees need them.
+        cluster.set_unreachable(self._pick_minorities(excluded=isolated), everyone)
+        cluster.set_unreachable(isolated, [])
+        self._wait_for_progress()
+        cluster.set_unreachable(everyone, [])
+        split_shard, first_shard, second_shard = self._random.sample(cluster.shards, 3)
+        cluster.set_unreachable(*self._split_committee(split_shard))
+        cluster.set_unreachable(cluster.list_committee(first_shard), cluster.list_committee(second_shard))
+        self._wait_for_progress(excluded=[split_shard])
+        cluster.set_unreachable(everyone, [])
+        self._wait_for_progress()
+
+    def overload_shards(self) -> None:
+        """Validators run for a tenth of the time while both servers get a flood of payments, most for one account."""
+        cluster, validators = self._cluster, self._cluster.list_validators()
+        with self._recorder.run_flood():
+            deadline = time.monotonic() + OVERLOAD_DURATION_S
+            while time.monotonic() < deadline:
+                cluster.send_signal(validators, signal.SIGSTOP)
+                time.sleep(0.27)
+                cluster.send_signal(validators, signal.SIGCONT)
+                time.sleep(0.03)
+            self._require_in_quorum(self._pick_minorities())
+        self._wait_for_progress()
+
     def disturb_datagrams(self) -> None:
         """Every quorum needs one validator behind a `Relay` and one without UDP. Clients use the relays too."""
-        relayed = self._pick_one_per_committee()
-        tcp_only = self._pick_one_per_committee(excluded=relayed)
-        stopped = self._pick_one_per_committee(excluded=relayed + tcp_only)
+        relayed = self._pick_minorities()
+        tcp_only = self._pick_minorities(excluded=relayed)
+        stopped = self._pick_minorities(excluded=relayed + tcp_only)
         self._cluster.kill_processes(relayed + tcp_only + stopped)
         self._cluster.start_processes(tcp_only, "--no-datagrams")
         modes: list[Mode] = ["pass", "garble", "rebind", "drop_large", "pass", "drop_all"]
         with contextlib.ExitStack() as stack:
             relays = []
-            for name, port in zip(relayed, find_free_ports(len(relayed)), strict=True):
+            for name, port in zip(relayed, self._cluster.allocate_ports(len(relayed)), strict=True):
                 relay = Relay(self._cluster.get_validator_port(name), port, self._random.getrandbits(32))
                 relays.append(stack.enter_context(contextlib.closing(relay)))
                 self._cluster.start_processes([name], "--listen", f"{LOOPBACK}:{port}")
@@ -183,7 +187,7 @@ class FaultInjector:
         self._cluster.start_processes(relayed + tcp_only + stopped)
 
     def kill_everything(self) -> None:
-        for names in (VALIDATORS + SERVERS, VALIDATORS):
+        for names in (self._cluster.list_validators() + SERVERS, self._cluster.list_validators()):
             self._cluster.kill_processes(names)
             self._cluster.start_processes(names)
             self._wait_for_progress()
@@ -191,28 +195,28 @@ class FaultInjector:
     def kill_random_subsets(self) -> None:
         """Later kills hit validators that are still starting."""
         for _ in range(8):
-            names = self._random.sample(VALIDATORS + SERVERS, self._random.randint(1, 6))
+            names = self._random.sample(self._cluster.list_validators() + SERVERS, self._random.randint(1, 6))
             self._cluster.kill_processes(names)
             self._cluster.start_processes(names)
             time.sleep(self._random.uniform(0.05, 0.8))
         self._wait_for_progress()
 
     def stop_shards(self) -> None:
-        for shard in (self._random.randrange(1, SHARD_COUNT), 0):
-            self._cluster.kill_processes(list_committee(shard))
-            self._wait_for_progress(set(range(SHARD_COUNT)) - {shard})
-            self._cluster.start_processes(list_committee(shard))
+        for shard in (self._random.choice(self._cluster.shards[1:]), 0):
+            self._cluster.kill_processes(self._cluster.list_committee(shard))
+            self._wait_for_progress(excluded=[shard])
+            self._cluster.start_processes(self._cluster.list_committee(shard))
             self._wait_for_progress()
 
     def restore_old_disks(self) -> None:
-        names = self._pick_one_per_committee()
+        names = self._pick_minorities()
         directories = [self._cluster.get_data_directory(name) for name in names]
         self._cluster.kill_processes(names)
         for directory in directories:
             shutil.copytree(directory, directory.with_name("backup"))
         self._cluster.start_processes(names)
         self._require_in_quorum(names)
-        self._cluster.wait_until_ready(VALIDATORS)
+        self._cluster.wait_until_ready(self._cluster.list_validators())
         self._cluster.kill_processes(names)
         for directory in directories:
             shutil.rmtree(directory)
@@ -221,7 +225,7 @@ class FaultInjector:
         self._require_in_quorum(names)
 
     def empty_disks(self) -> None:
-        names = self._pick_one_per_committee()
+        names = self._pick_minorities()
         self._cluster.wait_until(lambda: all(len(self._cluster.list_volumes(n)) >= 3 for n in names), "three volumes")
         self._cluster.kill_processes(names)
         for name in names:
@@ -237,7 +241,7 @@ class FaultInjector:
 
     def damage_volumes(self) -> None:
         """Running validators must restore altered, truncated and deleted volumes from their peers."""
-        names = self._pick_one_per_committee()
+        names = self._pick_minorities()
         originals = {}
         for name in names:
             directory = self._cluster.get_data_directory(name) / "volumes"
@@ -261,16 +265,16 @@ class FaultInjector:
     def start_archivers(self) -> None:
         """The archive becomes unreadable once. Then it has the only copy of the old volumes, which must return."""
         cluster = self._cluster
-        old_roots = {name: cluster.list_volumes(name) for name in VALIDATORS}
+        old_roots = {name: cluster.list_volumes(name) for name in self._cluster.list_validators()}
         cluster.start_processes(ARCHIVERS)
         for _ in range(3):
             time.sleep(self._random.uniform(0.1, 0.8))
-            names = [self._random.choice(ARCHIVERS), *self._pick_one_per_committee()]
+            names = [self._random.choice(ARCHIVERS), *self._pick_minorities()]
             cluster.kill_processes(names)
             self._recorder.record_archived_objects()
             cluster.start_processes(names)
-        cluster.wait_until_ready(VALIDATORS)
-        for name in VALIDATORS:
+        cluster.wait_until_ready(self._cluster.list_validators())
+        for name in self._cluster.list_validators():
             cluster.wait_until_zero(name, "mojave_unarchived_volumes")
         archived_roots = {path.name for path in cluster.archive_directory.glob("*/volumes/*")}
         # An archiver would recreate its directory.
@@ -279,67 +283,29 @@ class FaultInjector:
         renamed_directory = cluster.archive_directory.rename(cluster.directory / "renamed-archive")
         self._wait_for_progress()
         renamed_directory.rename(cluster.archive_directory)
-        cluster.kill_processes(VALIDATORS + SERVERS)
+        cluster.kill_processes(self._cluster.list_validators() + SERVERS)
         deleted_roots = {name: roots & archived_roots for name, roots in old_roots.items()}
         assert all(deleted_roots.values()), "every validator has an archived volume"
         for name, roots in deleted_roots.items():
             assert roots <= cluster.list_volumes(name), f"{name} keeps the volumes that the archive has"
             for root in roots:
                 (cluster.get_data_directory(name) / "volumes" / root).unlink()
-        cluster.start_processes(ARCHIVERS + VALIDATORS + SERVERS)
+        cluster.start_processes(ARCHIVERS + self._cluster.list_validators() + SERVERS)
         cluster.wait_until(
             lambda: all(roots <= cluster.list_volumes(name) for name, roots in deleted_roots.items()), "the repairs"
         )
         self._wait_for_progress()
 
-    def replace_members(self) -> None:
-        """Each committee hands over while members that stay are killed. All later faults hit the new committees."""
-        cluster, names = self._cluster, self._pick_one_per_committee()
-
-        def start_party(log_name: str, command: str, *arguments: str) -> subprocess.Popen[bytes]:
-            return cluster.spawn_command(log_name, "member", command, *arguments, "--exchange", "exchange")
-
-        def read_values(log_name: str, label: str, count: int) -> list[str]:
-            path, pattern = cluster.directory / "logs" / f"{log_name}.log", re.compile(rf"^{label} +(\S+)\n", re.M)
-            cluster.wait_until(lambda: len(pattern.findall(path.read_text())) >= count, f"{label} in {path}")
-            return pattern.findall(path.read_text())
-
-        def require_success(party: subprocess.Popen[bytes]) -> None:
-            party.communicate(timeout=HANG_TIMEOUT_S)
-            if party.returncode != 0:
-                raise RuntimeError(f"{party.args!r} exited with {party.returncode}")
-
-        ports = find_free_ports(len(names))
-        addresses = [f"{name}={LOOPBACK}:{port}" for name, port in zip(names, ports, strict=True)]
-        with contextlib.ExitStack() as stack:
-            joining = start_party("join", "join", *addresses, "--directory", "successors")
-            stack.callback(joining.kill)
-            options = ["--key", "operator", "--timeout", str(HANG_TIMEOUT_S)]
-            operator = start_party("replace", "replace", *read_values("join", "candidate", len(names)), *options)
-            stack.callback(operator.kill)
-            digest = read_values("replace", "plan", 1)[0]
-            cluster.require_command("member", "approve", "--directory", ".", "--exchange", "exchange", "--plan", digest)
-            require_success(joining)
-            cluster.kill_processes(names)
-            cluster.host_directories.update(dict.fromkeys(names, cluster.directory / "successors"))
-            cluster.start_processes(names)
-            for _ in range(3):
-                time.sleep(self._random.uniform(0.05, 0.5))
-                peers = self._pick_one_per_committee()
-                cluster.kill_processes(peers)
-                cluster.start_processes(peers)
-            require_success(operator)
-        self._require_in_quorum(names)
-
     def fail_disk_writes(self) -> None:
         """A file size limit of 0 stands for a full disk, which would take privileges to mount."""
-        names = sorted({*self._pick_one_per_committee(), *list_committee(self._random.randrange(SHARD_COUNT))})
+        names = self._pick_minorities()
+        names = sorted({*names, *self._cluster.list_committee(self._random.choice(self._cluster.shards))})
         for name in names:
             resource.prlimit(self._cluster.processes[name].pid, resource.RLIMIT_FSIZE, (0, 0))
         processes = [self._cluster.processes.pop(name) for name in names]
         try:
             # A validator that has lost its quorum may have nothing more to write, so f+1 of the committee suffice.
-            exit_count = len(names) - COMMITTEE_SIZE // 2
+            exit_count = len(names) - 2 * self._cluster.max_faulty_count
             self._cluster.wait_until(lambda: sum(p.poll() is not None for p in processes) >= exit_count, "exits")
             exit_codes = {process.poll() for process in processes} - {None}
             if exit_codes != {EXIT_CODE_IO_ERROR}:
@@ -352,16 +318,16 @@ class FaultInjector:
         self._wait_for_progress()
 
     def run_byzantine_validators(self) -> None:
-        names = self._pick_one_per_committee()
+        names = self._pick_minorities()
         behaviors = self._random.sample(BEHAVIORS, len(BEHAVIORS))
-        for assignment in (behaviors[:SHARD_COUNT], behaviors[SHARD_COUNT:], ["equivocate"] * SHARD_COUNT):
+        for assignment in (behaviors[:3], behaviors[3:], ["equivocate"]):
             self._cluster.kill_processes(names)
-            for name, behavior in zip(names, assignment, strict=True):
-                self._cluster.start_processes([name], "--behavior", behavior)
+            for name in names:
+                self._cluster.start_processes([name], "--behavior", assignment[get_shard(name) % len(assignment)])
             self._wait_for_progress()
             self._wait_for_progress()
             # A crash next to a Byzantine validator may stop the committee, but must cause no wrong answer.
-            peers = self._pick_one_per_committee(excluded=names)
+            peers = self._pick_minorities(excluded=names)
             self._cluster.kill_processes(peers)
             time.sleep(MIN_STEP_DURATION_S)
             self._cluster.start_processes(peers)
@@ -371,8 +337,14 @@ class FaultInjector:
 
     def split_views(self) -> None:
         """Validators show their vertices and votes to only some peers, which may then sign different blocks."""
-        faulty = self._pick_one_per_committee()
-        for behavior in COMPOSING_BEHAVIORS:
+        self._run_behaviors(COMPOSING_BEHAVIORS)
+
+    def waste_resources(self) -> None:
+        self._run_behaviors(COSTLY_BEHAVIORS)
+
+    def _run_behaviors(self, behaviors: list[str]) -> None:
+        faulty = self._pick_minorities()
+        for behavior in behaviors:
             self._cluster.kill_processes(faulty)
             self._cluster.start_processes(faulty, "--behavior", behavior)
             self._wait_for_progress()
@@ -383,8 +355,8 @@ class FaultInjector:
 
     def rotate_faulty_validators(self) -> None:
         """The false messages of a validator that was repaired since must not add to those of the next faulty one."""
-        first = self._pick_one_per_committee()
-        for names in (first, self._pick_one_per_committee(excluded=first)):
+        first = self._pick_minorities()
+        for names in (first, self._pick_minorities(excluded=first)):
             for options in (["--behavior", "mutate_messages"], []):
                 self._cluster.kill_processes(names)
                 self._cluster.start_processes(names, *options)
@@ -402,7 +374,8 @@ class FaultInjector:
     def _move_large_bucket(self) -> Iterator[tuple[list[str], list[str]]]:
         """Yields the source and destination committees once the plan is accepted, then waits for the new owner."""
         source = self._get_large_bucket_owner()
-        destination = (source + 1) % SHARD_COUNT
+        shards = self._cluster.serving_shards
+        destination = next((shard for shard in shards if shard > source), shards[0])
 
         def submit_plan() -> bool:
             arguments = ("plan", "submit", str(LARGE_BUCKET), "--to", str(destination), "--no-wait")
@@ -414,7 +387,7 @@ class FaultInjector:
             return self._get_large_bucket_owner() == destination
 
         self._cluster.wait_until(submit_plan, f"a plan for bucket {LARGE_BUCKET}")
-        yield list_committee(source), list_committee(destination)
+        yield self._cluster.list_committee(source), self._cluster.list_committee(destination)
         self._cluster.wait_until(has_moved, f"bucket {LARGE_BUCKET} on shard {destination}")
 
     def _restart_repeatedly(self, names: list[str]) -> None:
@@ -441,7 +414,7 @@ class FaultInjector:
             self._restart_repeatedly(source[1:2])
         self._cluster.kill_processes(source[:1] + destination)
         self._cluster.start_processes(source[:1] + destination)
-        self._cluster.wait_until_ready(VALIDATORS)
+        self._cluster.wait_until_ready(self._cluster.list_validators())
         # The downloaded tables serve a state sync, whose result must then agree with them in the next export.
         self._cluster.kill_processes(destination[:1])
         shutil.rmtree(self._cluster.get_data_directory(destination[0]))

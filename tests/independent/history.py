@@ -49,11 +49,24 @@ class Answer:
 
 
 @dataclass(frozen=True, slots=True)
+class SeatStates:
+    event_number: int
+    is_cancelled: bool
+    by_seat: dict[int, str]
+
+
+ReadValue = mojave.Account | list[mojave.Ticket] | SeatStates | None
+
+
+@dataclass(frozen=True, slots=True)
 class Read:
-    """A read of an account, or of all its tickets in one page."""
+    """A read of an account, of all its tickets in one page, or of the availability of one of its events.
+
+    `started_at` is earlier by the staleness that the read has allowed.
+    """
 
     account: str
-    value: mojave.Account | list[mojave.Ticket] | None
+    value: ReadValue
     started_at: float
     finished_at: float
 
@@ -73,7 +86,36 @@ class PayoutRow:
     amount: int
 
 
-@dataclass
+@dataclass(frozen=True, slots=True)
+class PeriodRead:
+    """A statement for a period, oldest first, and the past balance at its end. Both claim to be final."""
+
+    account: str
+    since_ms: int
+    until_ms: int
+    entries: list[mojave.Entry]
+    balance: int
+    finished_at: float
+
+
+@dataclass(frozen=True, slots=True)
+class FeeChange:
+    """The control shard has ordered the proposal between the two times."""
+
+    fee_bps: int
+    started_at: float
+    finished_at: float
+
+
+@dataclass(frozen=True, slots=True)
+class Restore:
+    """`lost_answers` are from blocks after the cut. None may have been received before `durable_until`."""
+
+    durable_until: float
+    lost_answers: list[Answer]
+
+
+@dataclass(eq=False)
 class History:
     """`submissions` is indexed by digest. The fields from `accounts` on are read after the load has drained."""
 
@@ -81,10 +123,20 @@ class History:
     registrar: str
     fee_account: str
     fee_bps: int
+    record_retention_ms: int
     submissions: dict[str, Submission] = field(default_factory=dict)
     answers: list[Answer] = field(default_factory=list)
     reads: list[Read] = field(default_factory=list)
     lookups: list[Lookup] = field(default_factory=list)
+    period_reads: list[PeriodRead] = field(default_factory=list)
+    fee_changes: list[FeeChange] = field(default_factory=list)
+    restores: list[Restore] = field(default_factory=list)
+    # Whether the channels' limit was ever so low that an order may be returned as `route_congested`.
+    may_have_congestion: bool = False
+    # The name and the start of each fault.
+    faults: list[tuple[str, float]] = field(default_factory=list)
+    # The transfers that were resent without a delay until they were final.
+    timed_digests: set[str] = field(default_factory=set)
     payout_rows: list[PayoutRow] = field(default_factory=list)
     # The protocol that was active before the first payout was sent.
     payout_protocol_version: int = 0
@@ -96,6 +148,12 @@ class History:
     unsold_seats: dict[mojave.EventId, list[int]] = field(default_factory=dict)
     seat_ranges: dict[mojave.EventId, list[mojave.SeatRange]] = field(default_factory=dict)
     draws: dict[mojave.EventId, mojave.Draw] = field(default_factory=dict)
+    holdings: dict[mojave.EventId, list[mojave.Holding]] = field(default_factory=dict)
+    listings: dict[mojave.EventId, list[mojave.Listing]] = field(default_factory=dict)
+    reserves: dict[str, mojave.Reserves] = field(default_factory=dict)
+    # By ledger time, without the idle accounts of genesis that still have their initial balance.
+    balance_lists: dict[int, list[mojave.BalanceRow]] = field(default_factory=dict)
+    idle_account_counts: dict[int, int] = field(default_factory=dict)
     statements: dict[str, list[mojave.Entry]] = field(default_factory=dict)
     rebuilt_statements: dict[str, list[mojave.Entry]] = field(default_factory=dict)
     controls: dict[str, mojave.AccountControls] = field(default_factory=dict)
@@ -104,6 +162,8 @@ class History:
     reference_entries: dict[tuple[str, str], list[mojave.Entry]] = field(default_factory=dict)
     # The claiming request's id, by sender, reference id and code.
     reference_claims: dict[tuple[str, str, int], str | None] = field(default_factory=dict)
+    # A sample, with proofs that the SDK has completed for an offline verification.
+    verified_outcomes: list[mojave.Outcome] = field(default_factory=list)
     # The SHA-256 hashes of all contents that each object of the archive was seen with.
     object_hashes: dict[str, set[str]] = field(default_factory=dict)
 

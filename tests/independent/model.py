@@ -1,5 +1,6 @@
 """A sequential ledger, written from docs/requests.md. It takes only the order of hops and their time from the feed."""
 
+import functools
 import math
 import re
 from collections import Counter, defaultdict
@@ -11,11 +12,11 @@ from cart_model import Carts, Offer, find_ordered_events, get_account, sum_max_t
 from cluster import SHARD_COUNT
 from control_model import Controls
 from draw_model import Draws
-from history import History, RequestKey, Submission, ViolationError, get_key, is_failed_hop, require_equal
+from fee_model import BASIS_POINTS, Fees
+from history import History, RequestKey, SeatStates, Submission, ViolationError, get_key, is_failed_hop, require_equal
 from reference_model import ReferenceClaims
 from sale_model import OrderRates, RejectionError, SaleState, reject_if
 
-BASIS_POINTS = 10_000
 MAX_PAYOUT_ROWS = 10_000_000
 KEY_OPERATIONS = (mojave.RotateKey, mojave.FreezeAccount, mojave.UnfreezeAccount, mojave.AcceptController)
 TicketOperation = (
@@ -35,6 +36,8 @@ class AccountState:
     recovery_key: str | None = None
     is_frozen: bool = False
     tickets: dict[mojave.TicketId, mojave.Ticket] = field(default_factory=dict)
+    # By event number, for the events whose availability was read.
+    seat_states: dict[int, SeatStates] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, slots=True)
@@ -54,6 +57,9 @@ class EventState:
     opening_times_ms: list[int] = field(default_factory=list)
     is_cancelled: bool = False
     sale: SaleState = field(default_factory=SaleState)
+
+    def get_seat_state(self, seat: int) -> str:
+        return "sold" if seat not in self.unsold_seats else "held" if seat in self.sale.holders else "available"
 
 
 @dataclass
@@ -128,7 +134,7 @@ class Model:
         self._cancellations = Cancellations(history)
         self._carts = Carts(self, history.feed)
         # The buyer of each ticket's last listing, if that was reserved.
-        self._reserved_buyers: dict[mojave.TicketId, str | None] = {}
+        self.reserved_buyers: dict[mojave.TicketId, str | None] = {}
         self._submissions = history.find_executed_submissions()
         rates = {
             mojave.EventId(item.body.sender, operation.event_number): operation.limits.orders_per_s or 0
@@ -137,6 +143,13 @@ class Model:
         }
         self._order_rates = OrderRates(rates, SHARD_COUNT)
         self._draws = Draws(history.draws)
+        self._fees = Fees(history)
+        self._watched_events = {
+            mojave.EventId(read.account, read.value.event_number)
+            for read in history.reads
+            if isinstance(read.value, SeatStates)
+        }
+        self._congested_keys = {get_key(entry) for entry in history.feed if entry.rejection == "route_congested"}
         # None marks a finished request.
         self._next_receipts: dict[RequestKey, Receipt | None] = {}
         # A royalty or a fee may precede its sale in the feed, so these are matched at the end.
@@ -167,7 +180,15 @@ class Model:
         rejection = entry.rejection or (result[1] if is_failed_hop(entry) else None)
         actual = (entry.status, rejection, entry.balance_change, entry.balance)
         require_equal(actual, (*result, balance - balance_before, balance), (entry, submission.body))
+        if entry.event in self._watched_events and entry.event in self.events and entry.account == entry.event.issuer:
+            self._update_seat_states(entry.event)
         self._append_version(entry, submission.created_at)
+
+    def _update_seat_states(self, event_id: mojave.EventId) -> None:
+        event, state = self.events[event_id], self.accounts[event_id.issuer]
+        by_seat = {seat: event.get_seat_state(seat) for seat in event.issued_seats}
+        seats = SeatStates(event_id.number, event.is_cancelled, by_seat)
+        self.accounts[event_id.issuer] = replace(state, seat_states={**state.seat_states, event_id.number: seats})
 
     def _append_version(self, entry: mojave.Entry, created_at: float) -> None:
         versions = self.versions.setdefault(entry.account, [Version(0, 0, None, 0.0)])
@@ -413,7 +434,7 @@ class Model:
                 self._reject_if_cancelled(ticket.id.event, entry)
                 reject_if(sender == ticket.id.event.issuer, "not_authorized")
                 reject_if(price > ticket.terms.resale_cap, "above_resale_cap")
-                self._reserved_buyers[ticket.id] = (
+                self.reserved_buyers[ticket.id] = (
                     operation.buyer if isinstance(operation, mojave.ListTicketForBuyer) else None
                 )
                 self._update_account(sender, stored=(replace(ticket, state="listed", price=price),))
@@ -520,7 +541,7 @@ class Model:
         held = self.accounts[order.seller].tickets
         ids = [mojave.TicketId(order.event, seat) for seat in order.seats.numbers]
         reject_if(any(ticket not in held or held[ticket].state != "listed" for ticket in ids), "seat_unavailable")
-        reject_if(any(self._reserved_buyers[ticket] not in (None, buyer) for ticket in ids), "seat_unavailable")
+        reject_if(any(self.reserved_buyers[ticket] not in (None, buyer) for ticket in ids), "seat_unavailable")
         return tuple(held[ticket] for ticket in ids)
 
     def _take_seats(
@@ -540,10 +561,10 @@ class Model:
         total = sum(ticket.terms.face_price if ticket.price is None else ticket.price for ticket in tickets)
         reject_if(total > order.max_total, "price_too_high")
         royalty = sum((ticket.price or 0) * ticket.terms.royalty_bps // BASIS_POINTS for ticket in tickets)
-        fee = min(total * self._history.fee_bps // BASIS_POINTS, total - royalty)
+        fee = self._fees.compute_fee(entry, total, royalty)
         if not is_primary:
             self._update_account(order.seller, removed=tickets)
-            buyers = tuple(self._reserved_buyers[ticket.id] for ticket in tickets)
+            buyers = tuple(self.reserved_buyers[ticket.id] for ticket in tickets)
             return Offer(total, tickets, royalty, fee, reserved_buyers=buyers)
         event, seats = self.events[order.event], [ticket.id.seat for ticket in tickets]
         event.sale.hold_counts[entry.sender] += is_hold and event.sale.max_hold_count is not None
@@ -562,6 +583,7 @@ class Model:
                 self._unmatched_shares[(key, *share)] += share[2] > 0
 
     def _apply_order(self, key: RequestKey, order: mojave.Purchase, entry: mojave.Entry) -> Receipt:
+        reject_if(self._history.may_have_congestion and key in self._congested_keys, "route_congested")
         offer = self._take_seats(order, entry)
         self.credit_account(order.seller, offer.total - offer.royalty - offer.fee)
         self.sold_seats[key] = [ticket.id.seat for ticket in offer.tickets]
@@ -581,7 +603,7 @@ class Model:
     def restore_leg(self, leg: mojave.PurchaseLeg, offer: Offer, buyer: str) -> None:
         if leg.seller != leg.event.issuer:
             self._update_account(leg.seller, stored=offer.tickets)
-            self._reserved_buyers.update(
+            self.reserved_buyers.update(
                 zip((ticket.id for ticket in offer.tickets), offer.reserved_buyers, strict=True)
             )
             return
@@ -595,3 +617,9 @@ class Model:
         self.sold_seats[key] = [ticket.id.seat for ticket in tickets]
         for offer in offers:
             self._expect_shares(key, offer)
+
+
+@functools.lru_cache(maxsize=1)
+def replay_history(history: History) -> Model:
+    """`history` must not change afterwards."""
+    return Model(history)

@@ -1,7 +1,6 @@
 """Pays files with `mojave transfer --file` while validators fail."""
 
 import random
-import shutil
 import time
 
 from cluster import Cluster, poll_until
@@ -14,10 +13,14 @@ class PayoutFileClient:
     """Appends the rows of each file to `rows`."""
 
     def __init__(self, cluster: Cluster, recipients: list[str], rows: list[PayoutRow], seed: int) -> None:
+        # Set once the run has failed, since its network may then be down for good.
+        self.is_aborted = False
         self._cluster = cluster
         self._recipients = recipients
         self._rows = rows
         self._random = random.Random(seed)
+        # The arguments of each file's command, and when it succeeded.
+        self._finished_commands: list[tuple[list[str], float]] = []
 
     def pay_next_file(self) -> None:
         """Two runs start at once and are killed. Then runs without their manifests repeat until one succeeds."""
@@ -39,5 +42,17 @@ class PayoutFileClient:
             time.sleep(self._random.uniform(0.02, 0.3))
             process.kill()
             process.communicate()
-        poll_until(lambda: self._cluster.run_command(*list_arguments("c")).returncode == 0, str(path))
-        shutil.rmtree(directory)
+        self._run_until_success(list_arguments("c"))
+        self._finished_commands.append((list_arguments("c"), time.monotonic()))
+
+    def _run_until_success(self, arguments: list[str]) -> None:
+        def run_once() -> bool:
+            return self.is_aborted or self._cluster.run_command(*arguments).returncode == 0
+
+        poll_until(run_once, f"the success of {arguments}")
+
+    def repeat_commands(self, since: float) -> None:
+        """Repeats those that succeeded after `since`, as docs/restore.md asks of an operator."""
+        for arguments, finished_at in list(self._finished_commands):
+            if finished_at > since:
+                self._run_until_success(arguments)

@@ -1,20 +1,36 @@
 """Clients that write, resend, read, follow the feed, move buckets and audit, and record all of it."""
 
 import contextlib
+import itertools
 import json
+import math
 import random
 import threading
 import time
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Callable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
+from dataclasses import replace
 
 import mojave_ledger as mojave
 
-from cluster import HANG_TIMEOUT_S, LARGE_BUCKET_ACCOUNT, SECOND_INDEXER, SERVERS, SHARD_COUNT, Cluster
-from history import Answer, History, Lookup, Read, Submission, is_failed_hop
+from cluster import HANG_TIMEOUT_S, IDLE_BALANCE, LARGE_BUCKET_ACCOUNT, SECOND_INDEXER, SERVERS, Cluster, poll_until
+from history import (
+    Answer,
+    History,
+    Lookup,
+    PeriodRead,
+    Read,
+    Restore,
+    SeatStates,
+    Submission,
+    ViolationError,
+    is_failed_hop,
+    require_equal,
+)
 from payout_files import PayoutFileClient
-from workload import INITIAL_BALANCE, Workload
+from sale_model import list_seats
+from workload import INITIAL_BALANCE, Workload, get_time_ms
 
 WRITER_COUNT = 6
 READER_COUNT = 4
@@ -26,7 +42,13 @@ CALL_TIMEOUT_S = 1.5
 REQUESTS_PER_BURST = 48
 BURST_INTERVAL_S = 1.0
 PAYOUT_INTERVAL_S = 1.0
+# The SDK sends 8,000 requests at a time.
+FLOOD_THREAD_COUNT = 6
+REQUESTS_PER_FLOOD_THREAD = 6000
+# A look-up takes two calls, each with a margin of 3 s.
+MAX_LOOKUP_DURATION_S = 10.0
 PAGE_SIZE = 1000
+PROOF_SAMPLE_COUNT = 20
 INDEX_LOOKUP_COUNT = 50
 READ_ERROR_CODES = ("timeout", "overloaded", "unavailable", "unreachable", "outcome_unknown")
 
@@ -46,24 +68,34 @@ class Recorder:
 
     def __init__(self, cluster: Cluster, seed: int) -> None:
         genesis_path = cluster.directory / "genesis.json"
-        network = self._network = mojave.Network.load(genesis_path)
-        accounts = {a["id"]: (a["key"], a["balance"]) for a in json.loads(genesis_path.read_text())["accounts"]}
-        self.history = History(accounts, network.registrar, network.fee_account, network.fee_bps)
-        self.heights = [0] * SHARD_COUNT
-        self.abort_count = 0
         self._cluster = cluster
+        self._connect_clients()
+        network, retention_ms = self._network, self._network.parameters.record_retention_ms
+        accounts = {a["id"]: (a["key"], a["balance"]) for a in json.loads(genesis_path.read_text())["accounts"]}
+        self.history = History(accounts, network.registrar, network.fee_account, network.fee_bps, retention_ms)
+        self.heights: Counter[int] = Counter()
+        self.abort_count = 0
         self._random = random.Random(seed)
-        self._workload = Workload(network.id, seed)
-        self._ledgers = [mojave.Ledger(cluster.get_url(name), network, CALL_TIMEOUT_S) for name in SERVERS]
-        self._indexer = mojave.Ledger(cluster.get_url("indexer"), network, HANG_TIMEOUT_S)
+        self._workload = Workload(network.id, retention_ms, seed)
         recipients = [wallet.account for wallet in self._workload.wallets]
         self._payout_file_client = PayoutFileClient(cluster, recipients, self.history.payout_rows, seed)
         self._lock = threading.Lock()
         self._send_queue: deque[Submission] = deque()
+        self._burst_resends: list[Submission] = []
         self._created: list[Submission] = []
         self._resolved_digests: set[str] = set()
         self._feed_cursor: str | None = None
         self._futures: list[Future[None]] = []
+        # Each thread that uses the SDK holds one during its calls.
+        self._client_locks: list[threading.Lock] = []
+        self._may_call = threading.Event()
+        self._may_call.set()
+
+    def _connect_clients(self) -> None:
+        cluster = self._cluster
+        self._network = mojave.Network.load(cluster.directory / "genesis.json")
+        self._ledgers = [mojave.Ledger(cluster.get_url(name), self._network, CALL_TIMEOUT_S) for name in SERVERS]
+        self._indexer = mojave.Ledger(cluster.get_url("indexer"), self._network, HANG_TIMEOUT_S)
 
     def close(self) -> None:
         for ledger in (*self._ledgers, self._indexer):
@@ -138,12 +170,32 @@ class Recorder:
         time.sleep(max(0.0, started_at + MIN_BATCH_INTERVAL_S - time.monotonic()))
 
     def _write_burst(self) -> None:
+        """Its resends bypass `_send_queue`, so the time until their outcomes is the ledger's and not that queue's."""
         with self._lock:
             burst = self._register_submissions(self._workload.create_burst(REQUESTS_PER_BURST))
-        unresolved = self._submit_batch(self._random.choice(self._ledgers), burst)
-        with self._lock:
-            self._send_queue.extend(unresolved)
+        self.history.timed_digests.update(submission.signed.digest for submission in burst)
+        self._burst_resends = self._submit_batch(self._random.choice(self._ledgers), self._burst_resends + burst)
         time.sleep(BURST_INTERVAL_S)
+
+    @contextlib.contextmanager
+    def run_flood(self) -> Iterator[None]:
+        """Sends far more payments at once than the ledger drains. On exit, it waits until all are final."""
+
+        def send_until_final(ledger: mojave.Ledger, submissions: list[Submission]) -> None:
+            def resend_unresolved() -> bool:
+                submissions[:] = self._submit_batch(ledger, submissions)
+                return not submissions
+
+            poll_until(resend_unresolved, "the final outcome of every request of the flood")
+
+        groups = []
+        for _ in range(FLOOD_THREAD_COUNT):
+            with self._lock:
+                groups.append(self._register_submissions(self._workload.create_flood(REQUESTS_PER_FLOOD_THREAD)))
+        with ThreadPoolExecutor(len(groups)) as executor:
+            results = executor.map(send_until_final, itertools.cycle(self._ledgers), groups)
+            yield
+            list(results)
 
     def enable_payouts(self, protocol_version: int) -> None:
         self.history.payout_protocol_version = protocol_version
@@ -177,6 +229,29 @@ class Recorder:
             if not isinstance(value, list) or len(value) < PAGE_SIZE:
                 self.history.reads.append(Read(account, value, started_at, time.monotonic()))
 
+    def _read_availability(self) -> None:
+        ledger, max_age_ms = self._random.choice(self._ledgers), self._random.choice([0, 300])
+        time.sleep(0.1)
+        event, started_at = self._workload.get_sale_event(), time.monotonic() - max_age_ms / 1000
+        with ignore_read_errors():
+            if self._workload.is_payout_enabled and (view := ledger.get_availability(event, max_age_ms=max_age_ms)):
+                by_seat = {seat: view.get_state(seat) for part in view.ranges for seat in list_seats(part)}
+                value = SeatStates(event.number, view.is_cancelled, dict(by_seat))
+                self.history.reads.append(Read(event.issuer, value, started_at, time.monotonic()))
+
+    def _read_period(self) -> None:
+        """The period has just ended, so the index may still lack some of its entries."""
+        ledger = self._ledgers[SERVERS.index("indexer")]
+        time.sleep(0.2)
+        account, until_ms = self._random.choice(self._workload.wallets[:10]).account, get_time_ms()
+        since_ms = until_ms - self._random.randrange(2000)
+        with ignore_read_errors():
+            entries = list(ledger.list_statement(account, page_size=PAGE_SIZE, since_ms=since_ms, until_ms=until_ms))
+            balance = ledger.get_past_balance(account, until_ms)
+            self.history.period_reads.append(
+                PeriodRead(account, since_ms, until_ms, entries[::-1], balance, time.monotonic())
+            )
+
     def _read_feed(self, ledger: mojave.Ledger) -> int:
         """Appends the next page to the history, and returns its length."""
         page = ledger.read_changes(self._feed_cursor)
@@ -194,7 +269,7 @@ class Recorder:
         accounts = [wallet.account for wallet in self._workload.wallets] + [self.history.fee_account]
         accounts.remove(LARGE_BUCKET_ACCOUNT)
         moved = {*self._random.sample(accounts[:6], 1), *self._random.sample(accounts, 3)}
-        destination = str(self._random.randrange(SHARD_COUNT))
+        destination = str(self._random.choice(self._cluster.serving_shards))
         result = self._cluster.run_command("plan", "submit", *moved, "--to", destination, "--no-wait", "--timeout", "5")
         if result.returncode == 0 and self._random.random() < 0.2:
             result = self._cluster.run_command("plan", "show", "--timeout", "5", "--json")
@@ -211,15 +286,78 @@ class Recorder:
             while not is_stopping.is_set():
                 step()
 
+        def make_suspendable(step: Callable[[], None]) -> Callable[[], None]:
+            lock = threading.Lock()
+            self._client_locks.append(lock)
+
+            def run_step() -> None:
+                self._may_call.wait()
+                with lock:
+                    step()
+
+            return run_step
+
         steps = [self._write_batch] * WRITER_COUNT + [self._read_once] * READER_COUNT
-        steps += [self._write_burst, self._pay_file, self._follow_feed, self._move_buckets]
+        steps += [self._write_burst, self._follow_feed, self._read_availability, self._read_period]
+        steps = [*map(make_suspendable, steps), self._pay_file, self._move_buckets]
         with ThreadPoolExecutor(len(steps)) as executor:
             self._futures = [executor.submit(repeat_step, step) for step in steps]
             try:
                 yield
+            except BaseException:
+                self._payout_file_client.is_aborted = True
+                raise
             finally:
                 is_stopping.set()
         self.raise_client_errors()
+
+    @contextlib.contextmanager
+    def suspend_clients(self) -> Iterator[None]:
+        """The commands go on, since each reads genesis.json again."""
+        with contextlib.ExitStack() as stack:
+            stack.callback(self._may_call.set)
+            self._may_call.clear()
+            for lock in self._client_locks:
+                stack.enter_context(lock)
+            yield
+
+    def record_restore(self, heights: dict[int, int], durable_until: float) -> None:
+        """Pins the new genesis.json, and resends what the cut at `heights` has lost. Clients must be suspended."""
+        history = self.history
+        kept_answers: list[Answer] = []
+        lost_answers: list[Answer] = []
+        self.close()
+        self._connect_clients()
+        for answer in history.answers:
+            is_lost = answer.outcome and answer.outcome.height > heights[answer.outcome.shard]
+            (lost_answers if is_lost else kept_answers).append(answer)
+        history.answers = kept_answers
+        history.restores.append(Restore(durable_until, lost_answers))
+        self.heights = Counter(heights)
+        if durable_until == math.inf:
+            return
+        # Reads have no height, so any of that time may have shown a lost block.
+        history.reads = [read for read in history.reads if read.finished_at < durable_until]
+        history.lookups = [item for item in history.lookups if item.started_at < durable_until - MAX_LOOKUP_DURATION_S]
+        history.period_reads = [read for read in history.period_reads if read.finished_at < durable_until]
+        history.feed, self._feed_cursor = [], None
+        self._send_queue.extendleft({a.digest: history.submissions[a.digest] for a in lost_answers}.values())
+        self._payout_file_client.repeat_commands(since=durable_until)
+
+    def wait_for_index(self) -> None:
+        """A past balance is served only once the index has every block up to its time."""
+        self._indexer.get_past_balance(self.history.fee_account, get_time_ms())
+
+    def verify_sampled_proofs(self) -> None:
+        """Proofs of kept blocks must verify, with a path if they precede a restore. Those of lost blocks must not."""
+        outcomes = self.history.list_outcomes()
+        for outcome in outcomes[:: len(outcomes) // PROOF_SAMPLE_COUNT]:
+            verified = self._indexer.verify_proof(outcome.proof)
+            require_equal(replace(verified, proof=outcome.proof), outcome, "the outcome of a proof")
+            self.history.verified_outcomes.append(verified)
+        for outcome in (a.outcome for restore in self.history.restores for a in restore.lost_answers if a.outcome):
+            with contextlib.suppress(mojave.LedgerError):
+                raise ViolationError(f"the proof of the lost {self._indexer.verify_proof(outcome.proof)} verifies")
 
     def raise_client_errors(self) -> None:
         for future in self._futures:
@@ -256,6 +394,7 @@ class Recorder:
                 history.accounts[name] = account
                 if controls := ledger.get_controls(name):
                     history.controls[name] = controls
+                history.reserves[name] = ledger.get_reserves(name)
                 history.tickets[name] = list(ledger.list_tickets(name))
                 history.statements[name] = list(ledger.list_statement(name, page_size=PAGE_SIZE))
         bodies = [submission.body for submission in self._created]
@@ -271,8 +410,21 @@ class Recorder:
             if view := ledger.get_event(event):
                 history.seat_ranges[event] = view.ranges
                 history.unsold_seats[event] = list(ledger.list_unsold_seats(event))
+                history.holdings[event] = list(ledger.list_holdings(event))
+                history.listings[event] = list(ledger.list_listings(event))
             if draw := ledger.get_draw(event):
                 history.draws[event] = draw
+        self._read_all_balances()
+
+    def _read_all_balances(self) -> None:
+        """Prefers a time to which a move has set an account's time back."""
+        history = self.history
+        pairs = (pair for statement in history.statements.values() for pair in itertools.pairwise(statement))
+        set_back = [newer for newer, older in pairs if newer.ledger_time_ms < older.ledger_time_ms]
+        time_ms = self._random.choice(set_back or history.feed[: len(history.feed) // 2]).ledger_time_ms
+        rows = list(self._indexer.list_balances(time_ms))
+        history.balance_lists[time_ms] = [r for r in rows if r.account in history.accounts or r.amount != IDLE_BALANCE]
+        history.idle_account_counts[time_ms] = len(rows) - len(history.balance_lists[time_ms])
 
     def rebuild_index(self) -> None:
         """Reads all statements from a new index, after the validators have deleted the archived blocks."""

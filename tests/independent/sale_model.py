@@ -24,7 +24,7 @@ def reject_if(condition: bool, code: str) -> None:
         raise RejectionError(code)
 
 
-def list_seats(span: mojave.SeatRange | mojave.SeatSpan) -> range:
+def list_seats(span: mojave.SeatRange | mojave.SeatSpan | mojave.RangeAvailability) -> range:
     return range(span.first_seat, span.first_seat + span.seat_count)
 
 

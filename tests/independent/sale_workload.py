@@ -51,12 +51,15 @@ class SaleWorkload:
             return mojave.SetOrderLimits(number, mojave.OrderLimits(ORDERS_PER_S, self._random.choice([None, 1, 1])))
         return mojave.CancelEvent(number - 1)
 
+    def get_current_event(self) -> mojave.EventId:
+        return mojave.EventId(self._issuer.account, FIRST_EVENT_NUMBER + self._operation_count // OPERATIONS_PER_EVENT)
+
     def create_order(self) -> tuple[mojave.Signer, mojave.Purchase]:
         """Returns a confirmation, or an order in the current event."""
         if self._holds and self._random.random() < 0.5:
             buyer, event, seats = self._random.choice(self._holds)
             return buyer, mojave.Purchase(event.issuer, event, mojave.HeldSeats(seats), len(seats) * FACE_PRICE)
-        event = mojave.EventId(self._issuer.account, FIRST_EVENT_NUMBER + self._operation_count // OPERATIONS_PER_EVENT)
+        event = self.get_current_event()
         return self._random.choice(self._wallets[:12]), mojave.Purchase(
             event.issuer, event, mojave.AdjacentSeats(1, None), FACE_PRICE
         )

@@ -1,6 +1,7 @@
 """Each check fails on a copy of the recorded history with one planted error."""
 
 import copy
+import math
 from collections.abc import Callable
 from dataclasses import replace
 
@@ -8,7 +9,8 @@ import mojave_ledger as mojave
 import pytest
 
 import checks
-from history import History, Lookup, Read, ViolationError, get_key
+import index_checks
+from history import History, Lookup, Read, Restore, SeatStates, ViolationError, get_key
 
 
 def find_entry(history: History, kind: str) -> int:
@@ -190,6 +192,54 @@ def omit_a_hop_from_a_lookup(history: History) -> None:
     history.request_entries = {key: entries[1:] for key, entries in history.request_entries.items()}
 
 
+def charge_the_former_fee(history: History) -> None:
+    """The proposal is moved to the start of the run, after which no sale may have the fee of genesis."""
+    history.fee_changes[0] = replace(history.fee_changes[0], started_at=0.0, finished_at=0.0)
+
+
+def charge_a_fee_without_a_proposal(history: History) -> None:
+    history.fee_changes.pop()
+
+
+def lose_a_durable_block(history: History) -> None:
+    history.restores.append(Restore(math.inf, [replace(history.answers[-1], outcome=find_last_outcome(history))]))
+
+
+def refuse_a_recent_id_as_expired(history: History) -> None:
+    history.answers.append(replace(history.answers[0], outcome=None, error_code="outcome_unknown"))
+
+
+def end_a_period_early(history: History) -> None:
+    read = next(read for read in history.period_reads if read.entries)
+    history.period_reads.append(replace(read, entries=read.entries[:-1]))
+
+
+def omit_a_balance_from_a_list(history: History) -> None:
+    history.balance_lists = {time_ms: rows[1:] for time_ms, rows in history.balance_lists.items()}
+
+
+def index_another_holder(history: History) -> None:
+    history.holdings = {
+        event: [replace(item, holder=history.registrar) for item in items] for event, items in history.holdings.items()
+    }
+
+
+def list_a_ticket_that_is_not_for_sale(history: History) -> None:
+    event, listings = history.listings.popitem()
+    history.listings[event] = [*listings, mojave.Listing(0, history.registrar, 1)]
+
+
+def read_stale_availability(history: History) -> None:
+    """The seats were read before their event was cancelled, and the copy of that read follows the whole run."""
+    seat_reads = [(read, read.value) for read in history.reads if isinstance(read.value, SeatStates)]
+    cancelled = {entry.event for entry in history.feed if entry.kind == "cancellation"}
+    read = next(
+        r for r, v in seat_reads if mojave.EventId(r.account, v.event_number) in cancelled and not v.is_cancelled
+    )
+    time = history.answers[-1].finished_at + 1
+    history.reads.append(replace(read, started_at=time, finished_at=time + 1))
+
+
 @pytest.mark.parametrize(
     ("corrupt_history", "check"),
     [
@@ -225,6 +275,15 @@ def omit_a_hop_from_a_lookup(history: History) -> None:
         (credit_a_closed_account, checks.check_execution),
         (invert_every_closure, checks.check_execution),
         (omit_a_hop_from_a_lookup, checks.check_references),
+        (charge_the_former_fee, checks.check_execution),
+        (charge_a_fee_without_a_proposal, checks.check_execution),
+        (lose_a_durable_block, checks.check_restores),
+        (refuse_a_recent_id_as_expired, checks.check_single_outcome),
+        (end_a_period_early, index_checks.check_periods),
+        (omit_a_balance_from_a_list, index_checks.check_balance_lists),
+        (index_another_holder, index_checks.check_holdings),
+        (list_a_ticket_that_is_not_for_sale, index_checks.check_holdings),
+        (read_stale_availability, checks.check_linearizability),
         (forget_a_request, checks.check_lookups),
         (read_a_stale_balance, checks.check_linearizability),
         (read_a_future_balance, checks.check_linearizability),

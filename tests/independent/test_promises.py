@@ -9,10 +9,9 @@ import pytest
 
 from checks import CHECKS
 from cluster import Cluster
-from history import SEALED_AGE_MS, History
-from model import Model
+from history import SEALED_AGE_MS, History, SeatStates
+from model import replay_history
 
-PROOF_SAMPLE_COUNT = 20
 MIN_CASE_COUNT = 10
 
 
@@ -23,14 +22,14 @@ def test_promise_holds(history: History, check: Callable[[History], None]) -> No
 
 def test_proofs_verify_offline_and_altered_ones_do_not(history: History, cluster: Cluster) -> None:
     network = mojave.Network.load(cluster.directory / "genesis.json")
-    outcomes = history.list_outcomes()
+    outcomes = history.verified_outcomes
     path = cluster.directory / "proof.hex"
-    for index, outcome in enumerate(outcomes[:: len(outcomes) // PROOF_SAMPLE_COUNT]):
+    for index, outcome in enumerate(outcomes):
         assert network.verify_proof(outcome.proof) == outcome
         path.write_text(outcome.proof.hex())
         cluster.require_command("verify", str(path))
         altered = bytearray(outcome.proof)
-        altered[index * len(altered) // PROOF_SAMPLE_COUNT % len(altered)] ^= 1
+        altered[index * len(altered) // len(outcomes)] ^= 1
         path.write_text(altered.hex())
         assert cluster.run_command("verify", str(path)).returncode == 1
         with pytest.raises(mojave.LedgerError):
@@ -46,7 +45,11 @@ def test_history_has_the_hard_cases(history: History) -> None:
     counts.update(read=len(history.reads), lookup=len(history.lookups))
     counts.update(payout_row=len(history.payout_rows), segment=sum("/segments/" in n for n in history.object_hashes))
     counts.update(returned_payout=len(history.list_returned_payouts()))
-    counts.update(range_merge=sum(event.sale.merge_count for event in Model(history).events.values()))
+    counts.update(range_merge=sum(event.sale.merge_count for event in replay_history(history).events.values()))
+    counts.update(
+        period=len(history.period_reads), availability=sum(isinstance(r.value, SeatStates) for r in history.reads)
+    )
+    counts.update(lost_answer=sum(len(restore.lost_answers) for restore in history.restores))
     print(dict(counts))
     expected = {"move", "read", "lookup", "delivery", "return", "ticket", "royalty", "fee", "redeem_ticket"}
     expected |= {"id_conflict", "timeout", "outcome_unknown", "seat_unavailable", "ticket_not_held"}
@@ -56,6 +59,9 @@ def test_history_has_the_hard_cases(history: History) -> None:
     expected |= {"duplicate_reference", "reference_conflict"}
     expected |= {"cart_settlement", "cart_rejection", "leg_payment", "leg_return", "list_ticket_for_buyer"}
     expected |= {"debited", "captured", "account_closed", "account_restricted"}
+    expected |= {"period", "availability"}
+    if history.restores:
+        expected |= {"overloaded", "lost_answer"}
     assert expected - set(+counts) == set()
 
 

@@ -17,7 +17,6 @@ GUARDED_WALLET_COUNT = 4
 PROMOTER_COUNT = 3
 LARGE_BUCKET_WALLET_INDEX = 6
 INITIAL_BALANCE = 200_000
-RECORD_RETENTION_MS = 24 * 3_600_000
 SEATS_PER_RANGE = 12
 RANGES_PER_EVENT = 40
 HINT_COUNT = 150
@@ -37,8 +36,9 @@ def create_old_id(age_ms: int) -> str:
 class Workload:
     """Not thread-safe. Only guarded wallets have a recovery key, are frozen and rotate their key."""
 
-    def __init__(self, network_id: str, seed: int) -> None:
+    def __init__(self, network_id: str, record_retention_ms: int, seed: int) -> None:
         self._network_id = network_id
+        self._record_retention_ms = record_retention_ms
         self._random = random.Random(seed)
         self.wallets = [self._create_signer() for _ in range(WALLET_COUNT)]
         index = LARGE_BUCKET_WALLET_INDEX
@@ -108,7 +108,7 @@ class Workload:
         if draw < 0.07:
             return self._create_forgery(wallet)
         if draw < 0.10:
-            request_id = create_old_id(RECORD_RETENTION_MS - self._random.randrange(8000))
+            request_id = create_old_id(self._record_retention_ms - self._random.randrange(8000))
             return [self.sign_request(wallet, self._create_transfer(), request_id, "backdated")]
         if draw < 0.15 and self._holdings:
             holder, ticket = self._random.choice(self._holdings)
@@ -140,9 +140,18 @@ class Workload:
 
     def create_burst(self, request_count: int) -> list[Submission]:
         """Returns requests of one sender, so that they share a block."""
-        wallet = self._pick_wallet()
+        wallet = self._random.choice(self.wallets[:-GUARDED_WALLET_COUNT])
         transfers = [mojave.Transfer(self._pick_recipient(), 2) for _ in range(request_count)]
         return [self.sign_request(wallet, transfer) for transfer in transfers]
+
+    def create_flood(self, request_count: int) -> list[Submission]:
+        """Returns payments from all wallets without a recovery key. Three quarters are for one account."""
+        senders, hot_account = self.wallets[:-GUARDED_WALLET_COUNT], self._random.choice(self.wallets).account
+        recipients = (hot_account if index % 4 else self._pick_recipient() for index in range(request_count))
+        return [self.sign_request(self._random.choice(senders), mojave.Transfer(to, 2)) for to in recipients]
+
+    def get_sale_event(self) -> mojave.EventId:
+        return self._sales.get_current_event()
 
     def create_late_requests(self, old: Submission) -> list[Submission]:
         """Returns a first submission whose id is live, frozen or sealed, and another body for it or for `old`."""
