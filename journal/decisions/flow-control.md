@@ -184,14 +184,14 @@ Queued calls follow a moved bucket.
 | A refusal releases | 2/3 of a call, since another validator may have room |
 | New calls | Each releases the oldest call, up to 1,024 ahead of the answers that pay for them, and as many again after each round trip without refusals |
 | A queue that has waited an eighth longer than the shard's mean | Every answer of the shard releases a quarter of a call of such a queue, since validators ignore age |
-| A full backlog | A new call ends at once with `Refused(Overloaded)`, unsent, if its queue has waited for an eighth of `timeout` and the shard's queues hold over 16,384 calls and what it answers in half of `timeout` |
+| A full backlog | A new call ends at once with `Refused(Overloaded)`, unsent, if its queue has waited for an eighth of `timeout` and the shard's queues hold over 16,384 calls and what it answers in half of `timeout`, at its mean rate over an eighth of that |
 | Without answers | 32 calls go every 20 ms. While the shard answers nothing, that interval grows to a sixteenth of the outage, at most 2 s. |
 
 The queued calls are the shard's **backlog**. It **yields** once the demand has been a quarter below its peak, and below 85% of the capacity, for `backlog_drain_time`, if a call has waited for 2 s.
 It also does once a call has waited for a third of `timeout`, if it can still meet its timeouts. New calls then go first, so that they do not pay for an earlier burst, until their rate nears the capacity. Unchanged demand keeps its order, as after a move or a short outage.
 
 A yielding backlog gets what keeps the mean latency within 1.15 times the lowest, and at least a part of the spare capacity, which is the rate of answers during the overload less that of new calls.
-That part is what meets its timeouts, between 30% and 75%, or all if that drains it within four times `backlog_drain_time`. What does not fit ends with `Timeout`.
+That part is what meets its timeouts, between 30% and 75%, or all if that drains it within four times `backlog_drain_time`. What does not fit ends with `Refused(Overloaded)` if it was never sent, and otherwise with `Timeout`.
 With `backlog_drain_time` at `u64::MAX`, a backlog never yields and is never full.
 
 A late request or watch is repeated once a later one on its route has been answered. Otherwise the whole route is slow, and both share a budget of 100 per second and shard.

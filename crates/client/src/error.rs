@@ -19,7 +19,7 @@ pub enum ClientError {
     CredentialRefused(CredentialError),
     /// The client itself confirms `BadSignature` and `Malformed`, so those bytes never execute. Any other refusal
     /// came from f+1 validators and proves only that they have not executed the request so far. After `Overloaded`,
-    /// this call has sent nothing: its send queue was full.
+    /// this call has sent nothing: its send queue was full, or did not reach it in time.
     #[error("refused: {0}")]
     Refused(Refusal),
     /// f+1 validators refused an operation of a later protocol. The request may execute after the activation.

@@ -139,12 +139,13 @@ impl SendQueue {
         }
     }
 
-    /// Drops the calls that are so close to their `timeout` that sending them would waste capacity.
-    pub fn check_deadlines(&mut self, timeout: Micros, is_yielding: bool, now: Micros) {
+    /// Removes a call that is so close to its `timeout` that sending it would waste capacity.
+    pub fn pop_expiring_call(&mut self, timeout: Micros, now: Micros) -> Option<CallId> {
         let is_expiring = |started_at: &Micros| now.saturating_sub(*started_at) > timeout - timeout / 16;
-        while let Some(oldest) = self.calls.first_entry().filter(|oldest| is_expiring(oldest.get())) {
-            oldest.remove();
-        }
+        Some(self.calls.first_entry().filter(|oldest| is_expiring(oldest.get()))?.remove_entry().0)
+    }
+
+    pub fn set_yielding(&mut self, is_yielding: bool) {
         if !is_yielding {
             self.first_new_call = None;
         } else if self.first_new_call.is_none() {
@@ -192,13 +193,11 @@ mod tests {
     use super::*;
 
     const NOW: Micros = 10_000_000;
-    const TIMEOUT: Micros = 60_000_000;
 
     /// Returns a queue with the calls 0 to 9,999, which have waited for `wait`.
     fn create_backlog(wait: Micros) -> SendQueue {
         let mut queue = SendQueue::default();
         (0..10_000).for_each(|call| queue.push(CallId(call), NOW - wait, NOW));
-        queue.check_deadlines(TIMEOUT, false, NOW);
         queue
     }
 
@@ -210,14 +209,13 @@ mod tests {
     fn answers_release_new_calls_first_only_while_the_backlog_yields() {
         for (is_yielding, expected) in [(true, [10_000, 10_001, 0, 1]), (false, [0, 1, 2, 3])] {
             let mut queue = create_backlog(NOW);
-            queue.check_deadlines(TIMEOUT, is_yielding, NOW);
+            queue.set_yielding(is_yielding);
             (10_000..10_002).for_each(|call| queue.push(CallId(call), NOW, NOW));
             assert_eq!(queue.release(1, NOW), None);
             queue.add_credit(4 * STEADY_CREDIT);
             assert_eq!(release_calls(&mut queue, NOW), expected);
-            queue.check_deadlines(2 * NOW, false, NOW);
-            assert_eq!(queue.len(), 9998);
-            queue.check_deadlines(NOW, false, 2 * NOW);
+            assert_eq!(queue.pop_expiring_call(2 * NOW, NOW), None);
+            assert_eq!(std::iter::from_fn(|| queue.pop_expiring_call(NOW, 2 * NOW)).count(), 9998);
             assert_eq!(queue.next_deadline(1), None);
         }
     }

@@ -224,3 +224,55 @@ fn refused_confirmation_does_not_wait_behind_queued_orders() {
     let index = finished_calls.position(|call| call == confirmation).unwrap();
     assert!(index < 5000, "{index} orders ended first");
 }
+
+/// Returns how many calls were refused at once, were refused later, and timed out.
+fn count_failures(world: &mut World, load: &Load) -> [usize; 3] {
+    world.run_until_idle();
+    let mut counts = [0; 3];
+    for (time, event) in &world.events {
+        if let ClientEvent::Finished { call, result: Err(error) } = event {
+            let is_refused = matches!(error, ClientError::Refused(Refusal::Overloaded { .. }));
+            counts
+                [if is_refused { usize::from(time - load.start_times[call] > TURN_INTERVAL) } else { 2 }] +=
+                1;
+        }
+    }
+    counts
+}
+
+#[test]
+fn full_backlog_follows_the_sustained_rate_after_a_faster_period() {
+    let (mut world, mut load) = (create_world(20 * SECOND), Load::default());
+    world.ledgers[0].block_capacity = 3 * BLOCK_CAPACITY;
+    load.run_phase(&mut world, 5000, 3 * SECOND);
+    world.ledgers[0].block_capacity = BLOCK_CAPACITY;
+    load.run_phase(&mut world, 4000, 30 * SECOND);
+    let [early_count, late_count, timeout_count] = count_failures(&mut world, &load);
+    assert_eq!((late_count, timeout_count), (0, 0), "{early_count} calls were refused at once");
+    assert!((30_000..45_000).contains(&early_count), "{early_count} calls were refused at once");
+}
+
+#[test]
+fn outage_of_a_third_of_the_timeout_fails_no_call() {
+    let (mut world, mut load) = (create_world(60 * SECOND), Load::default());
+    load.run_phase(&mut world, 1500, 20 * SECOND);
+    world.ledgers[0].block_capacity = 0;
+    load.run_phase(&mut world, 1500, 20 * SECOND);
+    world.ledgers[0].block_capacity = 2 * BLOCK_CAPACITY;
+    load.run_phase(&mut world, 1500, 15 * SECOND);
+    assert_eq!(count_failures(&mut world, &load), [0; 3]);
+}
+
+#[test]
+fn unsent_calls_that_a_yielding_backlog_cannot_serve_are_refused() {
+    let (mut world, mut load) = (create_world(20 * SECOND), Load::default());
+    load.run_phase(&mut world, 4000, 20 * SECOND);
+    load.run_phase(&mut world, 1200, 20 * SECOND);
+    let [early_count, late_count, timeout_count] = count_failures(&mut world, &load);
+    assert!(
+        late_count > 0 && timeout_count < late_count / 20,
+        "{early_count}, {late_count}, {timeout_count}"
+    );
+    let failure_count = early_count + late_count + timeout_count;
+    assert_eq!(world.ledgers[0].execution_count, load.start_times.len() - failure_count);
+}

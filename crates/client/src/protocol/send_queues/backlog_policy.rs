@@ -25,6 +25,8 @@ const MAX_STARTING_UTILIZATION: f64 = 0.85;
 const MAX_UTILIZATION: f64 = 0.95;
 /// A smaller backlog refuses no call. The rates measured under low demand say nothing about the capacity.
 const MIN_FULL_CALL_COUNT: usize = 16_384;
+/// The sustained rate is a mean over about the timeout divided by this.
+const SUSTAINED_RATE_DIVISOR: Micros = 8;
 
 /// The queued calls of one shard.
 #[derive(Clone, Copy)]
@@ -59,9 +61,10 @@ pub struct BacklogPolicy {
     arrival_rate: f64,
     /// The highest `arrival_rate` since the backlog began, or since buckets last moved.
     peak_arrival_rate: f64,
-    /// The mean rate of answers while the backlog last took the whole shard, and the highest such mean.
+    /// The mean rate of answers while the backlog last took the whole shard.
     capacity: f64,
-    peak_capacity: f64,
+    /// The same over a longer time, and without outages.
+    sustained_rate: f64,
     /// Since when the demand has been low enough for the backlog to yield.
     relieved_at: Option<Micros>,
     pacing: Option<Pacing>,
@@ -81,10 +84,14 @@ impl BacklogPolicy {
         self.peak_arrival_rate = 0.0;
     }
 
-    /// Returns whether the shard, at its best rate so far, would take over half of `timeout` to answer `call_count` calls.
+    pub fn can_refuse(&self) -> bool {
+        self.drain_time != Micros::MAX
+    }
+
+    /// Returns whether the shard, at its sustained rate, would take over half of `timeout` to answer `call_count` calls.
     pub fn is_full(&self, call_count: usize, timeout: Micros) -> bool {
-        let max_count = (self.peak_capacity * (timeout / 2) as f64) as usize;
-        self.drain_time != Micros::MAX && call_count > max_count.max(MIN_FULL_CALL_COUNT)
+        let max_count = (self.sustained_rate * (timeout / 2) as f64) as usize;
+        self.can_refuse() && call_count > max_count.max(MIN_FULL_CALL_COUNT)
     }
 
     /// Returns the releases by which a yielding backlog is behind its least rate, and counts them as granted.
@@ -111,7 +118,12 @@ impl BacklogPolicy {
         add_sample(&mut self.arrival_rate, period.arrival_count);
         if !self.must_yield() {
             add_sample(&mut self.capacity, period.answer_count);
-            self.peak_capacity = self.peak_capacity.max(self.capacity);
+            // An outage says nothing about the rate after it.
+            if period.answer_count > 0 {
+                let weight = duration as f64 / (duration + timeout / SUSTAINED_RATE_DIVISOR) as f64;
+                let rate = f64::from(period.answer_count) / duration as f64;
+                self.sustained_rate += weight * (rate - self.sustained_rate);
+            }
         }
         self.peak_arrival_rate = self.peak_arrival_rate.max(self.arrival_rate);
         self.update_pacing(backlog, f64::from(period.arrival_count) / duration as f64, timeout, now);

@@ -182,7 +182,12 @@ impl SendQueues {
         route.is_some_and(|route| route.finished_saved_at >= Some(saved_at))
     }
 
-    pub fn check_deadlines(&mut self, timeout: Micros, now: Micros) {
+    /// Removes a call that will not be sent any more before its `timeout`.
+    pub fn pop_expiring_call(&mut self, timeout: Micros, now: Micros) -> Option<CallId> {
+        self.queues.values_mut().find_map(|queue| queue.pop_expiring_call(timeout, now))
+    }
+
+    pub fn follow_backlog(&mut self, timeout: Micros, now: Micros) {
         let oldest_wait = self.queues.values().map(|queue| queue.get_wait(now)).max().unwrap_or(0);
         let call_count = self.count_calls();
         self.policy.follow_backlog(BacklogState { call_count, oldest_wait }, timeout, now);
@@ -194,7 +199,7 @@ impl SendQueues {
         self.lagging_classes = lagging.map(|(class, _)| *class).collect();
         let is_yielding = self.is_yielding(now);
         self.queues.retain(|_, queue| {
-            queue.check_deadlines(timeout, is_yielding, now);
+            queue.set_yielding(is_yielding);
             !queue.is_idle(now)
         });
     }

@@ -69,7 +69,7 @@ impl Submissions {
             let is_refused = submission.is_in_full_queue(context);
             self.insert(submission);
             if is_refused {
-                self.finish(call, Err(ClientError::Refused(OverloadCause::PendingRequests.into())), context);
+                self.refuse_call(call, context);
             }
         }
     }
@@ -118,6 +118,11 @@ impl Submissions {
     fn finish(&mut self, call: CallId, result: Result<Outcome, ClientError>, context: &mut Context) {
         self.cancel(call, context);
         context.events.push_back(ClientEvent::Finished { call, result });
+    }
+
+    /// Ends a `call` that has sent nothing, so that its caller need not find out the outcome.
+    fn refuse_call(&mut self, call: CallId, context: &mut Context) {
+        self.finish(call, Err(ClientError::Refused(OverloadCause::PendingRequests.into())), context);
     }
 
     /// Returns the validator to which the newest call of `key` last sent it.
@@ -301,7 +306,16 @@ impl Submissions {
         }
         let timeout = context.get_timeout();
         for shard_index in 0..context.shards.len() {
-            context.shards[shard_index].send_queues.check_deadlines(timeout, context.now);
+            while let Some(call) =
+                context.shards[shard_index].send_queues.pop_expiring_call(timeout, context.now)
+            {
+                if self.calls.get(call).is_some_and(|submission| !submission.was_sent)
+                    && context.shards[shard_index].send_queues.policy.can_refuse()
+                {
+                    self.refuse_call(call, context);
+                }
+            }
+            context.shards[shard_index].send_queues.follow_backlog(timeout, context.now);
             while let Some(call) = context.shards[shard_index].send_queues.release(context.now) {
                 self.calls.get_mut(call).into_iter().for_each(|submission| submission.release(context));
             }

@@ -36,6 +36,8 @@ pub struct Submission {
     pub(super) is_round_trip: bool,
     pub(super) class: SendClass,
     pub(super) was_queued: bool,
+    /// Whether any validator may have the request from this call.
+    pub(super) was_sent: bool,
     /// Whether it watches its recipient only once it is saved. Most holds for a hot issuer end on their own shard.
     pub(super) defers_watch: bool,
     /// Whether the caller expects an `Allocated` event.
@@ -73,6 +75,7 @@ impl Submission {
             is_round_trip: false,
             class: SendClass::default(),
             was_queued: false,
+            was_sent: false,
             defers_watch: false,
             awaits_allocation: false,
             legs: [Leg::new(key.account), Leg::new(counterparty)],
@@ -243,6 +246,7 @@ impl Submission {
             return self.start_watch_timer(role, context);
         };
         let message = ClientMessage::Submit(request.clone());
+        self.was_sent = true;
         context.send_subscription(validator, &message);
         let state = &mut context.shards[shard.index()];
         let expected = state.save_latency.get_expected(&context.config);
