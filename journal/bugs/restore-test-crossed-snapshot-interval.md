@@ -17,3 +17,9 @@ The tests that need no snapshot now use the longest interval, 24 hours. They can
 Repeating the whole suite under load showed `two_survivors_keep_every_settled_transfer_without_the_archiver` waiting for 17 minutes. One host's restore had found its port in use,
 and the plan waited for that host. The tests took a killed validator for gone once its main thread was a zombie, but its other threads still had the socket.
 They now wait for the last thread, and the plan has the tests' timeout.
+
+## A third test copied half of a database
+
+`cursor_survives_a_restored_database_only_if_the_order_is_the_same` failed in 4 of 5 runs of its test binary on a busy machine. It copied the SQLite file after stopping the indexer,
+and needed the last connection to have merged the write-ahead log. But a dropped reader's connection stayed open for up to 40 ms more, in the thread that closes idle ones.
+That thread now has a weak reference, and the test uses the product's backup.

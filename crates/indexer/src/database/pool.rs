@@ -1,6 +1,6 @@
 //! The idle connections of a reader.
 
-use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError, Weak};
 use std::time::{Duration, Instant};
 
 use super::{Backend, Connection};
@@ -34,9 +34,9 @@ impl ConnectionPool {
         let mut state = self.lock_state();
         state.connections.push((connection, Instant::now()));
         if is_sqlite && !state.has_closing_thread {
-            let pool = self.clone();
+            let pool = Arc::downgrade(&self.0);
             state.has_closing_thread =
-                std::thread::Builder::new().spawn(move || pool.close_idle_connections()).is_ok();
+                std::thread::Builder::new().spawn(move || Self::close_idle_connections(&pool)).is_ok();
         }
     }
 
@@ -44,12 +44,13 @@ impl ConnectionPool {
         self.lock_state().connections.clear();
     }
 
-    /// Returns once the pool is empty.
-    fn close_idle_connections(&self) {
+    /// Returns once `pool` is empty or dropped. A dropped reader closes its connections at once.
+    fn close_idle_connections(pool: &Weak<Mutex<PoolState>>) {
         let mut has_connections = true;
         while has_connections {
             std::thread::sleep(SQLITE_IDLE_TIMEOUT);
-            let mut state = self.lock_state();
+            let Some(pool) = pool.upgrade().map(Self) else { return };
+            let mut state = pool.lock_state();
             let idle_count =
                 state.connections.partition_point(|(_, time)| time.elapsed() >= SQLITE_IDLE_TIMEOUT);
             let idle_connections: Vec<_> = state.connections.drain(..idle_count).collect();

@@ -47,7 +47,8 @@ fn cursor_survives_a_restored_database_only_if_the_order_is_the_same() {
         };
         harness.append_freezes(0, 1..2);
         let common_cursor = index_until(None, [1, 0]);
-        let backup = std::fs::read(harness.get_database_path()).unwrap();
+        let backup_path = harness.get_database_path().with_file_name("backup");
+        mojave_indexer::create_backup(&harness.location, &harness.network, &backup_path).unwrap();
         harness.append_freezes(0, 2..3);
         harness.append_freezes(1, 3..4);
         index_until(Some(1), [2, 0]);
@@ -55,7 +56,7 @@ fn cursor_survives_a_restored_database_only_if_the_order_is_the_same() {
         harness.append_freezes(1, 4..5);
         let cursor = index_until(None, [2, 2]);
 
-        std::fs::write(harness.get_database_path(), backup).unwrap();
+        mojave_indexer::restore_backup(&harness.location, &harness.network, &backup_path).unwrap();
         harness.truncate_log(1, 1);
         index_until(Some(1 - first_shard), [[2, 0], [1, 1]][first_shard]);
         index_until(None, [2, 1]);
