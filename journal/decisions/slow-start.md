@@ -27,6 +27,20 @@ We chose 2, although 4 is faster here. The window overshoots the capacity by its
 A larger initial window had [delayed other payments](flow-control.md#what-failed), because it applies without any evidence of spare capacity.
 Gateways' windows and the lanes of busy senders have no slow start, since they exist to hold floods back.
 
-## Question for separate machines
+## On separate machines
 
-Does it shorten the tour's p99 on 16 shards of 10, where one machine has too few cores for the step? The tour alone, without gateways, needs 52 machines.
+The question was whether it shortens the tour's p99 on 16 shards of 10, where one machine has too few cores for the step. We ran the stadium's first phase and its tour, without gateways or a site loss,
+on 53 [machines](time-breakdown.md#machines). One executable, `38effc5f` without LTO, had a temporary switch, and the runs alternated. Every check passed with nothing unresolved.
+
+| Tour requests/s | Slow start | Entries/s on the tour's shard in its second second | p90 of the first 20 s, ms | Worst-window p99 | The same for `background` |
+|---|---|---|---|---|---|
+| 22,500 | Off | 16,000 | 1,130 | 3,201 | 1,000 |
+| | On | 26,000 | 964 | **1,533** | 1,196 |
+| 45,000 | Off | 26,000; 31,000; 29,000 | 2,866; 2,446; 2,305 | 5,667; 5,431; 5,143 | 2,835; 2,021; 1,960 |
+| | On | 42,000; 46,000; 32,000 | 2,982; 1,491; 2,215 | **7,328**; 3,565; **7,798** | 2,205; 1,406; 2,191 |
+
+**It halves the p99 of a step within the capacity, in one pair of runs, and does not help beyond it.** At 45,000/s the shard needs about 48,000 entries/s, and these machines sustain about 40,000 while they export
+buckets. The windows then overshoot, and commits took up to 1.1 s. Two of three runs had a worse tail than any without the slow start. In the first, the planner saw fewer refusals and moved 60 buckets instead of 118,
+and the rest 12 s later; in the third, the longest move took 14.9 s instead of 9.8.
+
+We kept it, because a step within the capacity has no other remedy, while one beyond it waits for its moves either way. A growth of 1 was not tried on these machines.
