@@ -40,7 +40,7 @@ on 53 [machines](time-breakdown.md#machines). One executable, `38effc5f` without
 | | On | 42,000; 46,000; 32,000 | 2,982; 1,491; 2,215 | **7,328**; 3,565; **7,798** | 2,205; 1,406; 2,191 |
 
 **It halves the p99 of a step within the capacity, in one pair of runs, and does not help beyond it.** At 45,000/s the shard needs about 48,000 entries/s, and these machines sustain about 40,000 while they export
-buckets. The windows then overshoot, and commits took up to 1.1 s. Two of three runs had a worse tail than any without the slow start. In the first, the planner saw fewer refusals and moved 60 buckets instead of 118,
+buckets. The windows then overshoot, and commits took up to 1.1 s. Two of three runs had a worse tail than any without the slow start. In the first, the planner moved 60 buckets instead of 118,
 and the rest 12 s later; in the third, the longest move took 14.9 s instead of 9.8.
 
 We kept it, because a step within the capacity has no other remedy, while one beyond it waits for its moves either way. A growth of 1 was not tried on these machines.
