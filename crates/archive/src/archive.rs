@@ -223,6 +223,11 @@ impl Archive {
         if self.has_object(MARKER_NAME)? {
             return Ok(false);
         }
+        for store in &self.pair_stores {
+            if !store.has_object(MARKER_NAME)? {
+                tracing::warn!(location = %store.location, "this store of the archive has no marker");
+            }
+        }
         let is_new = !self.has_object(OLD_MARKER_NAME)?;
         self.objects.write(MARKER_NAME, Default::default())?;
         Ok(is_new)

@@ -39,7 +39,10 @@ impl FromStr for ArchiveLocation {
         if let Some((first, second)) = split_stores(text) {
             ensure!(split_stores(second).is_none(), "the archive can have at most 2 stores, got {text:?}");
             let stores: [Self; 2] = [first.parse()?, second.parse()?];
-            ensure!(stores[0] != stores[1], "the archive {text:?} names one store twice");
+            ensure!(
+                stores[0] != stores[1],
+                "the archive {text:?} names one store twice; buckets of two providers need different names or prefixes"
+            );
             return Ok(Self::Pair(stores.into()));
         }
         // A mistyped pair must not become one store.

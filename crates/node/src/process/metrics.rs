@@ -46,9 +46,11 @@ impl Sample {
     /// Returns how many further members may fail. It is negative if more than f have.
     fn count_spare_faults(&self) -> i64 {
         let size = CommitteeSize(self.peers.len() + 1);
-        let working_count =
-            self.peers.iter().filter(|peer| !self.is_faulty(peer)).count() + usize::from(self.is_ready());
-        working_count as i64 - size.quorum() as i64
+        let working_count = self.peers.iter().filter(|peer| !self.is_faulty(peer)).count()
+            + usize::from(self.status.is_ready);
+        let count = working_count as i64 - size.quorum() as i64;
+        // Connections that carry nothing show no faulty peer.
+        if self.has_quorum { count } else { count.min(-1) }
     }
 
     fn encode_peers(&self, encoder: &mut DescriptorEncoder<'_>) -> fmt::Result {
@@ -143,7 +145,7 @@ impl Collector for Sample {
                 MetricType::Gauge,
             )?)?;
         }
-        let help = "How many further members of the committee may fail: f, less the faulty peers, less 1 unless this validator is ready.";
+        let help = "How many further members of the committee may fail: f, less the faulty peers, less 1 while this validator recovers. It is negative without a quorum.";
         let spare_faults = ConstGauge::new(self.count_spare_faults());
         spare_faults.encode(encoder.encode_descriptor("spare_faults", help, None, MetricType::Gauge)?)?;
         let (ledger_time_ms, wall_time_ms) = (status.ledger_time_ms as f64, *wall_time_ms as f64);
@@ -248,6 +250,9 @@ mod tests {
         assert_eq!(sample.count_spare_faults(), 0);
         sample.status.is_ready = false;
         assert_eq!(sample.count_spare_faults(), -1);
+        sample.has_quorum = false;
+        assert_eq!(sample.count_spare_faults(), -1);
+        assert_eq!(Sample { has_quorum: false, ..build_healthy_sample() }.count_spare_faults(), -1);
     }
 
     #[test]

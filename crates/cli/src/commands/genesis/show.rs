@@ -21,6 +21,10 @@ pub fn print_genesis(network: &Network, format: FormatArguments) -> Result<()> {
     let derived_count = genesis.population.as_ref().map(|population| population.wallet_count);
     let operator_keys = Vec::from_iter(settings.operator_keys.iter().map(ToString::to_string));
     let (shard_count, supply) = (network.live_shards().count(), genesis.compute_supply());
+    // A hosts file need not set the time.
+    let creation_time = Some(genesis.created_at_ms)
+        .filter(|time_ms| *time_ms > 0)
+        .map(|time_ms| format!("at {} ", format_time(time_ms)));
     let mut lines = vec![
         format!("name       {}", genesis.name),
         format!("network id {}", network.id),
@@ -33,8 +37,8 @@ pub fn print_genesis(network: &Network, format: FormatArguments) -> Result<()> {
             }
         ),
         format!(
-            "created    {}, under protocol {}",
-            format_time(genesis.created_at_ms),
+            "created    {}under protocol {}",
+            creation_time.unwrap_or_default(),
             genesis.protocol_version
         ),
         format!(
