@@ -1,15 +1,28 @@
 //! Lets a service start with the shards that the ledger has now, and start again when it gains or retires one.
 
-use std::os::unix::process::CommandExt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use mojave_client::{Client, ClientConfig, GovernanceFollower, LinkEmulation};
-use mojave_types::Network;
+use mojave_crypto::Digest;
+use mojave_types::{Governance, Network, decode, encode};
 
 /// After this time a service starts with genesis.json alone, and starts again if the ledger turns out to have other shards.
 const START_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// What a service passes to its next run, which could otherwise miss `START_TIMEOUT` and start again for ever.
+type InheritedState = (Digest, Governance);
+
+fn observe_inherited_governance(network: &Network) -> Result<()> {
+    let Some(bytes) = mojave_node::read_inherited_state()? else { return Ok(()) };
+    let (generation_id, governance): InheritedState = decode(&bytes)?;
+    // The operator may have replaced genesis.json since the previous run read it.
+    if generation_id == network.compute_generation_id() {
+        network.observe_governance(&Arc::new(governance));
+    }
+    Ok(())
+}
 
 pub struct ServiceNetwork {
     /// It has the shards that were known at the start.
@@ -23,6 +36,7 @@ impl ServiceNetwork {
         config: ClientConfig,
         emulation: Option<LinkEmulation>,
     ) -> Result<Self> {
+        observe_inherited_governance(&network).context("cannot read the shards of the previous run")?;
         let client = Client::connect(network, ClientConfig { reports_clock: false, ..config }, emulation)?;
         let follower = GovernanceFollower::start(client.clone(), START_TIMEOUT)?;
         Ok(Self { network: client.with_known_governance().network().clone(), _follower: follower })
@@ -39,7 +53,9 @@ impl ServiceNetwork {
             return Ok(());
         }
         tracing::info!("starting again, since the ledger has added or retired a shard");
-        let error = mojave_node::create_own_command()?.args(std::env::args_os().skip(1)).exec();
+        let state: InheritedState =
+            (self.network.compute_generation_id(), (*self.network.get_known_governance()).clone());
+        let Err(error) = mojave_node::restart_with_state(&encode(&state));
         Err(error).context("cannot start again with the new shards")
     }
 }

@@ -263,7 +263,7 @@ impl Services {
         let timeouts = self
             .client
             .network()
-            .shards()
+            .live_shards()
             .filter(may_be_current)
             .map(|shard| self.monitor.get_read_timeout(shard));
         let Some(max_timeout) = timeouts.max() else { return false };
@@ -274,7 +274,7 @@ impl Services {
             let read = self.client.read(Query::Account(account));
             let read = tokio::time::timeout(read_timeout, read).await.ok()?.ok()?;
             let owner = Some(read.shard).filter(may_be_current)?;
-            while self.query_index(IndexReader::get_status).await.ok()?.shards[owner.index()].height
+            while self.query_index(IndexReader::get_status).await.ok()?.shards.get(owner.index())?.height
                 < read.height
             {
                 tokio::time::sleep(INDEX_POLL_INTERVAL).await;

@@ -22,7 +22,7 @@ pub use mojave_byzantine::Behavior;
 pub use mojave_validator::Tuning;
 pub use own_process::{
     SUPERVISED_VARIABLE, bind_lifetime_to_launcher, create_own_command, raise_file_limit,
-    restore_process_name,
+    read_inherited_state, restart_with_state, restore_process_name,
 };
 pub use process::{
     ProcessOptions, StandardInput, StopReason, bind_listener, load_handovers, measure_disk_space,

@@ -1,13 +1,18 @@
 //! Settings of the running process, and further processes of the same program.
 
-use std::io;
+use std::convert::Infallible;
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::fd::AsRawFd;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 
+use rustix::fs::MemfdFlags;
 use rustix::process::{Resource, Rlimit, Signal};
 
 /// Set in the environment of every child of a test network's launcher.
 pub const SUPERVISED_VARIABLE: &str = "MOJAVE_SUPERVISED";
+const STATE_VARIABLE: &str = "MOJAVE_INHERITED_STATE";
 /// The load generator stands for clients on other machines, so it must not queue for a CPU behind 160 validators.
 const CHILD_NICE_INCREMENT: i32 = 13;
 
@@ -37,6 +42,20 @@ pub fn create_own_command() -> io::Result<Command> {
     let mut command = Command::new("/proc/self/exe");
     command.arg0(std::env::current_exe()?);
     Ok(command)
+}
+
+/// Like `exec` of [`create_own_command`] with the current arguments. The new run gets `state` from [`read_inherited_state`].
+pub fn restart_with_state(state: &[u8]) -> io::Result<Infallible> {
+    // A variable is limited to 128 KiB. The descriptor stays open in the new run.
+    let mut file = File::from(rustix::fs::memfd_create("state", MemfdFlags::empty())?);
+    file.write_all(state)?;
+    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
+    Err(create_own_command()?.args(std::env::args_os().skip(1)).env(STATE_VARIABLE, path).exec())
+}
+
+/// Returns `None` unless [`restart_with_state`] has started this run.
+pub fn read_inherited_state() -> io::Result<Option<Vec<u8>>> {
+    std::env::var_os(STATE_VARIABLE).map(std::fs::read).transpose()
 }
 
 /// The kernel names a process of [`create_own_command`] `exe`, under which `top` and `pgrep` would list it.

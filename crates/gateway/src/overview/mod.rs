@@ -175,17 +175,25 @@ impl Monitor {
         self.lock_history().topology.clone()
     }
 
+    /// Returns `None` for a shard that was added after the start. Clients follow it at once, before the process restarts.
+    fn find_outage(&self, shard: ShardId) -> Option<&ShardOutage> {
+        self.outages.get(shard.index())
+    }
+
     /// Notes that `shard` has certified a caller's request.
     pub fn record_progress(&self, shard: ShardId) {
-        self.outages[shard.index()].record_progress();
+        self.find_outage(shard).into_iter().for_each(ShardOutage::record_progress);
     }
 
     pub fn require_running_shard(&self, shard: ShardId) -> Result<(), ApiError> {
-        self.outages[shard.index()].get_error(shard).map_or(Ok(()), Err)
+        self.find_outage(shard).and_then(|outage| outage.get_error(shard)).map_or(Ok(()), Err)
     }
 
     pub async fn wait_for_outage(&self, shard: ShardId) -> ApiError {
-        self.outages[shard.index()].wait_for_error(shard).await
+        match self.find_outage(shard) {
+            Some(outage) => outage.wait_for_error(shard).await,
+            None => std::future::pending().await,
+        }
     }
 
     /// Learns of moves from `shard`, at the start and whenever the control shard is down.

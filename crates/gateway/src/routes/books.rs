@@ -119,8 +119,10 @@ pub async fn get_past_balance(
         return Err(ApiError::new(Code::NotFound, format!("account {id} does not exist")));
     };
     // The index must be as new as that read, which has the balance of an account without entries.
-    while shards[read.shard.index()].height < read.height {
-        if services.list_freshness(&shards).await[read.shard.index()] == Freshness::Outdated {
+    // The shard may have been added after the start.
+    while shards.get(read.shard.index()).is_none_or(|indexed| indexed.height < read.height) {
+        let freshness = services.list_freshness(&shards).await;
+        if freshness.get(read.shard.index()).is_none_or(|freshness| *freshness == Freshness::Outdated) {
             return Err(ApiError::new(
                 Code::Unavailable,
                 format!("the index is behind the shard of account {id}"),

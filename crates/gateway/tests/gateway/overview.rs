@@ -160,3 +160,14 @@ fn validator_that_consensus_does_not_choose_as_a_leader_is_healthy() {
             && shard["validators"][3]["health"] == "healthy"
     });
 }
+
+#[test]
+fn read_is_answered_while_its_owner_is_a_shard_that_the_gateway_has_not_started_with() {
+    let (network, state) = start_committee();
+    state.lock().unwrap().control.ownership.owners.fill(ShardId(1));
+    let fixture = Fixture::connect(network, ClientConfig::default(), GatewayConfig::default()).unwrap();
+    wait_for_field(&fixture, "/control/owners/0", json!(1));
+    // It waits for the sample from which the gateway takes the owners.
+    wait_until(|| fixture.get_path("/v1/overview").body["history_duration_ms"].as_u64() >= Some(2000));
+    assert_eq!(fixture.get_path(&format!("/v1/accounts/{}", AccountId([1; 16]))).status, 404);
+}

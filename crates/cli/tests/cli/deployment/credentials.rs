@@ -126,9 +126,28 @@ fn real_network_requires_a_valid_credential() {
     });
 
     hosts.into_iter().for_each(HostProcess::stop_gracefully);
-    let _hosts = deployment.start_hosts();
+    let hosts = deployment.start_hosts();
     deployment.assert_command_fails(&format!("{show} h1 --credential shop.credential.key"), "has revoked");
     deployment.run_command(&format!("{show} h2"));
     super::proposals::check_replacement_of_operator_key(&deployment);
     super::proposals::check_added_shard(&deployment);
+    hosts.into_iter().for_each(HostProcess::stop_gracefully);
+    check_outdated_gateway_without_control_shard(&deployment);
+}
+
+/// The genesis.json of `h1` lacks shard 2, and only shard 1 runs.
+fn check_outdated_gateway_without_control_shard(deployment: &Deployment) {
+    const PORT_OFFSET: u16 = 50;
+    let root = deployment.root.path();
+    for host in 1..=4 {
+        std::fs::remove_dir_all(root.join(format!("h{host}/validators/0-{}", host - 1))).unwrap();
+    }
+    let _hosts = Vec::from_iter((1..=4).map(|host| deployment.start_host(host)));
+    let address = format!("{}.1:{}", deployment.subnet, super::FIRST_METRICS_PORT + PORT_OFFSET);
+    let line = format!("gateway --network h1 --credential h2/credential.key --listen {address}");
+    let _gateway = Background::start(root, &split_words(&line));
+    wait_until("the gateway serves with 3 shards", || {
+        let page = deployment.fetch_page(1, PORT_OFFSET, "/metrics").unwrap_or_default();
+        page.contains(r#"shard_has_quorum{shard="1"} 1"#) && page.contains(r#"shard_has_quorum{shard="2"}"#)
+    });
 }
