@@ -140,6 +140,8 @@ impl Cluster {
         node.role.take_if(|role| *role == Role::Crash);
         // It has no blocks from before its first snapshot.
         node.was_wiped = true;
+        // Its state can only come from a sync, which a crash after the installation leaves uncounted.
+        node.has_synced = true;
         self.nodes.push(node);
         self.nodes.len() - 1
     }

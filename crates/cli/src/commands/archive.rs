@@ -95,6 +95,7 @@ fn take_snapshot(
             archived_restores: Some(mojave_restore::ArchivedRestores::Ignore),
             max_discarded_block_count: 0,
             max_missing_validator_count: 0,
+            excluded_validators: Vec::new(),
             source: None,
         };
         let report = run_with_progress(|progress| rehearse_restore(&plan_options, progress))?;

@@ -72,8 +72,24 @@ fn start_server(
     ))
 }
 
+/// Fails unless a plan continues the host's network from its own blocks, or copies another one under a third id. Blocks are
+/// verified under the source's committees, so the signer of the plan could otherwise give the host's network any state.
+fn check_network_ids(own_id: Digest, planned_id: Digest, source_id: Option<Digest>) -> Result<()> {
+    match source_id {
+        None => ensure!(
+            planned_id == own_id,
+            "the plan is for network {planned_id}, but this host is of {own_id}"
+        ),
+        Some(source_id) => ensure!(
+            BTreeSet::from([own_id, planned_id, source_id]).len() == 3,
+            "a copy needs other hosts and a new network id, but the plan copies {source_id} as {planned_id} to a host of {own_id}"
+        ),
+    }
+    Ok(())
+}
+
 fn install_plan(
-    (directory, workspace): (&HostDirectory, &Workspace),
+    (directory, workspace, own_id): (&HostDirectory, &Workspace, Digest),
     location: &ArchiveLocation,
     (validators, servers): (&[ValidatorId], &[Server]),
     Plan { genesis, source_genesis }: &Plan,
@@ -81,6 +97,8 @@ fn install_plan(
 ) -> Result<HostReport> {
     progress.set_stage("Replaying this host's shards")?;
     let network = Arc::new(Network::new(genesis.clone())?);
+    let source = source_genesis.clone().map(Network::new).transpose()?;
+    check_network_ids(own_id, network.id, source.as_ref().map(|source| source.id))?;
     let is_live = |id: &ValidatorId| !network.is_retired(id.shard);
     for (id, server) in validators.iter().zip(servers).filter(|(id, _)| is_live(id)) {
         let manifest = genesis.restores.last().and_then(|restore| restore.manifest.get(id.shard.index()));
@@ -91,8 +109,7 @@ fn install_plan(
         );
     }
     let validators = Vec::from_iter(validators.iter().copied().filter(is_live));
-    let source = source_genesis.clone().map(Network::new).transpose()?.map_or(network.clone(), Arc::new);
-    let generations = Generations::new(&source);
+    let generations = Generations::new(&source.map_or(network.clone(), Arc::new));
     let archive = Archive::open(location, network.clone())?.with_retries().without_later_restores();
     archive.probe_reading()?;
     let shards: BTreeSet<_> = validators.iter().map(|id| id.shard).collect();
@@ -161,7 +178,7 @@ pub fn restore_host(
             loop {
                 if let Some(plan) = host.plan.get() {
                     return install_plan(
-                        (directory, &workspace),
+                        (directory, &workspace, host.network.id),
                         location,
                         (&validators, &servers),
                         plan,
@@ -197,4 +214,26 @@ pub fn restore_host(
         host.is_stopping.store(true, Ordering::Relaxed);
         result
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blocks_of_another_network_never_become_the_state_of_the_own_one() {
+        let [own, new, other] = [1, 2, 3].map(|byte| Digest([byte; 32]));
+        for (planned_id, source_id, expected) in [
+            (own, None, true),
+            (new, Some(other), true),
+            (own, Some(other), false),
+            (own, Some(own), false),
+            (new, Some(own), false),
+            (other, Some(other), false),
+            (other, None, false),
+        ] {
+            let result = check_network_ids(own, planned_id, source_id);
+            assert_eq!(result.is_ok(), expected, "{planned_id} from {source_id:?}");
+        }
+    }
 }

@@ -49,13 +49,26 @@ fn join_ids<'a>(ids: impl IntoIterator<Item = &'a ValidatorId>) -> String {
 }
 
 impl Hosts {
-    /// Waits until the hosts of all but `max_missing_count` validators of each committee run `mojave restore`.
+    /// Waits until the hosts of all but `max_missing_count` validators of each committee run `mojave restore`. It asks
+    /// none of `excluded_ids`, which count towards f but not towards `max_missing_count`.
     pub fn connect(
         network: &Arc<Network>,
         credential: &ClientCredential,
-        max_missing_count: usize,
+        (max_missing_count, excluded_ids): (usize, &[ValidatorId]),
         progress: &RestoreProgress,
     ) -> Result<Self> {
+        let max_faulty = network.committee_size.max_faulty();
+        let count_members = |ids: &[ValidatorId], shard| ids.iter().filter(|id| id.shard == shard).count();
+        for id in excluded_ids {
+            ensure!(network.get_validator(*id).is_some(), "--exclude names {id}, which is no validator");
+            let count = count_members(excluded_ids, id.shard);
+            ensure!(
+                count <= max_faulty,
+                "--exclude names {count} validators of shard {}, but the limit is {max_faulty}",
+                id.shard
+            );
+        }
+        let ids = Vec::from_iter(network.live_validators().filter(|id| !excluded_ids.contains(id)));
         let (identity, limits) = (Identity::Client(Some(credential.clone())), Limits::default());
         let endpoint = Endpoint::new(EndpointConfig {
             network: network.clone(),
@@ -68,7 +81,7 @@ impl Hosts {
         let mut summaries = BTreeMap::<_, ValidatorSummary>::new();
         loop {
             let frame = encode_frame(SUMMARY_CALL_ID, &HostRequest::GetSummary);
-            let requests = network.live_validators().map(|id| (id, SUMMARY_CALL_ID, frame.clone()));
+            let requests = ids.iter().map(|id| (*id, SUMMARY_CALL_ID, frame.clone()));
             let mut running_ids = Vec::new();
             for (id, reply) in calls.call_all(requests, POLL_TIMEOUT) {
                 match reply {
@@ -93,13 +106,14 @@ impl Hosts {
             running_ids.sort_unstable();
             ensure!(
                 running_ids.is_empty(),
-                "validators are running: {}. Stop all hosts first",
+                "validators are running: {}. Stop all hosts first, or name a faulty member in --exclude",
                 join_ids(&running_ids)
             );
-            let missing_ids: Vec<_> =
-                network.live_validators().filter(|id| !summaries.contains_key(id)).collect();
-            let has_enough =
-                |shard| missing_ids.iter().filter(|id| id.shard == shard).count() <= max_missing_count;
+            let missing_ids: Vec<_> = ids.iter().copied().filter(|id| !summaries.contains_key(id)).collect();
+            let has_enough = |shard| {
+                count_members(&missing_ids, shard)
+                    <= max_missing_count.min(max_faulty - count_members(excluded_ids, shard))
+            };
             if missing_ids.is_empty()
                 || started_at.elapsed() >= STRAGGLER_TIMEOUT && network.shards().all(has_enough)
             {
@@ -132,7 +146,9 @@ impl Hosts {
     fn call_one(&self, id: ValidatorId, request: &HostRequest) -> Result<HostReply, ArchiveError> {
         let reply = self.call_all([&id], request, CALL_TIMEOUT).next().map(|(_, reply)| reply);
         reply.ok_or_else(|| {
-            ArchiveError::Unreachable(format!("the host of validator {id} has stopped answering"))
+            ArchiveError::Unreachable(format!(
+                "the host of validator {id} has stopped answering; --exclude plans without it"
+            ))
         })
     }
 

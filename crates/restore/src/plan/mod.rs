@@ -16,7 +16,7 @@ use mojave_node::deployment::HostDirectory;
 use mojave_recovery::{Generations, InputSource, ShardCut};
 use mojave_types::{
     Change, ClientCredential, Genesis, Governance, HeaderTree, Height, Network, Proposal, Restore,
-    RestoreNonce, ShardAddition, ShardManifest, ShardStart, SignedProposal,
+    RestoreNonce, ShardAddition, ShardManifest, ShardStart, SignedProposal, ValidatorId,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -53,6 +53,8 @@ pub struct PlanOptions {
     pub max_discarded_block_count: u64,
     /// Per committee.
     pub max_missing_validator_count: usize,
+    /// They take no part, whatever they answer. At most f per committee.
+    pub excluded_validators: Vec<ValidatorId>,
     pub source: Option<SourceNetwork>,
 }
 
@@ -101,7 +103,7 @@ fn find_cut<'a>(
         );
         let mut cuts = result.map_err(|error| match error {
             mojave_recovery::PlanError::NoCheckpoint(_) if !mojave_recovery::can_start_from_genesis(generations) => anyhow::anyhow!(
-                "{error}. If the network has not run protocol 5, restore it with --nonces, as docs/restore.md describes"
+                "{error}. If the network has not run protocol 5, restore it with --nonces, as docs/restore-before-protocol-5.md describes"
             ),
             error => error.into(),
         })?;
@@ -123,6 +125,14 @@ fn find_cut<'a>(
             (report, cuts) = run_planner()?;
         }
     }
+    let governance = cuts[0].replay.get_executor().get_governance();
+    let [actual, expected] =
+        [&network.governance, governance].map(|governance| governance.count_shard_changes());
+    ensure!(
+        actual == expected,
+        "{expected} shards were added or retired up to the cut, but genesis.json has {actual}; use one in which \
+             `mojave proposal install` has written exactly those"
+    );
     Ok(PlannedCut { cuts, recorder, report })
 }
 
@@ -236,7 +246,7 @@ fn require_known_generations(hosts: &Hosts, generations: &Generations) -> Result
             generations
                 .find_network(generation as usize)
                 .is_some_and(|network| network.compute_generation_id() == generation_id),
-            "the host of validator {id} has restore {generation}, which this genesis.json lacks; use the genesis.json of that host"
+            "the host of validator {id} has restore {generation}, which this genesis.json lacks; use the genesis.json of that host, or --exclude if it is faulty"
         );
     }
     Ok(())
@@ -302,7 +312,12 @@ pub fn restore_network(
         let retired_shards = lost.governance.retired_shards.clone();
         Arc::new(own.with_governance(Governance { retired_shards, ..Governance::clone(&own.governance) }))
     };
-    let hosts = Hosts::connect(&own, credential, options.max_missing_validator_count, progress)?;
+    let hosts = Hosts::connect(
+        &own,
+        credential,
+        (options.max_missing_validator_count, &options.excluded_validators),
+        progress,
+    )?;
     let generations = Generations::new(&lost);
     let mut survivors: Vec<_> = lost.shards().map(|_| Vec::new()).collect();
     let mut forked_validators = Vec::new();
@@ -320,17 +335,9 @@ pub fn restore_network(
     let (plan, mut report) = run_in_workspace(&options.directory.0, |workspace| {
         let PlannedCut { cuts, recorder, mut report } =
             find_cut(&generations, (&archive, &survivors), recording, workspace, progress)?;
-        let governance = cuts[0].replay.get_executor().get_governance();
-        let [actual, expected] =
-            [&lost.governance, governance].map(|governance| governance.count_shard_changes());
-        ensure!(
-            actual == expected,
-            "{expected} shards were added or retired up to the cut, but genesis.json has {actual}; use one in which \
-             `mojave proposal install` has written exactly those"
-        );
         let governance = match &new_genesis {
             Some(genesis) => derive_governance(genesis, &own, &cuts)?,
-            None => Governance::clone(governance),
+            None => Governance::clone(cuts[0].replay.get_executor().get_governance()),
         };
         let governance = (governance.get_version() > 0).then_some(governance);
         report.generation = find_unused_generation(&archive, &lost)?;

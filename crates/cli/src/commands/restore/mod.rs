@@ -62,6 +62,9 @@ pub struct Arguments {
     /// Plan without this many validators of each committee, at most f, once they have been silent for 10 s
     #[arg(long, value_name = "COUNT", default_value_t = 0, conflicts_with = "nonces")]
     max_missing_validators: usize,
+    /// Plan without these validators whatever they answer, at most f per committee. Name all validators of a faulty host
+    #[arg(long, value_name = "SHARD-INDEX", value_delimiter = ',', value_parser = parse_validator, conflicts_with_all = ["nonces", "dry_run"])]
+    exclude: Vec<mojave_types::ValidatorId>,
     /// What to do with a restore that the archive records and genesis.json lacks: adopt a real one, or ignore a drill
     #[arg(long, value_name = "ACTION", value_parser = ["adopt", "ignore"])]
     archived_restores: Option<String>,
@@ -77,6 +80,11 @@ pub struct Arguments {
     json: bool,
     #[command(flatten)]
     credential: CredentialArguments,
+}
+
+fn parse_validator(text: &str) -> Result<mojave_types::ValidatorId, String> {
+    mojave_node::deployment::parse_validator_id(text)
+        .ok_or_else(|| "expected SHARD-INDEX, such as 0-3".to_owned())
 }
 
 /// Runs `work` on another thread, and shows its progress until it ends. Ctrl-C cancels it.
@@ -143,6 +151,7 @@ impl Arguments {
             archived_restores: self.archived_restores.as_deref().map(parse_action),
             max_discarded_block_count: self.max_discarded_blocks,
             max_missing_validator_count: self.max_missing_validators,
+            excluded_validators: Vec::from_iter(std::collections::BTreeSet::from_iter(self.exclude.clone())),
         })
     }
 
@@ -153,6 +162,7 @@ impl Arguments {
     fn run_host(&self, options: &PlanOptions) -> Result<()> {
         ensure!(
             (self.max_discarded_blocks, self.max_missing_validators) == (0, 0)
+                && self.exclude.is_empty()
                 && self.archived_restores.is_none()
                 && self.as_new_network.is_none(),
             "a host takes only --directory and --archive; give the other options to `mojave restore plan`"

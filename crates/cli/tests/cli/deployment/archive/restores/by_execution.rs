@@ -373,3 +373,29 @@ fn chain_of_hosts_that_ran_from_old_disks_is_discarded_only_with_consent() {
     fixture.assert_each_request_is_paid_once();
     fixture.deployment.run_command(&format!("archive verify --network h1 {ARCHIVE_OPTION}"));
 }
+
+#[test]
+fn host_that_keeps_running_is_excluded_from_a_plan() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_for_execution("");
+    (0..4).for_each(|index| fixture.settle_transfer(index, index + 1));
+    fixture.wait_until_archived();
+    let running_host = fixture.hosts.pop();
+    fixture.stop_network();
+    let plan = format!("restore plan {ARCHIVE_OPTION} --directory h1");
+    for (options, expected) in [
+        ("--max-missing-validators 1", "name a faulty member in --exclude"),
+        ("--exclude 0-2,0-3", "2 validators of shard 0, but the limit is 1"),
+        ("--exclude 2-0", "2-0, which is no validator"),
+    ] {
+        fixture.deployment.assert_command_fails(&format!("{plan} {options}"), expected);
+    }
+    fixture.restore_network(&[1, 2, 3], "--exclude 0-3,1-3");
+    running_host.into_iter().for_each(HostProcess::stop_gracefully);
+    fixture.delete_data(4, "");
+    fs::copy(fixture.get_path("h1/genesis.json"), fixture.get_path("h4/genesis.json")).unwrap();
+    fs::remove_dir_all(fixture.get_path("h4/genesis-stores")).unwrap();
+    fixture.start_restored_network();
+    fixture.resend_requests();
+    fixture.assert_each_request_is_paid_once();
+}

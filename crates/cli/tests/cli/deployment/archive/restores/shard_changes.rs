@@ -88,6 +88,8 @@ impl Fixture {
 fn network_with_an_added_and_a_retired_shard_is_copied_and_restored() {
     let _lock = lock_machine();
     let mut production = Fixture::create_for_execution("[parameters]\nmax_concurrent_moves = 4096");
+    fs::create_dir(production.get_path("outdated")).unwrap();
+    fs::copy(production.get_path("h1/genesis.json"), production.get_path("outdated/genesis.json")).unwrap();
     production.add_shard();
     production.retire_shard();
     production.check_payments();
@@ -118,6 +120,9 @@ fn network_with_an_added_and_a_retired_shard_is_copied_and_restored() {
         send_signal(process.child.id(), Signal::TERM);
         process.child.wait().unwrap();
     }
+    let rehearsal = "restore --dry-run --archive storage/bucket/ledger --directory";
+    production.deployment.run_command(&format!("{rehearsal} h1 --max-discarded-blocks 1000"));
+    production.deployment.assert_command_fails(&format!("{rehearsal} outdated"), "but genesis.json has 0");
     production.restore_network(&[1, 2, 3, 4, 5, 6, 7, 8], "");
     production.start_live_shards(8);
     production.resend_requests();
