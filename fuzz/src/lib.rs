@@ -1,4 +1,4 @@
-//! Connects a `FuzzTarget` to libFuzzer. `docs/simulator.md` has the commands.
+//! Connects a `FuzzTarget` to libFuzzer. `docs/testing.md` has the commands.
 
 use std::path::Path;
 

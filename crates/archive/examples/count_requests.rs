@@ -1,5 +1,5 @@
 //! Runs an S3 server on loopback, prints the environment for its clients, and then prints the requests of each minute.
-//! The costs in `docs/archive.md` come from it.
+//! The costs in `docs/archive-reference.md` come from it.
 
 use std::time::Duration;
 

@@ -1,5 +1,5 @@
 //! The archive: certified blocks and sealed volumes in object storage, and the archiver that puts them there.
-//! `docs/archive.md` has the design.
+//! `docs/archive-reference.md` has the design.
 
 mod archive;
 mod archiver;

@@ -2,7 +2,7 @@
 //!
 //! The model follows `docs/requests.md` and shares no code with `mojave-execution`. Every entry touches one
 //! account, so each bucket is replayed by itself, across its owners, and the receipts between buckets are matched
-//! afterwards. `docs/guarantees.md` maps each promise to its violations.
+//! afterwards. `docs/testing.md` maps each promise to its violations.
 //!
 //! Memory holds the headers of all blocks, and one bucket per thread. Everything else passes through external sorts,
 //! which several machines can share.

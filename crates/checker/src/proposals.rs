@@ -1,4 +1,4 @@
-//! Checks that an applied proposal had the authority that `docs/reconfiguration.md` requires.
+//! Checks that an applied proposal had the authority that `docs/proposals.md` requires.
 
 use std::collections::BTreeSet;
 

@@ -1,4 +1,4 @@
-//! Shards that proposals have added. `docs/reconfiguration.md` has the rules.
+//! Shards that proposals have added. `docs/proposals.md` has the rules.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, PoisonError};

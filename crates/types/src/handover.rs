@@ -1,4 +1,4 @@
-//! Handovers: a committee certifies its successor in its last block. `docs/reconfiguration.md` has the rules.
+//! Handovers: a committee certifies its successor in its last block. `docs/recovery.md` has the rules.
 
 use std::sync::Arc;
 

@@ -1,4 +1,4 @@
-//! Proposals: changes to the role keys, parameters, addresses and shards, with their approvals. `docs/reconfiguration.md`
+//! Proposals: changes to the role keys, parameters, addresses and shards, with their approvals. `docs/proposals.md`
 //! has the rules.
 
 use std::collections::BTreeSet;

@@ -22,7 +22,7 @@ const MIN_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_TIMEOUT: Duration = Duration::from_secs(120);
 /// An incomplete frame has stalled after this long without a byte.
 const PARTIAL_FRAME_TIMEOUT: Duration = Duration::from_secs(10);
-/// It must be shorter than the 30 s for which step 1 of `docs/restore.md` watches the log.
+/// It must be shorter than the 30 s for which step 1 of `docs/restore-before-protocol-5.md` watches the log.
 pub const RECEIVING_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 pub struct Committee {
@@ -107,7 +107,7 @@ impl Committee {
     }
 
     /// Waits for `self.timeout`, or up to `MAX_TIMEOUT` while bytes of a frame from `source` arrive. It logs the wait, since
-    /// step 1 of `docs/restore.md` ends once the log is silent.
+    /// step 1 of `docs/restore-before-protocol-5.md` ends once the log is silent.
     fn receive_block_reply<T>(
         &mut self,
         source: ValidatorId,

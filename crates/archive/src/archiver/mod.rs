@@ -116,7 +116,7 @@ fn prepare_backlog_round(
     })
 }
 
-/// Returns one round of the work on uncertified blocks. Step 1 of `docs/restore.md` waits only 30 s for them, so it must
+/// Returns one round of the work on uncertified blocks. Step 1 of `docs/restore-before-protocol-5.md` waits only 30 s for them, so it must
 /// not share a thread with the copy of a volume.
 fn prepare_uncertified_round(
     context: Arc<ShardContext>,

@@ -1,4 +1,4 @@
-//! Rebuilds the state of all shards from their blocks, for `mojave restore`. `docs/restore.md` has the design.
+//! Rebuilds the state of all shards from their blocks, for `mojave restore`. `docs/restore-before-protocol-5.md` has the design.
 //!
 //! Blocks lack signatures and channel messages, so they cannot be executed again. Their entries do determine every row of
 //! every bucket, and the receipts in transit. Channels, moves and seals start empty in the new generation.

@@ -17,7 +17,7 @@ use super::Validator;
 /// A shorter wait for a certificate is not reported.
 const MIN_STALL_DURATION: Micros = 5_000_000;
 /// A download is abandoned after the longer of these without progress. That timeout must not grow with earlier stalls, since
-/// step 1 of `docs/restore.md` waits 30 s for a change of height.
+/// step 1 of `docs/restore-before-protocol-5.md` waits 30 s for a change of height.
 const MIN_DOWNLOAD_TIMEOUT: Micros = 10_000_000;
 const DOWNLOAD_TIMEOUT_ROUND_TRIPS: u64 = 8;
 

@@ -520,7 +520,7 @@ fn certified_block_is_stored_although_the_download_of_a_survivor_has_stalled_man
         .find_map(|isolation_ms| lose_block(isolation_ms, 3))
         .expect("no case has lost a certificate");
     let height = committee.get_status(1).executed_height;
-    // Step 1 of `docs/restore.md` ends after 30 s without a change of height.
+    // Step 1 of `docs/restore-before-protocol-5.md` ends after 30 s without a change of height.
     for _ in 0..25 {
         poll_replies(&mut committee, 1);
     }
