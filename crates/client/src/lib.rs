@@ -3,7 +3,6 @@
 //! [`ClientCore`] is the protocol, without I/O. [`Driver`] connects it to sockets on the caller's thread, and
 //! [`Client`] runs a driver on a background thread.
 
-mod audit;
 mod call_table;
 mod client;
 mod config;
@@ -19,7 +18,6 @@ mod proposals;
 mod protocol;
 mod worker;
 
-pub use audit::{AccountSum, AuditError, AuditOptions, AuditReport, ChannelBalance, ShardBalance, audit};
 pub use call_table::CallTable;
 pub use client::Client;
 pub use config::ClientConfig;

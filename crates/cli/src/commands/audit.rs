@@ -1,7 +1,7 @@
 //! `mojave audit`.
 
 use anyhow::{Result, ensure};
-use mojave_client::{AuditOptions, audit};
+use mojave_audit::{AuditOptions, audit};
 
 use crate::session::NetworkArguments;
 

@@ -139,7 +139,7 @@ pub fn run(arguments: Arguments) -> Result<()> {
     console.progress.show_stage("Auditing");
     let client = bench.local.connect_client()?;
     let audit =
-        console.run_interruptibly(move || mojave_client::audit(&client, &Default::default()), || ())??;
+        console.run_interruptibly(move || mojave_audit::audit(&client, &Default::default()), || ())??;
     let report = bench.finish(recording, console)?;
     terminal.clear();
     arguments

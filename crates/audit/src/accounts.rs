@@ -5,11 +5,11 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::{Duration, Instant};
 
+use mojave_client::{Client, ClientError, ReadResult};
 use mojave_types::{AccountId, Answer, BucketId, Height, MAX_PAGE_SIZE, Query, ShardId, Value};
 
 use super::report::{AccountSum, ShardBalance};
 use super::{AuditError, retry_with_new_heights, wait_for_answer};
-use crate::{Client, ClientError, ReadResult};
 
 /// The most accounts that the pages in flight can return.
 const MAX_ACCOUNTS_IN_FLIGHT: usize = 64_000;

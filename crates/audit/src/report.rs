@@ -65,7 +65,7 @@ fn sum_values(values: impl Iterator<Item = Value>) -> Value {
 }
 
 impl AuditReport {
-    pub(super) fn new(network: &Network, cut: &[ShardBooks], broken_channels: Vec<ChannelId>) -> Self {
+    pub(crate) fn new(network: &Network, cut: &[ShardBooks], broken_channels: Vec<ChannelId>) -> Self {
         let sum = |get_value: fn(&Totals) -> Value| {
             sum_values(cut.iter().map(|books| get_value(&books.header.totals)))
         };

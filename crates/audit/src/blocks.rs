@@ -1,9 +1,9 @@
 //! Verifies the last blocks of a cut.
 
+use mojave_client::{Client, ClientError};
 use mojave_types::{BlockHeader, CertifiedBlock, Height, ShardEvent};
 
 use super::{AuditError, AuditReport};
-use crate::{Client, ClientError};
 
 const BLOCK_COUNT: u64 = 64;
 

@@ -12,10 +12,9 @@ mod tests;
 
 use std::time::{Duration, Instant};
 
+use mojave_client::{Client, ClientError, Pending, ReadResult};
 use mojave_types::{Answer, Height, Query, Refusal, ShardBooks, ShardId};
 pub use report::{AccountSum, AuditReport, ChannelBalance, ShardBalance};
-
-use crate::{Client, ClientError, Pending, ReadResult};
 
 /// Further attempts follow until the client's timeout.
 const MIN_ATTEMPTS: usize = 3;
