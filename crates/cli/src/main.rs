@@ -3,10 +3,8 @@
 #![deny(clippy::print_stdout, clippy::print_stderr)]
 
 mod allocator;
-mod amount_text;
 mod commands;
 mod credential;
-mod csv_input;
 mod environment;
 mod escaping;
 mod governance;

@@ -5,13 +5,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
 use indexmap::IndexSet;
+use mojave_csv_input::amount_text::{AmountFormat, Rounding, format_amount};
+use mojave_csv_input::{Columns, FileOptions, read_rows};
 use mojave_testbed::{LaunchOptions, Progress, Replay, ReplayedTransfer};
 use mojave_types::Amount;
 use unicode_normalization::UnicodeNormalization;
 
 use super::localnet::ShapeArguments;
-use crate::amount_text::{AmountFormat, Rounding, format_amount};
-use crate::csv_input::{Columns, FileOptions, read_rows};
 use crate::escaping::escape_cell;
 use crate::output_file;
 use crate::standard_output::print_result;

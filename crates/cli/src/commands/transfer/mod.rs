@@ -17,14 +17,14 @@ mod window;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, bail, ensure};
+use mojave_csv_input::FileOptions;
+use mojave_csv_input::amount_text::AmountFormat;
 use mojave_types::Operation;
 use named_batch::NamedBatch;
 use payout_file::read_payouts;
 use schedule::RowAction;
 
 use super::indexer::DatabaseArgument;
-use crate::amount_text::AmountFormat;
-use crate::csv_input::FileOptions;
 use crate::session::{NetworkArguments, SignerArguments};
 
 /// Pay one account, or every row of a CSV file

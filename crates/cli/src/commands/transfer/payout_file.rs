@@ -5,10 +5,10 @@ use std::path::Path;
 
 use anyhow::{Result, ensure};
 use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_csv_input::amount_text::AmountFormat;
+use mojave_csv_input::{Columns, FileOptions, read_rows};
 use mojave_types::{AccountId, Amount, Reference, ReferenceId};
 
-use crate::amount_text::AmountFormat;
-use crate::csv_input::{Columns, FileOptions, read_rows};
 use crate::session::Names;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]

@@ -2,6 +2,7 @@
 //! title rows above the header, and empty rows. A file with a row that may be misread needs its total.
 
 mod ambiguity;
+pub mod amount_text;
 #[cfg(any(test, feature = "fuzzing"))]
 #[allow(dead_code, reason = "`fuzz/` compiles this module")]
 pub mod fuzz_rows;
