@@ -6,12 +6,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use mojave_crypto::Digest;
+use mojave_flow::RateLimiter;
 use mojave_network::Clock;
 use mojave_types::archive::{ArchiveError, ArchiveReader, ConfirmedBlocks, SegmentId};
 use mojave_types::volume::{ProvenPages, VolumeKey};
-use mojave_types::{
-    AuthenticatedClient, BlockHeader, BlockId, CertifiedBlock, Height, Network, RateLimiter, ShardId,
-};
+use mojave_types::{AuthenticatedClient, BlockHeader, BlockId, CertifiedBlock, Height, Network, ShardId};
 
 use crate::location::ArchiveLocation;
 use crate::objects::{DamagedObject, Objects, ignore_damage};

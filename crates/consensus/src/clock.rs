@@ -4,7 +4,8 @@
 //! such a clock from a long stop. It therefore follows a large jump only once another clock has confirmed it. Until then a
 //! running validator continues on its monotonic clock, and one that has just started knows no time, and signs nothing.
 
-use mojave_types::{CommitteeSize, Micros, RetryTimer, ValidatorIndex, ValidatorSet};
+use mojave_flow::RetryTimer;
+use mojave_types::{CommitteeSize, Micros, ValidatorIndex, ValidatorSet};
 
 use crate::api::Timing;
 use crate::context::{Context, IMMEDIATELY};

@@ -1,8 +1,9 @@
 //! What every component may use: the membership, the time, the timeouts, peers' reputations and the outputs.
 
 use mojave_crypto::hash_parts;
+use mojave_flow::{RetryTimer, TimerTable};
 use mojave_types::storage::LogPosition;
-use mojave_types::{CommitteeSize, Micros, RetryTimer, TimerTable, ValidatorIndex, ValidatorSet};
+use mojave_types::{CommitteeSize, Micros, ValidatorIndex, ValidatorSet};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 

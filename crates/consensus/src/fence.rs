@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_types::{CommitteeSize, RetryTimer, Round, ValidatorIndex, ValidatorSet};
+use mojave_flow::RetryTimer;
+use mojave_types::{CommitteeSize, Round, ValidatorIndex, ValidatorSet};
 
 use crate::context::{Context, IMMEDIATELY};
 use crate::message::Message;

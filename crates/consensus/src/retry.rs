@@ -2,10 +2,8 @@
 
 use std::time::Duration;
 
-use mojave_types::{
-    Backoff, CommitteeSize, DelayEstimator, Micros, ValidatorIndex, ValidatorSet, compute_backoff,
-    select_common_delay, select_quorum_delay,
-};
+use mojave_flow::{Backoff, DelayEstimator, compute_backoff, select_common_delay, select_quorum_delay};
+use mojave_types::{CommitteeSize, Micros, ValidatorIndex, ValidatorSet};
 
 use crate::api::Timing;
 

@@ -1,9 +1,13 @@
-//! Windows that admit what a queue drains within its target latency, without I/O. See `docs/flow-control.md`.
+//! Windows, fair queues, rate limits and retry timers, without I/O. See `docs/flow-control.md`.
 
+mod fair_queue;
 mod hot_accounts;
+mod pacing;
 mod shared_window;
 mod window;
 
+pub use fair_queue::*;
 pub use hot_accounts::HotAccounts;
+pub use pacing::*;
 pub use shared_window::{SharedWindow, SlotClass};
 pub use window::{Window, WindowConfig};

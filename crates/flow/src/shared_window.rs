@@ -3,8 +3,9 @@
 
 use std::collections::hash_map::Entry;
 
+use crate::FairClass;
 use foldhash::HashMap;
-use mojave_types::{FairClass, Micros};
+use mojave_types::Micros;
 
 use crate::{Window, WindowConfig};
 

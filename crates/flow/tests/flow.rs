@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use mojave_flow::{SharedWindow, SlotClass, Window, WindowConfig};
-use mojave_types::{FairClass, Micros};
+use mojave_flow::{FairClass, SharedWindow, SlotClass, Window, WindowConfig};
+use mojave_types::Micros;
 
 const SECOND: Micros = 1_000_000;
 const MIN_SIZE: usize = 256;

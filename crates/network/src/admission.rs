@@ -12,7 +12,8 @@ use std::time::{Duration, Instant};
 use foldhash::HashMap;
 use mio::Token;
 use mojave_crypto::PublicKey;
-use mojave_types::{AuthenticatedClient, ClientId, CredentialError, Network, RateLimiter, SignedCredential};
+use mojave_flow::RateLimiter;
+use mojave_types::{AuthenticatedClient, ClientId, CredentialError, Network, SignedCredential};
 
 use crate::clock::{Clock, read_wall_clock};
 

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use mojave_types::{Backoff, Micros, Network, ShardId, ValidatorId};
+use mojave_flow::Backoff;
+use mojave_types::{Micros, Network, ShardId, ValidatorId};
 
 pub struct Config {
     pub network: Arc<Network>,

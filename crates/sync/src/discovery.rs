@@ -3,8 +3,9 @@
 
 use std::collections::BTreeMap;
 
+use mojave_flow::RetryTimer;
 use mojave_types::checkpoint::CertifiedCheckpoint;
-use mojave_types::{Height, Micros, Network, RetryTimer, ValidatorId};
+use mojave_types::{Height, Micros, Network, ValidatorId};
 use rand::CryptoRng;
 
 use crate::checkpoint_offers::{CheckpointOffer, CheckpointOffers, StallCounts};

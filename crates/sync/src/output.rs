@@ -1,7 +1,8 @@
 //! What the service asks of its validator, and the results of its jobs.
 
+use mojave_flow::TimerTable;
 use mojave_types::storage::{Job, LogPosition, Partition};
-use mojave_types::{Attestation, Height, Micros, TimerTable, ValidatorId};
+use mojave_types::{Attestation, Height, Micros, ValidatorId};
 
 use crate::certified::CertifiedRoots;
 use crate::checkpoint::Snapshot;

@@ -3,7 +3,8 @@
 //! During a transfer it probes its committee on the lane of votes. A round trip includes the queues of both links and
 //! of both protocol threads, whichever process or peer fills them. See `journal/decisions/bulk-pacing.md`.
 
-use mojave_types::{Micros, RateLimiter, ValidatorId};
+use mojave_flow::RateLimiter;
+use mojave_types::{Micros, ValidatorId};
 
 use crate::config::Config;
 use crate::message::Message;

@@ -12,10 +12,9 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use mojave_crypto::Digest;
 use mojave_execution::Executor;
+use mojave_flow::{Backoff, RetryTimer, add_duration};
 use mojave_types::archive::{ArchiveError, ArchiveReader, SegmentId, SharedArchive};
-use mojave_types::{
-    AuthenticatedClient, Backoff, BlockHeader, Height, Micros, RetryTimer, ShardId, add_duration,
-};
+use mojave_types::{AuthenticatedClient, BlockHeader, Height, Micros, ShardId};
 
 use crate::chain::Chain;
 use crate::effect::{JobQueue, JobResult};

@@ -1,11 +1,10 @@
 //! Every read of the local disk for a peer or a client. They wait in one fair queue, and run in jobs.
 
 use mojave_execution::StoreReads;
+use mojave_flow::{Capacity, FairClass, PacedQueue};
 use mojave_types::storage::{Job, LogPosition};
 use mojave_types::volume::RecordWitness;
-use mojave_types::{
-    Capacity, ClientId, FairClass, Micros, PacedQueue, ServerMessage, SignedRequest, ValidatorId,
-};
+use mojave_types::{ClientId, Micros, ServerMessage, SignedRequest, ValidatorId};
 
 use crate::clients::{ArchiveQuery, ClientClass, ClientQuery};
 use crate::cost::{self, Cost};

@@ -11,8 +11,9 @@
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
+use mojave_flow::{Backoff, RetryTimer};
 use mojave_types::archive::{ArchiveError, SharedArchive};
-use mojave_types::{Backoff, BlockHeader, Height, Micros, RetryTimer, ShardId, ValidatorIndex, ValidatorSet};
+use mojave_types::{BlockHeader, Height, Micros, ShardId, ValidatorIndex, ValidatorSet};
 
 use crate::chain::Chain;
 use crate::config::Config;

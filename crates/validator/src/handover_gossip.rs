@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_flow::{Backoff, RateLimiters, RetryTimer};
 use mojave_types::{
-    Backoff, ClientId, Handover, MAX_HANDOVERS_PER_MESSAGE, Micros, Network, RateLimiters, RetryTimer,
-    ServerMessage, ValidatorId,
+    ClientId, Handover, MAX_HANDOVERS_PER_MESSAGE, Micros, Network, ServerMessage, ValidatorId,
 };
 
 use crate::cost::{self, Cost};

@@ -1,9 +1,10 @@
 //! Collects effects, and holds messages until the log records that they depend on are durable.
 
+use mojave_flow::TimerTable;
 use mojave_types::storage::{Log, LogPosition};
 use mojave_types::{
-    AccountId, ClientId, Lane, Micros, Refusal, RequestKey, ServerMessage, TimerTable, ValidatorId,
-    ValidatorIndex, ValidatorSet,
+    AccountId, ClientId, Lane, Micros, Refusal, RequestKey, ServerMessage, ValidatorId, ValidatorIndex,
+    ValidatorSet,
 };
 
 use crate::config::Config;

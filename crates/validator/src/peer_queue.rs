@@ -1,8 +1,9 @@
 //! Shares a part of the protocol thread among the messages of peers.
 
 use mojave_consensus::Message as ConsensusMessage;
+use mojave_flow::{Capacity, FairClass, PacedQueue};
 use mojave_sync::Message as SyncMessage;
-use mojave_types::{Capacity, FairClass, Micros, PacedQueue, ValidatorId};
+use mojave_types::{Micros, ValidatorId};
 
 use crate::cost::{self, Cost};
 use crate::message::PeerMessage;

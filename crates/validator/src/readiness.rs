@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use mojave_consensus::{ClockState, Status};
+use mojave_flow::Backoff;
 use mojave_sync::SyncService;
-use mojave_types::{Backoff, Height, Micros};
+use mojave_types::{Height, Micros};
 
 use crate::outbox::Outbox;
 use crate::pipeline::Pipeline;

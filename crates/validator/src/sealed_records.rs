@@ -6,10 +6,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use mojave_execution::{Executor, SealedLookup, StoreReads};
+use mojave_flow::{FairClass, FairQueue};
 use mojave_types::volume::RecordWitness;
 use mojave_types::{
-    AccountId, Attestation, BucketId, ClientId, ClientMessage, FairClass, FairQueue, MAX_READ_WEIGHT, Micros,
-    Query, Refusal, RequestKey, Round, ServerMessage,
+    AccountId, Attestation, BucketId, ClientId, ClientMessage, MAX_READ_WEIGHT, Micros, Query, Refusal,
+    RequestKey, Round, ServerMessage,
 };
 use mojave_volume::{Output, VolumeService};
 

@@ -7,8 +7,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use mojave_crypto::Digest;
+use mojave_flow::add_duration;
+use mojave_types::Micros;
 use mojave_types::volume::{FileVersion, SharedVolumeStore};
-use mojave_types::{Micros, add_duration};
 
 use crate::check::{CheckResult, FileCheck};
 use crate::output::{JobResult, Outbox};

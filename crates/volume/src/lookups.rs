@@ -4,10 +4,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
+use mojave_flow::add_duration;
 use mojave_types::volume::{ProvenPages, RecordWitness, SealedRange, VolumeKey};
-use mojave_types::{
-    BucketId, CommitteeSize, Micros, RequestKey, ShardId, ValidatorId, ValidatorSet, add_duration,
-};
+use mojave_types::{BucketId, CommitteeSize, Micros, RequestKey, ShardId, ValidatorId, ValidatorSet};
 
 use crate::file::Extent;
 use crate::message::{Message, PageRequest};

@@ -1,9 +1,10 @@
 //! What the volume service asks of its validator.
 
 use mojave_crypto::Digest;
+use mojave_flow::TimerTable;
 use mojave_types::storage::Job;
 use mojave_types::volume::{FileVersion, ProvenPages, RecordWitness};
-use mojave_types::{BucketId, Height, Micros, RequestKey, TimerTable, ValidatorId};
+use mojave_types::{BucketId, Height, Micros, RequestKey, ValidatorId};
 
 use crate::check::CheckResult;
 use crate::file::VolumeWriter;

@@ -4,9 +4,10 @@
 use std::time::Duration;
 
 use mojave_crypto::Digest;
+use mojave_flow::{Backoff, add_duration};
 use mojave_types::archive::SharedArchive;
 use mojave_types::volume::{ProvenPages, SharedVolumeStore, VolumeKey};
-use mojave_types::{Backoff, CommitteeSize, Micros, ValidatorId, ValidatorIndex, ValidatorSet, add_duration};
+use mojave_types::{CommitteeSize, Micros, ValidatorId, ValidatorIndex, ValidatorSet};
 
 use crate::file::{Extent, FANOUT, VolumeWriter, read_pages};
 use crate::inventory::StoredFile;

@@ -1,7 +1,8 @@
 //! Reads pages from this validator's disk. Its own look-ups and those of its peers share the reads in a fair queue.
 
+use mojave_flow::{FairClass, FairQueue};
+use mojave_types::ValidatorId;
 use mojave_types::volume::{ProvenPages, SharedVolumeStore};
-use mojave_types::{FairClass, FairQueue, ValidatorId};
 
 use crate::file::{Extent, read_pages};
 use crate::message::PageRequest;

@@ -3,9 +3,10 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+use mojave_flow::{RateLimiter, SenderRanks, compute_backoff};
 use mojave_types::{
-    BlockHeader, Certificate, ClientMessage, Height, Micros, Network, RateLimiter, Refusal, RequestId,
-    SenderRanks, ShardId, ValidatorId, ValidatorIndex, ValidatorSet, compute_backoff, encode_into,
+    BlockHeader, Certificate, ClientMessage, Height, Micros, Network, Refusal, RequestId, ShardId,
+    ValidatorId, ValidatorIndex, ValidatorSet, encode_into,
 };
 use rand::seq::IteratorRandom;
 use rand::{RngExt, SeedableRng};

@@ -3,7 +3,8 @@
 //! A suspect gets no traffic that a call depends on. It is tested with a duplicate, at intervals that grow each
 //! time it becomes a suspect again, so a validator that answers only tests gains little.
 
-use mojave_types::{CommitteeSize, Micros, ValidatorIndex, ValidatorSet, compute_backoff};
+use mojave_flow::compute_backoff;
+use mojave_types::{CommitteeSize, Micros, ValidatorIndex, ValidatorSet};
 
 const MIN_TEST_INTERVAL: Micros = 500_000;
 const MAX_TEST_INTERVAL: Micros = 16_000_000;

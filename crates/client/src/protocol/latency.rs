@@ -1,6 +1,7 @@
 //! Latency estimates and backoff.
 
-use mojave_types::{Micros, compute_backoff};
+use mojave_flow::compute_backoff;
+use mojave_types::Micros;
 
 use crate::ClientConfig;
 

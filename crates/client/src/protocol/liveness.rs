@@ -5,7 +5,8 @@
 //! behind its peers or the ping is late, and loses those that it has once the ping expires. A validator that answers
 //! pings and drops requests is left to `health`.
 
-use mojave_types::{CommitteeSize, Micros, ValidatorIndex, ValidatorSet, compute_backoff};
+use mojave_flow::compute_backoff;
+use mojave_types::{CommitteeSize, Micros, ValidatorIndex, ValidatorSet};
 
 use super::latency::LatencyEstimate;
 use crate::ClientConfig;

@@ -5,7 +5,8 @@
 
 use std::collections::BTreeMap;
 
-use mojave_types::{CommitteeSize, Micros, ValidatorIndex, select_common_delay};
+use mojave_flow::select_common_delay;
+use mojave_types::{CommitteeSize, Micros, ValidatorIndex};
 
 const INITIAL_SIZE: u64 = 192;
 const MIN_SIZE: u64 = 4;

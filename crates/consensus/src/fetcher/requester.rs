@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use mojave_crypto::Digest;
-use mojave_types::{Micros, RetryTimer, ValidatorIndex, ValidatorSet};
+use mojave_flow::RetryTimer;
+use mojave_types::{Micros, ValidatorIndex, ValidatorSet};
 use rand::RngExt;
 
 use super::queue_probe::QueueProbe;

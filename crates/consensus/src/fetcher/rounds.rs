@@ -1,6 +1,7 @@
 //! Noticing that this validator or a peer is stalled or behind, and catching up by whole rounds.
 
-use mojave_types::{RetryTimer, Round, ValidatorIndex, ValidatorSet};
+use mojave_flow::RetryTimer;
+use mojave_types::{Round, ValidatorIndex, ValidatorSet};
 
 use super::requester::{Request, Requester, Subject};
 use super::round_stream::RoundStream;

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use mojave_crypto::Digest;
+use mojave_flow::RetryTimer;
 use mojave_types::storage::{Log, allow_blocking_reads};
-use mojave_types::{RetryTimer, Round, ValidatorIndex, ValidatorSet};
+use mojave_types::{Round, ValidatorIndex, ValidatorSet};
 
 use crate::api::PayloadSource;
 use crate::batch::{Batch, MAX_BATCH_BYTES};

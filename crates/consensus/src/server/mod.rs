@@ -3,8 +3,9 @@
 mod replies;
 
 use mojave_crypto::Digest;
+use mojave_flow::{Capacity, FairClass, PacedQueue};
 use mojave_types::storage::Log;
-use mojave_types::{Capacity, FairClass, Micros, PacedQueue, Round, ValidatorIndex};
+use mojave_types::{Micros, Round, ValidatorIndex};
 
 use self::replies::Replier;
 use crate::context::Context;

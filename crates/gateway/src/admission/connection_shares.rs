@@ -5,7 +5,7 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 
-use mojave_types::SenderRank;
+use mojave_flow::SenderRank;
 
 use super::Route;
 use crate::access::CallerId;

@@ -18,7 +18,8 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, SystemTime};
 
-use mojave_types::{AccountId, Micros, Operation, SenderRank, SenderRanks, ShardId, SignedRequest, Status};
+use mojave_flow::{SenderRank, SenderRanks};
+use mojave_types::{AccountId, Micros, Operation, ShardId, SignedRequest, Status};
 use tokio::time::Instant;
 
 use self::connection_shares::{CALL_WEIGHT, ConnectionShares};

@@ -1,6 +1,7 @@
 //! The requests that wait for a slot of one window, in turns by rank, caller, counterparty and account.
 
-use mojave_types::{AccountId, FairClass, FairQueue, Micros, SenderRank, SenderRanks};
+use mojave_flow::{FairClass, FairQueue, SenderRank, SenderRanks};
+use mojave_types::{AccountId, Micros};
 use tokio::sync::oneshot;
 
 use crate::access::CallerId;

@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 use std::collections::hash_map::Entry;
 
-use mojave_flow::WindowConfig;
-use mojave_types::{AccountId, Micros, SenderRank, SenderRanks};
+use mojave_flow::{SenderRank, SenderRanks, WindowConfig};
+use mojave_types::{AccountId, Micros};
 use tokio::sync::oneshot;
 
 use super::slot_queue::{Parties, SlotQueue};

@@ -3,7 +3,8 @@
 use std::str::FromStr;
 use std::time::Duration;
 
-use mojave_types::{Micros, RateLimiter};
+use mojave_flow::RateLimiter;
+use mojave_types::Micros;
 
 use super::site::{EmulatedSite, encode_stamp};
 

@@ -4,7 +4,8 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use mojave_types::{Micros, compute_backoff};
+use mojave_flow::compute_backoff;
+use mojave_types::Micros;
 
 /// A handshake that may just be slow gets `Limits::handshake_timeout` doubled this many times.
 pub(crate) const SLOW_HANDSHAKE_DOUBLINGS: u32 = 5;

@@ -4,8 +4,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use mojave_crypto::Digest;
+use mojave_flow::RetryTimer;
 use mojave_types::checkpoint::{ManifestPage, ManifestVerifier};
-use mojave_types::{Micros, RetryTimer, ShardId, ValidatorId};
+use mojave_types::{Micros, ShardId, ValidatorId};
 
 use crate::chunk::is_manifest_complete;
 use crate::config::create_request_backoff;

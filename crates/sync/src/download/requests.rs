@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use mojave_types::{CommitteeSize, DelayEstimator, Micros, ShardId, ValidatorId, select_common_delay};
+use mojave_flow::{DelayEstimator, select_common_delay};
+use mojave_types::{CommitteeSize, Micros, ShardId, ValidatorId};
 
 use crate::config::{Tuning, compute_deadline};
 use crate::message::{MAX_OPEN_REQUEST_COUNT, Subject};

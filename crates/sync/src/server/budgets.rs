@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use mojave_types::{Height, Micros, RateLimiters, ValidatorId};
+use mojave_flow::RateLimiters;
+use mojave_types::{Height, Micros, ValidatorId};
 
 use crate::output::SnapshotRead;
 

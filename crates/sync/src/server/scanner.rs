@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use mojave_types::{Height, Micros, MoveId, RateLimiters, ValidatorId};
+use mojave_flow::RateLimiters;
+use mojave_types::{Height, Micros, MoveId, ValidatorId};
 
 use super::cache::ChunkCache;
 use crate::checkpoint::ServedRows;

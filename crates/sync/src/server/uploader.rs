@@ -2,7 +2,8 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use mojave_types::{Micros, RateLimiters, ValidatorId};
+use mojave_flow::RateLimiters;
+use mojave_types::{Micros, ValidatorId};
 
 use super::cache::{ChunkCache, ChunkSlot};
 use crate::checkpoint::ServedRows;

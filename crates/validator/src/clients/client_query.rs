@@ -3,7 +3,8 @@
 use std::ops::RangeInclusive;
 
 use mojave_execution::StoreReads;
-use mojave_types::{ClientId, FairClass, Height, Item, Query, RequestKey};
+use mojave_flow::FairClass;
+use mojave_types::{ClientId, Height, Item, Query, RequestKey};
 
 use super::watches::Watch;
 

@@ -1,6 +1,7 @@
 //! Shares a few job slots, and the rate of their replies, among clients.
 
-use mojave_types::{Capacity, ClientId, Micros, PacedQueue};
+use mojave_flow::{Capacity, PacedQueue};
+use mojave_types::{ClientId, Micros};
 
 use super::client_query::ClientClass;
 use crate::outbox::Outbox;

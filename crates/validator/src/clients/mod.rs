@@ -21,10 +21,11 @@ use std::time::Duration;
 
 use mojave_crypto::Signature;
 use mojave_execution::{ExecutedBlock, RefusedItem, StoreReads};
+use mojave_flow::add_duration;
 use mojave_types::archive::{ArchiveReply, ArchiveRequest};
 use mojave_types::{
     BucketId, CONTROL_SHARD, ClientId, ClientMessage, Height, Item, MAX_READ_WEIGHT, Micros, OverloadCause,
-    Query, ServerMessage, ShardEvent, SignedPlan, ValidatorStatus, add_duration,
+    Query, ServerMessage, ShardEvent, SignedPlan, ValidatorStatus,
 };
 use rand_chacha::ChaCha20Rng;
 

@@ -6,7 +6,8 @@
 
 use std::collections::BTreeSet;
 
-use mojave_types::{Capacity, ClientId, Height, Micros, PacedQueue};
+use mojave_flow::{Capacity, PacedQueue};
+use mojave_types::{ClientId, Height, Micros};
 
 use super::client_query::{ClientClass, ClientQuery, MAX_CLIENT_WEIGHT, MAX_WEIGHT, QueryId};
 use super::subscription::ChainTime;

@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use mojave_crypto::Digest;
 
+use mojave_flow::RateLimiters;
 use mojave_types::{
-    AccountId, Attestation, ClientId, Item, Micros, OverloadCause, RateLimiters, Refusal, SignedRequest,
-    VerifiedItem, VerifiedItems, accept_unsigned,
+    AccountId, Attestation, ClientId, Item, Micros, OverloadCause, Refusal, SignedRequest, VerifiedItem,
+    VerifiedItems, accept_unsigned,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;

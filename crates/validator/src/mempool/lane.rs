@@ -1,6 +1,7 @@
 //! The requests that share one window of the throttle: those in flight, and those that wait for a slot.
 
-use mojave_types::{ClientId, FairQueue, LatencyWindow, Micros, SignedRequest};
+use mojave_flow::{FairQueue, LatencyWindow};
+use mojave_types::{ClientId, Micros, SignedRequest};
 
 use super::backlog::Backlog;
 use super::slot::{RequestClass, Slot};

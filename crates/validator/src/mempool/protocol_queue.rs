@@ -3,9 +3,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use mojave_crypto::PublicKey;
-use mojave_types::{
-    AccountId, Attestation, ClientId, FairQueue, Item, RequestKey, VerifiedItem, accept_unsigned,
-};
+use mojave_flow::FairQueue;
+use mojave_types::{AccountId, Attestation, ClientId, Item, RequestKey, VerifiedItem, accept_unsigned};
 
 const MAX_QUEUED_PLANS_PER_KEY: usize = 8;
 const MAX_PROOFS_PER_VERTEX: usize = 512;

@@ -2,8 +2,8 @@
 
 use std::hash::{Hash, Hasher};
 
-use mojave_flow::SlotClass;
-use mojave_types::{AccountId, ClientId, FairClass, SenderRank, ShardId};
+use mojave_flow::{FairClass, SenderRank, SlotClass};
+use mojave_types::{AccountId, ClientId, ShardId};
 
 /// In a full window, the other requests of a credential may have about three times the slots of those for hot accounts.
 const HOT_SLOT_COST: u64 = 16;

@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 
 use mojave_execution::Executor;
-use mojave_flow::HotAccounts;
-use mojave_types::{ClientId, Micros, SenderRanks, ShardId, SignedRequest};
+use mojave_flow::{HotAccounts, SenderRanks};
+use mojave_types::{ClientId, Micros, ShardId, SignedRequest};
 
 use super::lane::Lane;
 use super::slot::{Channels, Counterparty, Priority, RequestClass, Slot};
@@ -128,7 +128,8 @@ impl Throttle {
 #[cfg(test)]
 mod tests {
     use mojave_crypto::{PublicKey, Signature};
-    use mojave_types::{AccountId, Operation, Request, RequestId, RequestKey, SenderRank};
+    use mojave_flow::SenderRank;
+    use mojave_types::{AccountId, Operation, Request, RequestId, RequestKey};
 
     use super::*;
 

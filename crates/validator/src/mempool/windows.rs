@@ -217,7 +217,8 @@ impl Windows {
 
 #[cfg(test)]
 mod tests {
-    use mojave_types::{AccountId, SenderRank};
+    use mojave_flow::SenderRank;
+    use mojave_types::AccountId;
 
     use super::*;
 

@@ -6,7 +6,8 @@
 
 use std::collections::BTreeMap;
 
-use mojave_types::{Backoff, Certificate, Height, Micros, RetryTimer};
+use mojave_flow::{Backoff, RetryTimer};
+use mojave_types::{Certificate, Height, Micros};
 
 use crate::message::PeerMessage;
 use crate::outbox::Outbox;

@@ -8,10 +8,11 @@ use std::time::Duration;
 
 use mojave_crypto::Digest;
 use mojave_execution::ExecutedBlock;
+use mojave_flow::{Backoff, RetryTimer};
 use mojave_types::storage::{Log, LogPosition, StateChanges};
 use mojave_types::{
-    Backoff, Certificate, Height, MAX_CERTIFICATE_DESCENDANTS, Micros, PreparedCertificate, RetryTimer,
-    ValidatorId, ValidatorIndex, ValidatorSet,
+    Certificate, Height, MAX_CERTIFICATE_DESCENDANTS, Micros, PreparedCertificate, ValidatorId,
+    ValidatorIndex, ValidatorSet,
 };
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;

@@ -13,7 +13,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use mojave_execution::{ChannelProgress, Executor};
-use mojave_types::{Bundle, Item, Micros, RateLimiters, SegmentRun, ShardId, ValidatorId, VerifiedItem};
+use mojave_flow::RateLimiters;
+use mojave_types::{Bundle, Item, Micros, SegmentRun, ShardId, ValidatorId, VerifiedItem};
 use rand_chacha::ChaCha20Rng;
 
 use super::repairs::{split_at_limit, split_repair};

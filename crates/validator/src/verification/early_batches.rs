@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 
 use mojave_consensus::{Batch, MAX_BATCH_BYTES};
 use mojave_crypto::Digest;
-use mojave_types::{Micros, RateLimiter, VerifiedItem};
+use mojave_flow::RateLimiter;
+use mojave_types::{Micros, VerifiedItem};
 
 use crate::prepared_batch::{MAX_ITEMS_PER_BATCH, count_items};
 

@@ -7,8 +7,8 @@ mod backlog_policy;
 
 use std::collections::BTreeMap;
 
-use mojave_flow::HotAccounts;
-use mojave_types::{Micros, SenderRank, ShardId, ValidatorIndex};
+use mojave_flow::{HotAccounts, SenderRank};
+use mojave_types::{Micros, ShardId, ValidatorIndex};
 
 use self::backlog_policy::{BacklogPolicy, BacklogState};
 use super::latency::LoadedLatency;

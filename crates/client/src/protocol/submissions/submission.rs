@@ -1,9 +1,9 @@
 //! One request, and when and where it is sent. `replies` handles what comes back.
 
 use mojave_crypto::Digest;
+use mojave_flow::compute_backoff;
 use mojave_types::{
     AccountId, ClientMessage, Micros, Refusal, RequestKey, ShardId, SignedRequest, ValidatorId, ValidatorSet,
-    compute_backoff,
 };
 
 use super::leg::{Leg, LegState, ROLES, Role, increment};

@@ -23,7 +23,7 @@ use self::length_index::LengthIndex;
 use self::node::{Node, QueuedJob};
 pub use self::paced::{Capacity, PacedQueue};
 pub use self::sender_ranks::{SenderRank, SenderRanks};
-use crate::{ClientId, ValidatorId, ValidatorIndex};
+use mojave_types::{ClientId, ValidatorId, ValidatorIndex};
 
 /// Identifies who is charged for a job.
 pub trait FairClass: Clone + Eq + Hash {

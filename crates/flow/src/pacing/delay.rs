@@ -1,6 +1,6 @@
 //! Estimates of the delay to one peer, and how those of a committee are combined.
 
-use crate::{CommitteeSize, Micros};
+use mojave_types::{CommitteeSize, Micros};
 
 const SAMPLE_COUNT: usize = 9;
 

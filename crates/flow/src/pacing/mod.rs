@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 pub use self::delay::*;
 pub use self::timers::*;
-use crate::Micros;
+use mojave_types::Micros;
 
 /// Keeps a timeout of zero from repeating without any time passing.
 const MIN_BACKOFF: Micros = 1000;

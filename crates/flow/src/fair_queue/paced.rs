@@ -5,9 +5,9 @@
 //! number is not bounded, nest them in one class.
 
 use super::{FairClass, FairQueue, NodeIndex, ROOT};
-use crate::Micros;
 use crate::pacing::{NANOS_PER_MICROSECOND, compute_duration_ns};
-use crate::planted_bugs::{self, PlantedBug};
+use mojave_types::Micros;
+use mojave_types::planted_bugs::{self, PlantedBug};
 
 /// Costs are in any one unit.
 #[derive(Clone, Copy, Debug)]

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::compute_backoff;
-use crate::Micros;
+use mojave_types::Micros;
 
 /// The earliest time at which a component has asked to be polled. Each poll clears it, and the components ask again, so
 /// no timer is ever cancelled.

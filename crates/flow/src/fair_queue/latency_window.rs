@@ -1,6 +1,6 @@
 //! How many requests of busy senders may be in flight, so that they raise the latency of all only up to a target.
 
-use crate::Micros;
+use mojave_types::Micros;
 
 /// Busy senders may add the base latency divided by this, and at least `MIN_SLACK`.
 const SLACK_DIVISOR: Micros = 5;

@@ -8,7 +8,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash};
 
 use foldhash::HashMap;
 
-use crate::SignedRequest;
+use mojave_types::SignedRequest;
 
 /// All counts are halved after this many requests. No clock is involved, so ranks are relative to the total rate.
 const HALF_LIFE_REQUEST_COUNT: usize = 1 << 15;
@@ -137,7 +137,7 @@ mod tests {
     use mojave_crypto::{PublicKey, Signature};
 
     use super::*;
-    use crate::{AccountId, Operation, Request, RequestId, RequestKey};
+    use mojave_types::{AccountId, Operation, Request, RequestId, RequestKey};
 
     fn build_request(account: u128, key_byte: u8) -> SignedRequest {
         let key = RequestKey { account: AccountId(account.to_be_bytes()), id: RequestId([0; 16]) };
