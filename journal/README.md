@@ -46,6 +46,7 @@ Entries describe the code as it was when they were written, and some decisions e
 - [state-quotas](decisions/state-quotas.md): Daily limits on state that costs no money
 - [deleted-rows](decisions/deleted-rows.md): Reads that walk over deletions
 - [old-block-reads](decisions/old-block-reads.md): Disk reads that a peer can ask for
+- [slow-start](decisions/slow-start.md): A window follows a step within a few round trips
 
 ### Moves and the planner
 
@@ -160,11 +161,13 @@ Entries describe the code as it was when they were written, and some decisions e
 - [many-machines](decisions/many-machines.md): Runs on separate machines
 - [earlier-measurements](decisions/earlier-measurements.md): The manual's figures before protocol 3
 - [time-breakdown](decisions/time-breakdown.md): Where the time of a request goes on separate machines
+- [protocol-3-scaling](decisions/protocol-3-scaling.md): The figures of protocol 3 on separate machines
 
 ## Bugs
 
 ### Consensus, relay and transport
 
+- [Queued calls timed out instead of being refused](bugs/backlog-sized-by-peak-rate.md)
 - [The fetch of a batch ended before it had asked the author](bugs/batch-fetch-skips-author.md)
 - [The window of batch requests followed the delays of peers that no longer reply](bugs/batch-window-kept-stale-delays.md)
 - [Catching up needed twice the shard's bandwidth](bugs/catch-up-needed-twice-the-bandwidth.md)
@@ -173,6 +176,7 @@ Entries describe the code as it was when they were written, and some decisions e
 - [A forged bundle chose the relayers](bugs/forged-bundle-chose-relayers.md)
 - [The documents disagreed on the longest delay](bugs/handshake-bounds-delay.md)
 - [The validity of an item depended on the known handovers](bugs/item-validity-depended-on-handovers.md)
+- [A member that lags behind a handover needs the former member](bugs/lagging-member-needs-former-member.md)
 - [A hot shard that did not recover from a pause](bugs/late-watches.md)
 - [Lossy UDP kept traffic off a clean TCP connection](bugs/lossy-udp-avoids-tcp.md)
 - [A bundle that fits in no batch](bugs/oversized-bundle.md)
@@ -181,7 +185,9 @@ Entries describe the code as it was when they were written, and some decisions e
 - [Padded approvals filled the governance](bugs/padded-approvals-filled-governance.md)
 - [The limit on ranges had no name, and a resale cap could not change](bugs/range-limit-and-resale-cap.md)
 - [A replay could build a certificate that no peer accepts](bugs/replay-builds-long-certificate.md)
+- [A retired shard blocked restores and commands](bugs/retired-shard-blocked-operations.md)
 - [The keys of a retired shard could still change the registry](bugs/retired-shard-changed-registry.md)
+- [A service with an outdated genesis restarted for ever](bugs/service-restart-loop.md)
 - [A faulty vertex shadowed the fetch of a correct batch](bugs/shadowed-batch-fetch.md)
 - [Each unverified bundle made a validator read a channel's early window](bugs/unverified-bundle-read-early-window.md)
 - [Leads about validators that were tried](bugs/validator-leads.md)
@@ -309,6 +315,7 @@ Entries describe the code as it was when they were written, and some decisions e
 - [Hosts with one restore id had different states](bugs/restore-sources-diverge.md)
 - [A restore test failed at every tenth minute of the clock](bugs/restore-test-crossed-snapshot-interval.md)
 - [A restore took an older snapshot after a clock jump](bugs/restore-took-older-snapshot.md)
+- [A restore trusted its plan's network, and waited for every member](bugs/restore-trusted-every-participant.md)
 - [Proofs of the fork of old disks stayed valid](bugs/rolled-back-fork-proof-stays-valid.md)
 - [A second restore repeated its generation](bugs/second-restore-repeats-generation.md)
 - [Step 1 of a restore ended while the archiver still lacked blocks](bugs/slow-follower-gave-no-signal.md)

@@ -194,4 +194,6 @@ A yielding backlog gets what keeps the mean latency within 1.15 times the lowest
 That part is what meets its timeouts, between 30% and 75%, or all if that drains it within four times `backlog_drain_time`. What does not fit ends with `Refused(Overloaded)` if it was never sent, and otherwise with `Timeout`.
 With `backlog_drain_time` at `u64::MAX`, a backlog never yields and is never full.
 
+A call that has sent nothing by the last sixteenth of its `timeout` ends as `Refused(Overloaded)`, and a full backlog is measured by the shard's sustained rate of answers.
+
 A late request or watch is repeated once a later one on its route has been answered. Otherwise the whole route is slow, and both share a budget of 100 per second and shard.
