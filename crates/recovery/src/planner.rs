@@ -37,6 +37,12 @@ pub trait PlanEnvironment: Sync {
     /// The commit is in the cut unless a [`Self::create_store`] of its shard follows.
     fn observe_commit(&self, shard: ShardId, commit: ReplayedCommit<'_>) -> Result<(), PlanError>;
 
+    /// The plan may end at a consistent cut in which every shard has reached this height. Without one, it ends only where the
+    /// sources do, and those of a running network grow.
+    fn find_target_height(&self, _shard: ShardId) -> Option<Height> {
+        None
+    }
+
     /// Reports the size of some downloaded chunks.
     fn observe_download(&self, _size_bytes: usize) -> Result<(), PlanError> {
         Ok(())
@@ -89,6 +95,14 @@ fn run_in_parallel<Task: Send, Output: Send>(
     tasks.into_par_iter().with_max_len(1).map(|(task, mut rng)| run_task(task, &mut rng)).collect()
 }
 
+/// Returns the index of a shard that is ahead of another, of those that are not in `ignored_shards`.
+fn find_leading_shard(shards: &[ShardReplay<'_>], ignored_shards: &BTreeSet<ShardId>) -> Option<usize> {
+    let members = || shards.iter().filter(|shard| !ignored_shards.contains(&shard.get_shard()));
+    members()
+        .find(|shard| members().any(|peer| shard.is_ahead_of(peer)))
+        .map(|shard| shard.get_shard().index())
+}
+
 /// Returns false if another attempt must follow, with tightened limits or fewer `ignored_shards`.
 ///
 /// Those are retired, and their inputs may be gone. The cut needs none of their blocks if every other shard executes the
@@ -102,6 +116,12 @@ fn replay_shards(
     while !results.is_empty() {
         if results.contains(&false) {
             return Ok(false);
+        }
+        if shards.iter().all(ShardReplay::has_reached_target)
+            && find_leading_shard(shards, ignored_shards).is_none()
+        {
+            shards.iter_mut().for_each(ShardReplay::discard_next_commit);
+            break;
         }
         let is_executed = |id: &BlockId| {
             ignored_shards.contains(&id.shard)
@@ -121,8 +141,7 @@ fn replay_shards(
         return Ok(false);
     }
     // No replayed commit is ahead of its sources, so such a shard was ahead in its checkpoint.
-    let ahead = members.iter().find(|shard| members.iter().any(|peer| shard.is_ahead_of(peer)));
-    match ahead.map(|shard| shard.get_shard().index()) {
+    match find_leading_shard(shards, ignored_shards) {
         Some(index) => shards[index].exclude_checkpoint().map(|()| false),
         None => Ok(true),
     }

@@ -225,6 +225,15 @@ impl<'a> ShardReplay<'a> {
         Ok(true)
     }
 
+    pub fn has_reached_target(&self) -> bool {
+        let target_height = self.context.environment.find_target_height(self.shard);
+        target_height.is_some_and(|height| height <= self.get_executor().get_height())
+    }
+
+    pub fn discard_next_commit(&mut self) {
+        (self.next_commit, self.dependencies) = (None, Vec::new());
+    }
+
     /// Returns the blocks on which the next commit depends, or `None` if there is no such commit.
     pub fn get_dependencies(&self) -> Option<&[BlockId]> {
         self.next_commit.as_ref().map(|_| &self.dependencies[..])

@@ -65,6 +65,10 @@ impl PlanEnvironment for Recorder<'_> {
         divide_cache(self.records.len())
     }
 
+    fn find_target_height(&self, shard: ShardId) -> Option<Height> {
+        (self.recording == Recording::Nothing).then(|| self.archived_heights[shard.index()])
+    }
+
     fn observe_commit(&self, shard: ShardId, replayed: ReplayedCommit<'_>) -> Result<(), PlanError> {
         let ReplayedCommit { previous_height, commit, mut bucket_roots, origin, blocks } = replayed;
         let Some(header) = blocks.last().map(|block| &block.header) else { return Ok(()) };

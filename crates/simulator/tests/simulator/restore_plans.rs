@@ -94,8 +94,9 @@ impl InputSource for TestSource {
 /// The replayed commits of each shard, with their blocks.
 type History = BTreeMap<ShardId, Vec<(Commit, Vec<BlockId>)>>;
 
+/// The second field has the target heights, indexed by shard.
 #[derive(Default)]
-struct TestEnvironment(Mutex<History>);
+struct TestEnvironment(Mutex<History>, Vec<Height>);
 
 impl PlanEnvironment for TestEnvironment {
     fn create_store(&self, shard: ShardId) -> Result<Arc<dyn StateStore>, PlanError> {
@@ -105,6 +106,10 @@ impl PlanEnvironment for TestEnvironment {
 
     fn get_cache_config(&self) -> CacheConfig {
         CacheConfig { account_bytes: 1 << 16, row_bytes: 1 << 16, ..CacheConfig::default() }
+    }
+
+    fn find_target_height(&self, shard: ShardId) -> Option<Height> {
+        self.1.get(shard.index()).copied()
     }
 
     fn observe_commit(&self, shard: ShardId, replayed: ReplayedCommit<'_>) -> Result<(), PlanError> {
@@ -133,13 +138,21 @@ fn read_disks(world: &World, indexes: &[usize]) -> Vec<Vec<TestSource>> {
     world.get_network().shards().map(read_shard).collect()
 }
 
-/// Also asserts that every channel can continue from the cut.
 fn plan_cut(world: &World, sources: &[Vec<TestSource>]) -> (Vec<ShardCut>, History) {
+    plan_cut_in(TestEnvironment::default(), world, sources)
+}
+
+/// Also asserts that every channel can continue from the cut.
+fn plan_cut_in(
+    environment: TestEnvironment,
+    world: &World,
+    sources: &[Vec<TestSource>],
+) -> (Vec<ShardCut>, History) {
     let sources: Vec<Vec<_>> = sources
         .iter()
         .map(|sources| sources.iter().map(|source| source as &dyn InputSource).collect())
         .collect();
-    let (generations, environment) = (Generations::new(world.get_network()), TestEnvironment::default());
+    let generations = Generations::new(world.get_network());
     let cuts = plan_restore(&generations, &sources, &environment, &mut ChaCha20Rng::seed_from_u64(0))
         .expect("each shard has a start");
     for (sender, receiver) in
@@ -392,4 +405,27 @@ fn cut_keeps_a_retirement_only_with_the_blocks_on_which_the_retired_shard_depend
         );
         Ok(())
     })
+}
+
+#[test]
+fn plan_with_target_heights_ends_at_a_consistent_cut_before_its_sources_do() -> TestResult {
+    let (mut targets, mut early_count) = (Vec::new(), 0);
+    sample_move(create_forgetful_scenario(3), |script, sample_index| {
+        let heights = Vec::from_iter(script.get_network().shards().map(|shard| script.get_height(shard)));
+        if sample_index % 4 == 0 {
+            targets = heights;
+        } else if sample_index % 4 == 3 {
+            let environment = TestEnvironment(Mutex::default(), targets.clone());
+            let (cuts, _) = plan_cut_in(environment, script, &read_disks(script, &[0, 1]));
+            assert!(
+                cuts.iter().zip(&targets).all(|(cut, target)| cut.last_block.height >= *target),
+                "{cuts:?}"
+            );
+            early_count +=
+                cuts.iter().zip(heights).filter(|(cut, height)| cut.last_block.height < *height).count();
+        }
+        Ok(())
+    })?;
+    assert!(early_count > 0);
+    Ok(())
 }
