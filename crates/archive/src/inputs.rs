@@ -261,6 +261,44 @@ impl<'a> ArchivedInputs<'a> {
         self.archive.report_error(self.archive.confirm_absence(result, Option::is_none))
     }
 
+    /// Reads back the checkpoint at `height` of the newest generation, and the commits and buckets from there to
+    /// `last_height`. Returns the first block whose state a missing or damaged object makes unreachable.
+    pub(crate) fn find_unreachable_height(
+        &self,
+        mut height: Height,
+        last_height: Height,
+    ) -> Result<Option<Height>> {
+        let (generation, mut intact_roots) = (self.archive.objects.network.get_generation(), BTreeSet::new());
+        let mut has_rows = |root| {
+            anyhow::Ok(
+                !intact_roots.insert(root) || download_rows::<ArchiveError>(&[self], root, |_| Ok(()))?,
+            )
+        };
+        let mut root = None;
+        for id in self.list_group(Kind::Checkpoints, generation, height.0 / GROUP_HEIGHTS)? {
+            if id.start == height {
+                let checkpoint = self.read_value::<CertifiedCheckpoint>(Kind::Checkpoints, generation, id)?;
+                root = root.or(checkpoint.and_then(|checkpoint| checkpoint.find_root()));
+            }
+        }
+        if !root.map_or(Ok(false), |root| has_rows(root.manifest_root))? {
+            return Ok(Some(height));
+        }
+        while height < last_height {
+            let runs = self.read_commits(generation, height)?.into_iter().filter(|run| !run.is_empty());
+            let Some(run) = runs.max_by_key(Vec::len) else { return Ok(Some(height + 1)) };
+            for archived in &run {
+                height = archived.get_height().max(height + 1);
+                for root in &archived.bucket_roots {
+                    if height <= last_height && !has_rows(*root)? {
+                        return Ok(Some(height));
+                    }
+                }
+            }
+        }
+        Ok(None)
+    }
+
     /// Deletes what only a replay from before the checkpoint at `height` of the newest generation needs.
     pub(crate) fn delete_inputs_before(&self, height: Height) -> Result<()> {
         let (objects, newest) = (&self.archive.objects, self.archive.objects.network.get_generation());

@@ -27,6 +27,11 @@ const MAX_READS_PER_ROUND: usize = 8;
 const TARGET_ROUND_BYTES: usize = 32 << 20;
 const MAX_MISSING_HEIGHTS: usize = 1024;
 
+pub(crate) fn count_losses(status: &ServiceStatus, shard: ShardId, loss_count: u64) {
+    let help = "Ranges of blocks, snapshots and inputs that were found missing or damaged in the store.";
+    status.add_count("losses", help, vec![("shard", shard.to_string())], loss_count);
+}
+
 pub(crate) struct Scrubber {
     archive: Arc<Archive>,
     shard: ShardId,
@@ -67,8 +72,7 @@ impl Scrubber {
     }
 
     fn count_losses(&self, loss_count: u64) {
-        let help = "Ranges of blocks, and snapshots, that were found missing or damaged in the store.";
-        self.status.add_count("losses", help, vec![("shard", self.shard.to_string())], loss_count);
+        count_losses(&self.status, self.shard, loss_count);
     }
 
     fn set_gauge(&self, name: &'static str, help: &'static str, value: u64) {

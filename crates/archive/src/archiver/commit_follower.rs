@@ -141,6 +141,10 @@ impl CommitFollower {
         if last_height.is_some() || genesis.protocol_version.get_config().has_checkpoints {
             self.context.lock_inputs().stored_height = Some(last_height.unwrap_or(cut_height));
         }
+        // The previous process may have ended between a commit and the bucket that it needs.
+        if let Some(height) = last_height {
+            self.context.lock_inputs().record_gap(height - 1);
+        }
         Ok(last_height.unwrap_or(cut_height))
     }
 

@@ -23,6 +23,8 @@ const INTERVAL_BYTES: (usize, usize) = (16 << 20, 1 << 30);
 const VOLUME_TIMEOUT: Duration = Duration::from_secs(60);
 /// The sources of one download. Each that is asked for a checkpoint hashes it.
 const MAX_ATTEMPT_COUNT: usize = 4;
+/// Everything that a restore needs is read back this often, unless a newer checkpoint replaces it first.
+const CHECK_INTERVAL: Duration = Duration::from_secs(3600);
 
 pub struct RowCopies {
     context: Arc<ShardContext>,
@@ -31,6 +33,7 @@ pub struct RowCopies {
     checkpoint_height: Option<Height>,
     interval_bytes: usize,
     poll_at: Instant,
+    check_at: Instant,
     /// The buckets that it has stored since that checkpoint.
     bucket_roots: BTreeSet<Digest>,
     deletion_height: Option<Height>,
@@ -45,6 +48,7 @@ impl RowCopies {
             checkpoint_height: None,
             interval_bytes: 0,
             poll_at,
+            check_at: poll_at + CHECK_INTERVAL,
             bucket_roots,
             deletion_height: None,
         }
@@ -135,6 +139,7 @@ impl RowCopies {
         (self.checkpoint_height, self.interval_bytes) =
             (Some(root.height), (2 * size_bytes).clamp(INTERVAL_BYTES.0, INTERVAL_BYTES.1));
         self.bucket_roots.clear();
+        self.check_at = Instant::now() + CHECK_INTERVAL;
         let mut inputs = self.context.lock_inputs();
         inputs.commit_bytes -= commit_bytes;
         inputs.gap_height.take_if(|height| *height < root.height);
@@ -144,11 +149,42 @@ impl RowCopies {
         Ok(())
     }
 
+    /// Returns whether a restore can replay from the checkpoint at `height` to `last_height`. Otherwise it asks for a
+    /// checkpoint beyond the damage, and no shard deletes an input until that is stored.
+    fn check_inputs(&mut self, height: Height, last_height: Height) -> Result<bool> {
+        let Some(lost_height) = self.get_inputs().find_unreachable_height(height, last_height)? else {
+            return Ok(true);
+        };
+        tracing::error!(height = %lost_height, "an input is missing or damaged in the archive; storing a checkpoint");
+        self.context.count_losses(1);
+        self.context.lock_inputs().record_gap(lost_height - 1);
+        self.checkpoint_height = None;
+        self.bucket_roots.clear();
+        Ok(false)
+    }
+
+    fn check_inputs_if_due(&mut self) -> Result<()> {
+        let last_height = {
+            let inputs = self.context.lock_inputs();
+            inputs.stored_height.filter(|_| inputs.pending_buckets.is_empty() && inputs.gap_height.is_none())
+        };
+        if let Some((height, last_height)) = self.checkpoint_height.zip(last_height)
+            && Instant::now() >= self.check_at
+        {
+            self.check_inputs(height, last_height)?;
+            self.check_at = Instant::now() + CHECK_INTERVAL;
+        }
+        Ok(())
+    }
+
     pub fn run_round(&mut self) -> Result<()> {
         self.store_buckets()?;
         self.store_checkpoint_if_due()?;
+        self.check_inputs_if_due()?;
         let height = self.context.input_progress.find_deletion_height(self.context.shard, Instant::now());
-        if let Some(height) = height.filter(|_| height > self.deletion_height) {
+        if let Some(height) = height.filter(|_| height > self.deletion_height)
+            && (height == Height(0) || self.check_inputs(height, height)?)
+        {
             self.deletion_height = Some(height);
             self.bucket_roots.clear();
             // A store may refuse deletions, and is no worse for a restore then.

@@ -97,6 +97,10 @@ impl ShardContext {
         self.status.add_count("gaps", help, vec![("shard", self.shard.to_string())], gap_count);
     }
 
+    pub fn count_losses(&self, loss_count: u64) {
+        crate::scrubbing::count_losses(&self.status, self.shard, loss_count);
+    }
+
     pub fn lock_reachable_validators(&self) -> MutexGuard<'_, BTreeSet<ValidatorId>> {
         self.reachable_validators.lock().unwrap_or_else(PoisonError::into_inner)
     }

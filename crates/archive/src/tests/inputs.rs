@@ -4,7 +4,9 @@ use mojave_consensus::Commit;
 use mojave_crypto::{Digest, hash_bulk};
 use mojave_recovery::{ArchivedCommit, InputSource, download_rows};
 use mojave_types::archive::ArchiveError;
-use mojave_types::checkpoint::{CertifiedCheckpoint, ChunkInfo, Manifest, ManifestPage};
+use mojave_types::checkpoint::{
+    CertifiedCheckpoint, CheckpointRoot, ChunkInfo, Manifest, ManifestPage, RootProof, SnapshotScope,
+};
 use mojave_types::storage::LogPosition;
 
 use super::*;
@@ -53,6 +55,13 @@ fn build_commits(network: &Network, heights: Range<u64>) -> Vec<ArchivedCommit> 
         ),
     };
     heights.map(build_commit).collect()
+}
+
+fn list_files(path: PathBuf) -> Vec<PathBuf> {
+    match std::fs::read_dir(&path) {
+        Ok(entries) => entries.flat_map(|entry| list_files(entry.unwrap().path())).collect(),
+        Err(_) => vec![path],
+    }
 }
 
 fn count_commits(archive: &Archive, height: u64) -> usize {
@@ -109,4 +118,41 @@ fn deletion_keeps_exactly_what_a_replay_from_the_checkpoint_needs() {
         ([0, 5, 8].map(|height| count_commits(&archive, height)), list_kept_rows()),
         ([0, 0, 3], vec![3])
     );
+}
+
+#[test]
+fn reading_back_finds_the_first_block_that_a_lost_or_damaged_object_makes_unreachable() {
+    let [checkpoint_root, bucket_root] = [2, 1].map(|byte| TestRows(byte).build_manifest().get_root());
+    for (prefix, expected) in [
+        ("checkpoints/".to_owned(), 3),
+        (format!("rows/{checkpoint_root}/0"), 3),
+        (format!("rows/{checkpoint_root}/page"), 3),
+        (format!("rows/{bucket_root}/0"), 4),
+        ("commits/000000/0000000000/00000000000008-".to_owned(), 9),
+    ] {
+        let fixture = Fixture::new();
+        fixture.archive.prepare_writing().unwrap();
+        let get_inputs = || ArchivedInputs::new(&fixture.archive, SHARD);
+        let commits = build_commits(&fixture.network, 1..12);
+        commits.chunks(4).for_each(|run| get_inputs().store_commits(run).unwrap());
+        for (root, rows) in [(checkpoint_root, TestRows(2)), (bucket_root, TestRows(1))] {
+            get_inputs().store_rows((0, Height(3)), root, &[&rows]).unwrap();
+        }
+        let (certificate, scope) = (commits[2].certificate.clone(), SnapshotScope::default());
+        let root = CheckpointRoot::new(&certificate.header, &scope, &[], checkpoint_root);
+        let events = vec![ShardEvent::CheckpointCertified(root)];
+        let proof = RootProof { certificate: certificate.clone(), events };
+        let checkpoint = CertifiedCheckpoint { certificate, scope, position: Vec::new(), proof };
+        get_inputs().store_checkpoint(&checkpoint).unwrap();
+        let find_height = |last| get_inputs().find_unreachable_height(Height(3), Height(last)).unwrap();
+        assert_eq!(find_height(11), None);
+
+        let paths = list_files(fixture.get_path("inputs/0"));
+        let path = paths.into_iter().find(|path| path.to_str().unwrap().contains(&prefix)).unwrap();
+        std::fs::write(&path, "damaged").unwrap();
+        assert_eq!(find_height(11), Some(Height(expected)), "{prefix}");
+        std::fs::remove_file(&path).unwrap();
+        assert_eq!(find_height(11), Some(Height(expected)), "{prefix}");
+        assert_eq!(find_height(3), (expected == 3).then_some(Height(3)), "{prefix}");
+    }
 }
