@@ -60,10 +60,37 @@ impl Reputation {
     }
 
     pub fn is_suspect(&self, peer: ValidatorIndex) -> bool {
-        self.peers[peer.index()].offense_round.is_some_and(|round| round + SUSPICION_ROUNDS > self.round)
+        self.list_suspects().contains(peer)
     }
 
+    /// Returns the at most f most recent offenders. Of more, some have been repaired since, and a quorum needs them.
     pub fn list_suspects(&self) -> ValidatorSet {
-        self.list_offenders().iter().filter(|peer| self.is_suspect(*peer)).collect()
+        let mut suspects = self.filter_peers(|peer| {
+            peer.offense_round.is_some_and(|round| round + SUSPICION_ROUNDS > self.round)
+        });
+        while suspects.len() > CommitteeSize(self.peers.len()).max_faulty()
+            && let Some(oldest) = suspects.iter().min_by_key(|peer| self.peers[peer.index()].offense_round)
+        {
+            suspects.remove(oldest);
+        }
+        suspects
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_f_most_recent_offenders_are_suspects() {
+        let mut reputation = Reputation::new(CommitteeSize(7));
+        for (round, peer, expected) in [(1, 5, &[5][..]), (2, 1, &[1, 5]), (3, 3, &[1, 3]), (4, 5, &[3, 5])] {
+            reputation.set_round(Round(round));
+            reputation.report_offense(ValidatorIndex(peer), "an invalid message");
+            assert_eq!(reputation.list_suspects().iter().map(|peer| peer.0).collect::<Vec<_>>(), expected);
+        }
+        reputation.set_round(Round(3 + SUSPICION_ROUNDS));
+        assert_eq!([3, 5].map(|peer| reputation.is_suspect(ValidatorIndex(peer))), [false, true]);
+        assert_eq!(reputation.list_offenders().len(), 3);
     }
 }
