@@ -96,3 +96,23 @@ fn step_within_the_capacity_fills_the_channels_within_seconds() -> TestResult {
     assert!(load.measure_p99_ms(9..13) < 1000);
     Ok(())
 }
+
+/// Of five sites, that of validator i is i modulo 5.
+#[test]
+fn loss_of_a_site_leaves_no_segment_without_a_relayer() -> TestResult {
+    for site in 0..5 {
+        let mut load = Load::start(create_scenario(3, 10))?;
+        load.run_phase(2, 600, 0)?;
+        for shard in (0..3).map(ShardId) {
+            let nodes = load.world.list_nodes(shard);
+            [site, site + 5]
+                .into_iter()
+                .try_for_each(|index| load.world.inject_fault(Fault::Crash(nodes[index])))?;
+        }
+        load.run_phase(2, 600, 0)?;
+        load.world.run_for(2 * SECOND)?;
+        load.print_timeline("site loss");
+        assert!(load.measure_p99_ms(1..4) < 900, "site {site}");
+    }
+    Ok(())
+}

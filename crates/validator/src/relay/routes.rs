@@ -61,6 +61,18 @@ impl Routes {
         })
     }
 
+    /// Ranks how likely two validators are to fail together. Only a pull would then deliver their part, about five commits later.
+    ///
+    /// Consecutive indexes go to the sites in turn. A committee that survives the loss of a site has at least four sites, and with
+    /// more than five, few members share one. Operators also tend to restart neighbors together.
+    fn estimate_shared_risk(&self, first: ValidatorIndex, second: ValidatorIndex) -> u8 {
+        match first.0.abs_diff(second.0) {
+            _ if self.size.max_faulty() < 2 => 0,
+            distance if distance.is_multiple_of(4) || distance.is_multiple_of(5) => 2,
+            distance => u8::from(distance == 1),
+        }
+    }
+
     fn compute_rotating_shift(&self, peer: ShardId, rotation: u64) -> u64 {
         rotation.wrapping_add(u64::from(peer.0) + 3 * u64::from(self.shard.0))
     }
@@ -105,11 +117,12 @@ impl Routes {
             // A stride of 3 keeps the parts of neighboring shards apart.
             let stride = if preferred.len().is_multiple_of(3) { 1 } else { 3 };
             let mut turns = Self::list_turns(preferred, first_shift.wrapping_add(stride * number as u64));
+            let primary = turns.next()?;
             Some(Part {
                 sequences: run.first_sequence + start as u64..run.first_sequence + end as u64,
                 size_bytes: run.segments[start..end].iter().map(Vec::len).sum(),
-                primary: turns.next()?,
-                backup: turns.next()?,
+                primary,
+                backup: turns.min_by_key(|backup| self.estimate_shared_risk(primary, *backup))?,
             })
         };
         (0..part_count).filter_map(create_part).collect()
@@ -147,6 +160,17 @@ mod tests {
             for Part { primary, backup, .. } in parts {
                 assert!(primary != backup && eligible.contains(primary) && eligible.contains(backup));
             }
+        }
+    }
+
+    #[test]
+    fn relayers_of_a_part_are_in_different_ones_of_four_or_five_sites() {
+        let eligible_sets = (0..1 << 10).map(ValidatorSet).filter(|eligible| eligible.len() >= 5);
+        for Part { primary, backup, .. } in eligible_sets.flat_map(|eligible| plan_parts(3, eligible, 10)) {
+            assert!(
+                [4, 5].iter().all(|count| primary.0 % count != backup.0 % count),
+                "{primary} and {backup}"
+            );
         }
     }
 
