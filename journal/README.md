@@ -145,6 +145,7 @@ Entries describe the code as it was when they were written, and some decisions e
 - [streaming-check](decisions/streaming-check.md): Checking a history in bounded memory
 - [independent-check](decisions/independent-check.md): A second checker, written from the documents
 - [upgrade-tests](decisions/upgrade-tests.md): Disks and executables of earlier releases
+- [release-0.2.0-upgrade](decisions/release-0.2.0-upgrade.md): An upgrade from the previous release under load, and the fixtures of 0.2.0
 - [concurrent-tests](decisions/concurrent-tests.md): Running the stages of CI at once
 - [load-generator](decisions/load-generator.md): Measurements whose errors count against the system
 - [review-of-protocol-5](decisions/review-of-protocol-5.md): Findings on reconfiguration and the marketplace

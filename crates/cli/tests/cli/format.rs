@@ -1,6 +1,7 @@
 //! The network directory of each format version, which every later release must open.
 
 mod killed_network;
+mod reconfigured_network;
 mod released_volumes;
 mod restored_network;
 
@@ -60,6 +61,11 @@ fn write_archive(archive: &Path) {
     shell.run(&build_payout_command(&shell));
     shell.run("audit --accounts");
     stop_localnet(localnet);
+    pack_directory(&shell, archive);
+}
+
+fn pack_directory(shell: &Shell, archive: &Path) {
+    std::fs::create_dir_all(archive.parent().unwrap()).unwrap();
     let exclusions = ["--exclude=logs/*", "--exclude=LOG*", "--exclude=*.spare"];
     run_tar(
         shell.0,

@@ -52,12 +52,15 @@ impl TestNetwork {
     }
 
     /// Replaces member 3 of shard 1. Both replicas then continue from the snapshot of the last block.
-    fn complete_handover(&mut self) {
+    pub fn complete_handover(&mut self) {
         self.approve_handover();
         self.relay(0, 1);
         let handover = self.find_handover().unwrap();
         self.network.add_handover(&handover).unwrap();
-        self.commit(0, vec![Item::Handover(Box::new(OrderedHandover { signers: None, handover }))]);
+        let item = Item::Handover(Box::new(OrderedHandover { signers: None, handover }));
+        for shard in (0..self.shards.len() as u16).filter(|shard| *shard != 1) {
+            self.commit(shard, vec![item.clone()]);
+        }
         self.sync_secondary(1);
     }
 

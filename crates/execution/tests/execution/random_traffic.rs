@@ -1,5 +1,6 @@
 //! Random operations while buckets move, bundles are delayed, repeated and reordered, and replicas restart.
 
+mod histories;
 mod index;
 mod restores;
 
@@ -30,10 +31,16 @@ struct Run {
     sale_traffic: SaleTraffic,
     /// The replay of entries, which restores archives from before protocol 5, knows no carts.
     has_carts: bool,
+    /// Whether controllers act and requests have references.
+    has_controls: bool,
 }
 
 impl Run {
     fn new(seed: u64, protocol_version: ProtocolVersion) -> Self {
+        Self::with_genesis(seed, |genesis| genesis.protocol_version = protocol_version)
+    }
+
+    fn with_genesis(seed: u64, edit_genesis: impl FnOnce(&mut Genesis)) -> Self {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let shard_count = rng.random_range(2..=4);
         let parameters = Parameters {
@@ -47,11 +54,9 @@ impl Run {
             staging_grace_ms: 50,
             ..Parameters::default()
         };
-        let mut test = TestNetwork::from_genesis(Genesis {
-            parameters,
-            protocol_version,
-            ..build_test_genesis(shard_count, WALLET_COUNT)
-        });
+        let mut genesis = Genesis { parameters, ..build_test_genesis(shard_count, WALLET_COUNT) };
+        edit_genesis(&mut genesis);
+        let mut test = TestNetwork::from_genesis(genesis);
         if seed % 2 == 1 {
             // Budgets that fit some buckets, so that preloaded rows are evicted too.
             let config = CacheConfig {
@@ -82,6 +87,7 @@ impl Run {
             sale_share: 0.0,
             sale_traffic: SaleTraffic::default(),
             has_carts: true,
+            has_controls: false,
         }
     }
 
@@ -90,7 +96,11 @@ impl Run {
     }
 
     fn with_sales_under(seed: u64, protocol_version: ProtocolVersion) -> Self {
-        let mut run = Self { sale_share: 0.5, ..Self::new(seed, protocol_version) };
+        Self::new(seed, protocol_version).start_sales()
+    }
+
+    fn start_sales(self) -> Self {
+        let mut run = Self { sale_share: 0.5, ..self };
         let rules = SaleRules {
             hold_ms: Some(500),
             escrow_until_ms: Some(START_TIME_MS + 4000),
@@ -140,6 +150,9 @@ impl Run {
     }
 
     fn choose_operation(&mut self) -> (AccountId, Operation) {
+        if self.has_controls && self.rng.random_bool(0.05) {
+            return self.choose_control_operation();
+        }
         if let Some(choice) = self.draw_for_sale(|traffic, scene, rng| traffic.draw_operation(scene, rng))
             && (self.has_carts || !matches!(choice.1, Operation::Cart { .. }))
         {
@@ -202,7 +215,11 @@ impl Run {
             let (sender, operation) = self.choose_operation();
             if self.test.get_executor(shard).check_route(sender.bucket()).is_ok() || self.rng.random_bool(0.1)
             {
-                self.requests.push(self.test.sign(sender, operation));
+                let request = Request {
+                    reference: self.choose_reference(),
+                    ..self.test.build_request(sender, operation)
+                };
+                self.requests.push(self.test.sign_with(request, &self.test.get_genesis_key(sender)));
                 items.extend(self.requests.last().cloned().map(Item::Request));
             }
         }
@@ -359,40 +376,6 @@ fn replicas_agree_with_each_other_and_with_the_checker() {
             "seed {seed} moved too few buckets to test anything"
         );
     }
-}
-
-/// The release of `version` wrote the fixture. An operation of a later protocol must draw no random number here.
-fn assert_histories_are_pinned(version: ProtocolVersion) {
-    let mut lines = Vec::new();
-    for seed in 0..12 {
-        let mut run = Run::with_sales_under(seed, version);
-        run.test.attests_scanned_manifests = true;
-        (0..STEP_COUNT).for_each(|_| run.run_step());
-        // Ledger time stands still, and then jumps.
-        run.test.clock_lags_ms[1] += 540_000;
-        (0..3).for_each(|_| run.test.wait_for_snapshots());
-        run.test.now_ms += 3_600_000;
-        (0..3).for_each(|_| run.test.wait_for_snapshots());
-        for (index, shard) in run.test.shards.iter().enumerate() {
-            let header_hash = shard.blocks.last().unwrap().header.compute_hash();
-            let rows = encode(&shard.primary.read_partitions(&shard.primary.live_partitions).0);
-            lines.push(format!(
-                "seed {seed}, shard {index}: header {header_hash}, rows {}",
-                mojave_crypto::hash_bulk(&rows)
-            ));
-        }
-    }
-    mojave_fixtures::assert_fixture(&format!("protocol-{version}-histories"), lines);
-}
-
-#[test]
-fn protocol_3_history_format_is_pinned() {
-    assert_histories_are_pinned(ProtocolVersion::V3);
-}
-
-#[test]
-fn protocol_4_history_format_is_pinned() {
-    assert_histories_are_pinned(ProtocolVersion::V4);
 }
 
 #[test]
