@@ -16,7 +16,7 @@ use mojave_types::{ClientMessage, Height, Network, ServerMessage, ValidatorId, d
 use super::committee::create_endpoint;
 use super::shard::ShardContext;
 
-const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(3);
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
 const ROWS_TIMEOUT: Duration = Duration::from_secs(30);
 const ROWS_RETRY_DELAY: Duration = Duration::from_millis(250);
 
@@ -52,13 +52,30 @@ impl InputClient {
         self.calls.call_all(requests.into_iter().map(encode_request), timeout)
     }
 
+    /// Returns members that have the staged bucket `root`. It waits for no single one, since the others release it soon.
+    pub fn find_bucket_holders(&self, root: Digest) -> Vec<ValidatorId> {
+        let (request, deadline) = (InputRequest::GetPage { root, index: 0 }, Instant::now() + SEARCH_TIMEOUT);
+        while let Some(timeout) = deadline.checked_duration_since(Instant::now()) {
+            let replies = self.call_all(self.members.iter().map(|id| (*id, request)), timeout);
+            let holders = Vec::from_iter(
+                (replies.take(self.network.committee_size.quorum()))
+                    .filter_map(|(from, reply)| matches!(reply, InputReply::Page(_)).then_some(from)),
+            );
+            if !holders.is_empty() {
+                return holders;
+            }
+            std::thread::sleep(ROWS_RETRY_DELAY);
+        }
+        Vec::new()
+    }
+
     /// Returns the newest verified checkpoint of the current generation that a member offers, and those members.
     pub fn find_checkpoint(
         &self,
         above: Option<Height>,
     ) -> Option<(CheckpointRoot, CertifiedCheckpoint, Vec<ValidatorId>)> {
         let (request, mut offers) = (InputRequest::GetCheckpoint { above }, BTreeMap::new());
-        for (from, reply) in self.call_all(self.members.iter().map(|id| (*id, request)), CHECKPOINT_TIMEOUT) {
+        for (from, reply) in self.call_all(self.members.iter().map(|id| (*id, request)), SEARCH_TIMEOUT) {
             if let InputReply::Checkpoint(checkpoint) = reply
                 && checkpoint.certificate.header.epoch.get_generation() == self.network.get_generation()
                 && let Ok(root) = checkpoint.verify(&self.network, from.shard, &mut rand::rng())

@@ -83,7 +83,7 @@ impl RowCopies {
         };
         while let Some((root, height)) = find_oldest(&self.context) {
             let is_stored = self.bucket_roots.contains(&root)
-                || self.copy_rows(height, root, self.client.members.clone())?.is_some();
+                || self.copy_rows(height, root, self.client.find_bucket_holders(root))?.is_some();
             let mut inputs = self.context.lock_inputs();
             if !is_stored {
                 tracing::warn!(%root, %height, "no validator has sent a staged bucket; storing a checkpoint instead");
