@@ -145,12 +145,12 @@ Entries describe the code as it was when they were written, and some decisions e
 - [streaming-check](decisions/streaming-check.md): Checking a history in bounded memory
 - [independent-check](decisions/independent-check.md): A second checker, written from the documents
 - [upgrade-tests](decisions/upgrade-tests.md): Disks and executables of earlier releases
-- [release-0.2.0-upgrade](decisions/release-0.2.0-upgrade.md): An upgrade from the previous release under load, and the fixtures of 0.2.0
 - [concurrent-tests](decisions/concurrent-tests.md): Running the stages of CI at once
 - [load-generator](decisions/load-generator.md): Measurements whose errors count against the system
 - [review-of-protocol-5](decisions/review-of-protocol-5.md): Findings on reconfiguration and the marketplace
 - [reports-without-a-fix](decisions/reports-without-a-fix.md): Weaknesses that were tried with real processes
 - [unfinished-changes](decisions/unfinished-changes.md): Changes that are written but fail a test
+- [release-0.2.0-upgrade](decisions/release-0.2.0-upgrade.md): An upgrade from the previous release under load, and the fixtures of 0.2.0
 
 ### Measurements
 
@@ -171,8 +171,10 @@ Entries describe the code as it was when they were written, and some decisions e
 - [Queued calls timed out instead of being refused](bugs/backlog-sized-by-peak-rate.md)
 - [The fetch of a batch ended before it had asked the author](bugs/batch-fetch-skips-author.md)
 - [The window of batch requests followed the delays of peers that no longer reply](bugs/batch-window-kept-stale-delays.md)
+- [Both relayers of a part were in one site](bugs/both-relayers-in-one-site.md)
 - [Catching up needed twice the shard's bandwidth](bugs/catch-up-needed-twice-the-bandwidth.md)
 - [A distant validator never catches up after a restart](bugs/distant-validator-lags.md)
+- [A dry run of a running network had no end](bugs/dry-run-had-no-end.md)
 - [A bundle from before a restore](bugs/earlier-generation-bundle.md)
 - [A forged bundle chose the relayers](bugs/forged-bundle-chose-relayers.md)
 - [The documents disagreed on the longest delay](bugs/handshake-bounds-delay.md)
@@ -180,6 +182,7 @@ Entries describe the code as it was when they were written, and some decisions e
 - [A member that lags behind a handover needs the former member](bugs/lagging-member-needs-former-member.md)
 - [A hot shard that did not recover from a pause](bugs/late-watches.md)
 - [Lossy UDP kept traffic off a clean TCP connection](bugs/lossy-udp-avoids-tcp.md)
+- [More than f suspects slowed every round](bugs/more-than-f-suspects.md)
 - [A bundle that fits in no batch](bugs/oversized-bundle.md)
 - [A validator forgot its own vote after a restart during a state sync](bugs/own-vote-forgotten-after-restart.md)
 - [A paced queue stopped when it pruned a new class](bugs/paced-queue-pruning.md)
@@ -190,6 +193,7 @@ Entries describe the code as it was when they were written, and some decisions e
 - [The keys of a retired shard could still change the registry](bugs/retired-shard-changed-registry.md)
 - [A service with an outdated genesis restarted for ever](bugs/service-restart-loop.md)
 - [A faulty vertex shadowed the fetch of a correct batch](bugs/shadowed-batch-fetch.md)
+- [One silent validator and a move left the archive unrestorable for minutes](bugs/silent-validator-delayed-staged-bucket.md)
 - [Each unverified bundle made a validator read a channel's early window](bugs/unverified-bundle-read-early-window.md)
 - [Leads about validators that were tried](bugs/validator-leads.md)
 - [Wasteful connections displaced a busy sender of the same rank](bugs/wasteful-connections-share-rank.md)
@@ -202,6 +206,7 @@ Entries describe the code as it was when they were written, and some decisions e
 - [A failed sync of the MANIFEST erased the disk](bugs/failed-manifest-sync-erases-disk.md)
 - [A failed stat erased the disk](bugs/failed-stat-erases-disk.md)
 - [A validator that has flooded its peers downloads a snapshot slowly](bugs/flooder-downloads-slowly.md)
+- [The archiver deleted its inputs behind a checkpoint that it had never read](bugs/inputs-deleted-behind-damaged-checkpoint.md)
 - [The staged copies of an expired lease kept a shard paused](bugs/leased-copies-filled-disks.md)
 - [One flipped bit in the MANIFEST made the start spin forever](bugs/manifest-record-type-hangs-start.md)
 - [Requests for an offer cost more than their sender was charged](bugs/offer-exceeded-its-charge.md)
