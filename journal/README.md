@@ -163,6 +163,7 @@ Entries describe the code as it was when they were written, and some decisions e
 - [earlier-measurements](decisions/earlier-measurements.md): The manual's figures before protocol 3
 - [time-breakdown](decisions/time-breakdown.md): Where the time of a request goes on separate machines
 - [protocol-3-scaling](decisions/protocol-3-scaling.md): The figures of protocol 3 on separate machines
+- [catch-up-on-a-shared-machine](decisions/catch-up-on-a-shared-machine.md): Why returning validators slow the others
 
 ## Bugs
 
