@@ -164,6 +164,7 @@ Entries describe the code as it was when they were written, and some decisions e
 - [time-breakdown](decisions/time-breakdown.md): Where the time of a request goes on separate machines
 - [protocol-3-scaling](decisions/protocol-3-scaling.md): The figures of protocol 3 on separate machines
 - [catch-up-on-a-shared-machine](decisions/catch-up-on-a-shared-machine.md): Why returning validators slow the others
+- [protocol-5-cost](decisions/protocol-5-cost.md): Protocol 5 against the previous release, and the goals that it misses
 
 ## Bugs
 
