@@ -217,6 +217,7 @@ Entries describe the code as it was when they were written, and some decisions e
 - [On a slow link, a state sync never finished while an archiver ran](bugs/slow-download-was-abandoned.md)
 - [Spare files kept a small disk full](bugs/spare-files-keep-disk-full.md)
 - [A state sync repeated for as long as buckets moved in](bugs/state-sync-repeated-during-moves.md)
+- [Three silent members stopped a download for two minutes](bugs/silent-sources-raised-download-timeout.md)
 - [A truncated MANIFEST caused a panic at every start](bugs/truncated-manifest-crash-loop.md)
 
 ### Time and clocks

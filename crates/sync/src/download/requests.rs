@@ -109,29 +109,34 @@ impl RequestTable {
         keys
     }
 
-    /// Returns the timeout for each shard with open requests. It follows a reply time that f sources cannot raise.
-    fn compute_timeouts(&self) -> BTreeMap<ShardId, Micros> {
+    /// Returns the timeout for each shard with open requests, and whether over f of its sources are silent. The timeout
+    /// follows a reply time that f sources cannot raise.
+    fn compute_timeouts(&self) -> BTreeMap<ShardId, (Micros, bool)> {
         let mut timeouts = BTreeMap::new();
         for (source, _) in self.peers.iter().filter(|(_, peer)| !peer.requests.is_empty()) {
             timeouts.entry(source.shard).or_insert_with(|| {
                 let members = self.peers.iter().filter(|(id, _)| id.shard == source.shard);
+                let silent_count = members.clone().filter(|(_, peer)| peer.miss_count > 0).count();
                 let medians = members.filter_map(|(_, peer)| peer.reply_times.get_median());
                 let delay = select_common_delay(medians, self.size);
-                self.tuning.request_timeout.saturating_add(delay.saturating_mul(3))
+                let timeout = self.tuning.request_timeout.saturating_add(delay.saturating_mul(3));
+                (timeout, silent_count > self.size.max_faulty())
             });
         }
         timeouts
     }
 
-    /// Removes and returns the overdue requests. While no source replies, the timeout grows with that silence.
+    /// Removes and returns the overdue requests. While no source replies, the timeout grows with that silence, once a correct
+    /// source is among the silent ones. Up to f may be down, which says nothing about the link.
     pub fn take_expired(&mut self, now: Micros, outbox: &mut Outbox) -> Vec<(ValidatorId, ChunkKey)> {
         let timeouts = self.compute_timeouts();
         let mut expired = Vec::new();
         for (source, peer) in &mut self.peers {
-            let Some(&timeout) = timeouts.get(&source.shard) else { continue };
+            let Some(&(timeout, is_link_slow)) = timeouts.get(&source.shard) else { continue };
             let is_overdue = |_: &ChunkKey, request: &mut Request| {
                 let silence = request.sent_at.saturating_sub(self.unanswered_since.unwrap_or(now));
-                outbox.poll_timer(compute_deadline(request.sent_at, timeout.max(3 * silence), 0), now)
+                let timeout = if is_link_slow { timeout.max(3 * silence) } else { timeout };
+                outbox.poll_timer(compute_deadline(request.sent_at, timeout, 0), now)
             };
             let overdue =
                 peer.requests.extract_if(.., is_overdue).inspect(|(key, _)| expired.push((*source, *key)));

@@ -491,3 +491,22 @@ fn staging_stays_within_the_disk_budget_until_it_grows_or_the_bucket_is_required
         exports.wait_for_staging(&mut cluster, &[id]);
     }
 }
+
+#[test]
+fn each_of_f_silent_members_of_both_committees_costs_a_required_bucket_one_request_timeout() {
+    let tuning = create_tuning();
+    // Both committees rank their members alike, and a lost site has the same indexes in each.
+    for silent_indexes in (0..10).flat_map(|a| (0..a).flat_map(move |b| (0..b).map(move |c| [a, b, c]))) {
+        let mut cluster = Cluster::new(10, tuning.clone(), 1);
+        let exports = Exports::new(&mut cluster, &[1]);
+        for shard in [SOURCE, DESTINATION] {
+            cluster.silent_ids.extend(silent_indexes.map(|index| get_id(shard, index)));
+        }
+        let index = (0..10).rfind(|index| !silent_indexes.contains(index)).unwrap();
+        let (laggard, started_at) = (get_id(DESTINATION, index), cluster.now);
+        cluster.set_tasks(&[laggard], Height(5), &exports.list_stage_tasks(true));
+        exports.wait_for_staging(&mut cluster, &[laggard]);
+        let timeout_count = (cluster.now - started_at) / tuning.request_timeout;
+        assert!(timeout_count <= 6, "{timeout_count} timeouts with the silent indexes {silent_indexes:?}");
+    }
+}
