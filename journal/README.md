@@ -144,6 +144,8 @@ Entries describe the code as it was when they were written, and some decisions e
 - [history-checker](decisions/history-checker.md): A model that shares no code with execution
 - [streaming-check](decisions/streaming-check.md): Checking a history in bounded memory
 - [independent-check](decisions/independent-check.md): A second checker, written from the documents
+- [independent-check-of-0-2](decisions/independent-check-of-0-2.md): Each promise of release 0.2.0, its check, and what that found
+- [review-of-removed-tests](decisions/review-of-removed-tests.md): Which tests release 0.2.0 removed, and what replaces them
 - [upgrade-tests](decisions/upgrade-tests.md): Disks and executables of earlier releases
 - [concurrent-tests](decisions/concurrent-tests.md): Running the stages of CI at once
 - [load-generator](decisions/load-generator.md): Measurements whose errors count against the system
