@@ -79,4 +79,4 @@ Other requests of this workload do wait minutes, in the recorder's own queue or 
 - Proposals for keys, addresses and the registrar; drills; the planner under a hot shard; committees of 10 under `operations`.
 - Bounded memory and recovery time (promises 9 and 10), power loss, and delay. Partitions drop frames inside the validators, and clients reach both sides.
 - PostgreSQL, S3, two archives and the TypeScript SDK.
-- No run rolled back a tentative block.
+- The rollback of a tentative block, which occurred once in nine runs.
