@@ -16,6 +16,19 @@ A call that expires in its queue without having been sent ends with `Refused(Ove
 | Twice the capacity for 30 s, after 3 s at 2.5 times that rate of answers | 8,748 | 0 |
 | Twice the capacity for 20 s, and then 60% of it | 5,471 | Under 5% of the calls that expire; the others are refused |
 
+Real processes ran with and without this change alone, three networks of each side by side, on 32 AMD EPYC vCPUs with their data in memory. Each had 2 shards of 7 on one CPU per committee,
+and 1.88 million transfers: 26,600/s for 60 s, and then 8,000/s for 30 s. Every check passed.
+
+| | Before | After |
+|---|---|---|
+| Timeouts | 222,125; 205,611; 236,858 | 2,266; 525; 2,733 |
+| Refusals | 77,293; 157,831; 113,364 | 502,233; 556,715; 457,555 |
+| Settled per second during the overload | 12,875; 12,918; 12,602 | 12,383; 12,385; 12,925 |
+| Settled in all, millions | 1.58; 1.51; 1.53 | 1.37; 1.32; 1.42 |
+
+**Cost.** 11% fewer calls settled in all. The smaller backlog has less to send once the load has ended. The remaining timeouts are calls that a validator had refused, so their outcome is not known.
+One earlier pair, on a busy machine and at a higher overload, had 18% less goodput with the fix and other changes; these runs do not repeat that.
+
 | Also considered | Verdict |
 |---|---|
 | A mean that restarts with each backlog | Built first. Its first period after an outage has few answers, and it refused 765 calls that could have been served. |
