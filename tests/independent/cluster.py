@@ -159,6 +159,9 @@ class Cluster:
         address = f"127.0.0.1:{self._http_ports[name]}"
         if name == SECOND_INDEXER:
             return ["indexer", "--listen", address, "--database", f"{name}.sqlite", *archive_option]
+        if name == "indexer" and len(self.shards) <= max(self.shards):
+            # A new index gets the blocks of a retired shard only from the archive.
+            return [name, "--listen", address, *archive_option]
         if name in SERVERS:
             return [name, "--listen", address]
         arguments = ["validator", "--genesis", "genesis.json", "--key", str(self.get_key_path(name))]
