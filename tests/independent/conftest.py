@@ -57,6 +57,7 @@ def history(cluster: Cluster, schedule: Schedule) -> History:
             )
             recorder.record_archived_objects()
             recorder.verify_sampled_proofs()
+            recorder.verify_retired_proof()
             cluster.require_running()
         finally:
             (cluster.directory / "history.pickle").write_bytes(pickle.dumps(recorder.history))

@@ -164,6 +164,8 @@ class History:
     reference_claims: dict[tuple[str, str, int], str | None] = field(default_factory=dict)
     # A sample, with proofs that the SDK has completed for an offline verification.
     verified_outcomes: list[mojave.Outcome] = field(default_factory=list)
+    # None if no shard has retired.
+    gateway_verifies_retired_proof: bool | None = None
     # The SHA-256 hashes of all contents that each object of the archive was seen with.
     object_hashes: dict[str, set[str]] = field(default_factory=dict)
 

@@ -17,6 +17,8 @@ from history import History, RequestKey, SeatStates, Submission, ViolationError,
 from reference_model import ReferenceClaims
 from sale_model import OrderRates, RejectionError, SaleState, reject_if
 
+# These receipts meet a missing account only after a restore has lost its opening.
+MISSING_ACCOUNT_CODES = {"debit": "not_authorized", "capture": "hold_not_found"}
 MAX_PAYOUT_ROWS = 10_000_000
 KEY_OPERATIONS = (mojave.RotateKey, mojave.FreezeAccount, mojave.UnfreezeAccount, mojave.AcceptController)
 TicketOperation = (
@@ -459,6 +461,7 @@ class Model:
             self._draws.open_account(entry)
             return None
         if isinstance(operation, mojave.ControlAccount):
+            reject_if(receipt.account not in self.accounts, "not_authorized")
             state = self.accounts[receipt.account]
             is_frozen = self.controls.apply_action(sender, operation, state.is_frozen)
             self.accounts[receipt.account] = replace(state, is_frozen=is_frozen)
@@ -473,7 +476,8 @@ class Model:
             self.events[operation.event].sale.remove_holds(list(operation.seats))
             return None
         try:
-            reject_if(receipt.account not in self.accounts, "unknown_recipient")
+            missing_account_code = MISSING_ACCOUNT_CODES.get(receipt.kind, "unknown_recipient")
+            reject_if(receipt.account not in self.accounts, missing_account_code)
             if receipt.kind in ("credit", "ticket"):
                 self.controls.check_open(receipt.account)
             if receipt.kind in ("debit", "capture"):

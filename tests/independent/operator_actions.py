@@ -195,9 +195,11 @@ class Operator(FaultInjector):
         self._restore_network(first + self._pick_minorities(excluded=first), durable_until=math.inf)
 
     def restore_from_archive(self) -> None:
-        """Every disk is lost. Only blocks that were certified after the archive's verification began may be lost."""
+        """Every disk is lost. A rehearsal has reproduced all blocks up to `durable_until`, so those must be kept."""
         cluster, durable_until = self._cluster, time.monotonic()
         cluster.require_command("archive", "verify", "--wait", str(HANG_TIMEOUT_S), *TIMEOUT_OPTION)
+        # That command reads only the blocks, and a restore needs the inputs of their execution.
+        self.rehearse_restore()
         cluster.kill_processes(ARCHIVERS)
         self._wait_for_progress()
         self._restore_network(cluster.list_validators(), durable_until)

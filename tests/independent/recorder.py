@@ -350,7 +350,7 @@ class Recorder:
 
     def verify_sampled_proofs(self) -> None:
         """Proofs of kept blocks must verify, with a path if they precede a restore. Those of lost blocks must not."""
-        outcomes = self.history.list_outcomes()
+        outcomes = [outcome for outcome in self.history.list_outcomes() if outcome.shard in self._cluster.shards]
         for outcome in outcomes[:: len(outcomes) // PROOF_SAMPLE_COUNT]:
             verified = self._indexer.verify_proof(outcome.proof)
             require_equal(replace(verified, proof=outcome.proof), outcome, "the outcome of a proof")
@@ -358,6 +358,17 @@ class Recorder:
         for outcome in (a.outcome for restore in self.history.restores for a in restore.lost_answers if a.outcome):
             with contextlib.suppress(mojave.LedgerError):
                 raise ViolationError(f"the proof of the lost {self._indexer.verify_proof(outcome.proof)} verifies")
+
+    def verify_retired_proof(self) -> None:
+        """The command must find the path in the archive. Whether a gateway finds it is only recorded."""
+        cluster = self._cluster
+        if outcome := next((item for item in self.history.list_outcomes() if item.shard not in cluster.shards), None):
+            (cluster.directory / "retired.hex").write_text(outcome.proof.hex())
+            cluster.require_command("verify", "retired.hex", "--archive", str(cluster.archive_directory))
+            self.history.gateway_verifies_retired_proof = False
+            with ignore_read_errors():
+                self._ledgers[0].verify_proof(outcome.proof)
+                self.history.gateway_verifies_retired_proof = True
 
     def raise_client_errors(self) -> None:
         for future in self._futures:

@@ -83,7 +83,6 @@ SCHEDULES = {
             Operator.replace_members,
             Operator.empty_disks,
             Operator.pause_validators,
-            Operator.rehearse_restore,
         ],
     ),
 }

@@ -36,6 +36,13 @@ def test_proofs_verify_offline_and_altered_ones_do_not(history: History, cluster
             network.verify_proof(bytes(altered))
 
 
+@pytest.mark.xfail(strict=True, reason="a gateway asks only the retired shard's validators for the path")
+def test_gateway_verifies_a_proof_of_a_retired_shard_from_before_a_restore(history: History) -> None:
+    if history.gateway_verifies_retired_proof is None:
+        pytest.skip("no shard has retired in this schedule")
+    assert history.gateway_verifies_retired_proof
+
+
 def test_history_has_the_hard_cases(history: History) -> None:
     counts = Counter(entry.kind for entry in history.feed)
     counts.update(answer.error_code for answer in history.answers if answer.error_code)
