@@ -28,7 +28,7 @@ They now wait 1 s per 10 MB of state, up to 20 s. The archiver's share is the [i
 ## Options for fewer rounds
 
 The peak mix at 60,000 requests/s for 50 s, on 16 shards of 10 with 2 withholding, 30 million wallets and hashed promoter accounts. The machine was an otherwise idle one of the kind above.
-One run each, in one session; every check passed with nothing unresolved. "Wait" is the protocol thread's mean wait for a CPU per wake-up.
+One run each, on one machine; every check passed with nothing unresolved. "Wait" is the protocol thread's mean wait for a CPU per wake-up.
 
 | Option | CPU per request, µs | Rounds/s | Wait, µs | p50 / p99, ms | p99 of the best window, ms |
 |---|---|---|---|---|---|
