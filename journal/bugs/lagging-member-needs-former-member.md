@@ -19,3 +19,9 @@ one further fault before any correct member has stored the proof of the new comm
 | Switch to the new committee's keys after a timeout | A member that has missed the last block may need the former member, and the new member needs that one. Both would wait for good. |
 | Switch at a certificate of the new committee | Safe, but this seed has lost every such certificate. |
 | Alternate between both sets of keys while stalled, with a doubling interval | It should work, if each switch discards the offers, manifests and verdicts that were counted by index. Not built. It changes no format, so a later release can add it. |
+
+## A member that outlives its peers
+
+Of the 5,000 seeds from 100,000 on, only 101350 failed on `6b970cb4`. One member of seven was paused during 11 handovers, which replaced and stopped all six others. It then stayed in the first term, while the shard ran on.
+It presumably knows no key of a running peer, and a network of one shard has nobody else to tell it of the handovers. That was not traced further.
+A real replacement needs the approval of every member that stays, which the simulator does not model. Starting the member with a current `genesis.json` was not tried. The seed is left failing.

@@ -52,3 +52,8 @@ No change. The cause is that all validators share one disk and one set of CPUs, 
 | Cheaper execution | Outside signatures, no function has over 2% of a profile of the sale. |
 
 Only fewer bytes per rejected order would remove the cause: [a rejection that is not ordered](overload-backlog.md#left-open). It was not built.
+
+## At the full rates
+
+On `7c6e9878` and a machine with AVX-512 IFMA, three runs on the disk had a worst window of 941, 8,693 and 901 ms, and one in memory 684 ms. In the slow run the host also stole CPU time.
+So the workload has no margin on this machine. The 3.7 s above was one run on another machine, so these runs show no gain of any change.
