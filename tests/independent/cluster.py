@@ -91,7 +91,7 @@ class Cluster:
         names = HTTP_SERVERS + [name for shard in range(SHARD_COUNT + 1) for name in self.list_committee(shard)]
         self._http_ports = dict(zip(names, self.allocate_ports(len(names)), strict=True))
         (directory / "logs").mkdir()
-        # The first fault activates protocols 3, 4 and 5.
+        # The first fault activates protocols 3 to 6.
         hosts = "protocol_version = 2\n" + self.format_hosts(SHARD_COUNT)
         retention = f"record_retention_ms = {record_retention_ms}\n"
         (directory / "hosts.toml").write_text(hosts + PARAMETERS + retention + POPULATION)

@@ -75,10 +75,10 @@ class FaultInjector:
         self._wait_for_progress()
         names = self._pick_minorities()
         self._cluster.kill_processes(names)
-        for version in ("3", "4", "5"):
+        for version in ("3", "4", "5", "6"):
             self._cluster.require_command("protocol", "activate", version, "--timeout", str(HANG_TIMEOUT_S))
             self._wait_for_progress()
-        self._recorder.enable_payouts(protocol_version=5)
+        self._recorder.enable_payouts(protocol_version=6)
         self._cluster.start_processes(names)
         self._require_in_quorum(names)
 

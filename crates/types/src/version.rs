@@ -13,7 +13,7 @@ pub const DOCUMENT_VERSION: u16 = 1;
 /// The layout of a validator's data directory. An older directory is migrated on start.
 pub const DISK_VERSION: u16 = 3;
 /// The message formats that this release speaks. A connection uses the highest that both ends support.
-pub const WIRE_VERSIONS: RangeInclusive<u16> = 2..=4;
+pub const WIRE_VERSIONS: RangeInclusive<u16> = 2..=5;
 
 /// Selects every rule that decides the contents or the order of blocks. It is replicated state.
 #[derive(
@@ -39,6 +39,7 @@ impl ProtocolVersion {
     pub const V3: Self = Self(3);
     pub const V4: Self = Self(4);
     pub const V5: Self = Self(5);
+    pub const V6: Self = Self(6);
     /// The highest version that this release supports. New networks start with it.
     pub const LATEST: Self = Self(PROTOCOL_CONFIGS.len() as u16);
 
@@ -190,7 +191,8 @@ pub struct ProtocolConfig {
 }
 
 /// Indexed by version, from 1. The entry of a released version never changes.
-const PROTOCOL_CONFIGS: &[ProtocolConfig] = &[PROTOCOL_1, PROTOCOL_2, PROTOCOL_3, PROTOCOL_4, PROTOCOL_5];
+const PROTOCOL_CONFIGS: &[ProtocolConfig] =
+    &[PROTOCOL_1, PROTOCOL_2, PROTOCOL_3, PROTOCOL_4, PROTOCOL_5, PROTOCOL_6];
 
 const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     version: ProtocolVersion::V1,
@@ -365,6 +367,8 @@ const PROTOCOL_5: ProtocolConfig = ProtocolConfig {
     reports_demand: true,
     ..PROTOCOL_4
 };
+
+const PROTOCOL_6: ProtocolConfig = ProtocolConfig { version: ProtocolVersion::V6, ..PROTOCOL_5 };
 
 /// The configuration that every shard replicates. The operator changes it, at an epoch boundary.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

@@ -502,6 +502,7 @@ fn describe_draw() -> Json {
         let source_coins = network.list_source_coins(Height(cut_height));
         serde_json::to_string(&mojave_types::Genesis {
             source_coins,
+            protocol_version: mojave_types::ProtocolVersion::V5,
             ..mojave_types::testing::build_genesis(1, 7)
         })
         .unwrap()
