@@ -9,7 +9,8 @@ The test sets `snapshot_interval_ms = 600000` to get no snapshot, and deletes th
 But a snapshot is due at each multiple of the interval in ledger time. A network that runs across such a multiple flushes its state, and no longer executes
 the blocks before it. The test had then deleted the only reachable copies of a block. The product was right.
 
-The tests that need no snapshot now use the longest interval, 24 hours. They can still fail in the seconds around 00:00 and 12:00 UTC, where the intervals of their two shards end.
+The first fix was the longest interval, 24 hours, which left the seconds around 00:00 and 12:00 UTC, where the intervals of the two shards end.
+The five tests that need no snapshot now compute an interval that does not end in the next hour. `no_snapshot_is_due_within_an_hour_at_any_time_of_day` checks that choice.
 `scripts/test` now repeats the reports of failed tests at the end of its output.
 
 ## A second test hung

@@ -12,6 +12,7 @@ mod returned_payouts;
 mod second_store;
 mod shard_changes;
 mod slow_survivor;
+mod snapshot_interval;
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -20,12 +21,11 @@ use mojave_archive::testing::Faults;
 use mojave_types::archive::ArchiveError;
 use mojave_types::{AccountId, Network, ProofError};
 
+use self::snapshot_interval::format_settings_without_snapshots;
 use super::*;
 
 /// The tests of `mojave restore --nonces` run under it.
 const LAST_PROTOCOL_WITHOUT_CHECKPOINTS: &str = "protocol_version = 4";
-/// A snapshot is due at each multiple of the interval in ledger time, not one interval after genesis, so this is the maximum.
-const NO_SNAPSHOTS: &str = "[parameters]\nsnapshot_interval_ms = 86400000";
 const WALLET_COUNT: u32 = 16;
 const INITIAL_BALANCE: u64 = 1_000_000;
 

@@ -137,7 +137,7 @@ fn snapshot_stops_before_it_uses_the_disk_reserve_of_validators() {
 #[test]
 fn damaged_uncertified_block_is_not_discarded_without_consent() {
     let _lock = lock_machine();
-    let mut fixture = Fixture::create_with_wallets_and_settings(NO_SNAPSHOTS);
+    let mut fixture = Fixture::create_with_wallets_and_settings(&format_settings_without_snapshots());
     fixture.settle_transfer(0, 2);
     fixture.wait_until_archived();
     fixture.archiver = None;

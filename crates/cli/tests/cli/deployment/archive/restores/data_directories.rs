@@ -135,7 +135,7 @@ fn restore_says_for_which_shards_it_cannot_rule_out_a_loss() {
 
 /// Returns a stopped network whose archive lacks blocks. The directories of shard 1 name theirs, so each restore changes nothing.
 fn create_stopped_with_unarchived_blocks() -> Fixture {
-    let mut fixture = Fixture::create_with_wallets_and_settings(NO_SNAPSHOTS);
+    let mut fixture = Fixture::create_with_wallets_and_settings(&format_settings_without_snapshots());
     fixture.stop_archiver_after_marker();
     [(0, 2), (1, 3)].into_iter().for_each(|(from, to)| fixture.settle_transfer(from, to));
     fixture.wait_until_level();
@@ -252,7 +252,7 @@ fn restore_with_an_unwritable_standard_output_exits_with_74() {
 fn settled_transfers_whose_certificates_no_survivor_has_are_restored() {
     let _lock = lock_machine();
     // A snapshot has a certificate, so none may follow the archived blocks.
-    let mut fixture = Fixture::create_with_wallets_and_settings(NO_SNAPSHOTS);
+    let mut fixture = Fixture::create_with_wallets_and_settings(&format_settings_without_snapshots());
     fixture.settle_transfer(0, 1);
     fixture.wait_until_archived();
     fixture.archiver = None;
@@ -301,7 +301,7 @@ fn settled_transfers_whose_certificates_no_survivor_has_are_restored() {
 #[test]
 fn settled_transfers_are_restored_from_one_survivor_if_the_other_is_behind_its_log() {
     let _lock = lock_machine();
-    let settings = format!("{NO_SNAPSHOTS}\nsnapshot_interval_entries = 100");
+    let settings = format!("{}\nsnapshot_interval_entries = 100", format_settings_without_snapshots());
     let mut fixture = Fixture::create_with_wallets_and_settings(&settings);
     fixture.hosts.remove(1).stop_gracefully();
     // Shard 0 takes a snapshot after every 50 transfers, and none among the last ones.

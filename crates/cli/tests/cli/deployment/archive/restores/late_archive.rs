@@ -187,9 +187,10 @@ fn last_snapshot_of_f_plus_1_survivors_replaces_lost_blocks() {
 #[test]
 fn last_snapshot_of_survivors_is_not_chosen_if_a_gap_follows_it() {
     let _lock = lock_machine();
-    let mut fixture = Fixture::create_with_wallets_and_settings(
-        "[parameters]\nsnapshot_interval_ms = 86400000\nsnapshot_interval_entries = 100\nload_report_interval_ms = 86400000",
-    );
+    let mut fixture = Fixture::create_with_wallets_and_settings(&format!(
+        "{}\nsnapshot_interval_entries = 100\nload_report_interval_ms = 86400000",
+        format_settings_without_snapshots()
+    ));
     for transfer_count in [220, 2, 2] {
         (0..transfer_count).for_each(|index| fixture.settle_transfer(index, index + 2));
         fixture.wait_until_archived();
