@@ -86,6 +86,21 @@ impl<Key: Clone + Ord + Send + 'static, Reply: Send + 'static> CallClient<Key, R
         Ok(Self { calls, waker })
     }
 
+    /// Sends each request, and passes to `replies` what arrives within `timeout`. A call with the validator and the key of an
+    /// earlier one takes over its reply.
+    pub fn send_calls(
+        &self,
+        requests: impl IntoIterator<Item = (ValidatorId, Key, Vec<u8>)>,
+        timeout: Duration,
+        replies: &Sender<(ValidatorId, Reply)>,
+    ) {
+        let deadline = Instant::now() + timeout;
+        for (to, key, frame) in requests {
+            _ = self.calls.send(Call { to, key, frame, deadline, replies: replies.clone() });
+        }
+        self.waker.wake();
+    }
+
     /// Sends each request, and iterates over the replies as they arrive. It ends after `timeout`, or once each call has
     /// been answered or has lost its connection.
     pub fn call_all(
@@ -94,10 +109,7 @@ impl<Key: Clone + Ord + Send + 'static, Reply: Send + 'static> CallClient<Key, R
         timeout: Duration,
     ) -> impl Iterator<Item = (ValidatorId, Reply)> {
         let ((replies, receiver), deadline) = (mpsc::channel(), Instant::now() + timeout);
-        for (to, key, frame) in requests {
-            _ = self.calls.send(Call { to, key, frame, deadline, replies: replies.clone() });
-        }
-        self.waker.wake();
+        self.send_calls(requests, timeout, &replies);
         std::iter::from_fn(move || {
             receiver.recv_timeout(deadline.saturating_duration_since(Instant::now())).ok()
         })

@@ -1,17 +1,14 @@
 //! Follows a shard's commits, and continues from a checkpoint where validators no longer have them.
-//!
-//! Only execution proves a commit, so it stores those whose digest f+1 validators report.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use mojave_crypto::Digest;
 use mojave_recovery::ArchivedCommit;
-use mojave_types::inputs::{InputReply, InputRequest};
-use mojave_types::{Height, decode};
+use mojave_types::Height;
 
+use super::commit_fetcher::{CommitFetcher, FetchedCommits};
 use super::input_client::InputClient;
 use super::shard::ShardContext;
 use crate::inputs::{ArchivedInputs, TARGET_COMMITS_BYTES, count_commit_bytes};
@@ -20,9 +17,6 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const WAIT_STEP: Duration = Duration::from_millis(20);
 /// While no new block is known.
 const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(2);
-/// It doubles whenever no validator has sent the contents in time.
-const MIN_REPLY_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_REPLY_TIMEOUT: Duration = Duration::from_secs(120);
 /// Commits are normally stored just before the segment of their blocks.
 const MAX_STORE_INTERVAL: Duration = Duration::from_secs(10);
 /// It seeks a checkpoint once a known block has had no commit for this long.
@@ -30,91 +24,37 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct CommitFollower {
     context: Arc<ShardContext>,
-    client: InputClient,
+    client: Arc<InputClient>,
+    fetcher: CommitFetcher,
     /// The last block whose commit it has, unless the archive must be listed to find out.
     height: Option<Height>,
     /// Those that are not stored yet.
     commits: Vec<ArchivedCommit>,
     commit_bytes: usize,
-    /// The index of the member that sends the contents.
-    source_index: usize,
-    reply_timeout: Duration,
+    /// When the current fetch began.
+    fetch_started_at: Option<Instant>,
     reached_at: Option<Instant>,
     stored_at: Instant,
     stalled_since: Option<Instant>,
-}
-
-/// Returns how many of `digests`, from the first on, at least `min_count` of `lists` have at the same index.
-fn count_confirmed(digests: &[Digest], lists: &[Vec<Digest>], min_count: usize) -> usize {
-    let is_confirmed = |(index, digest): &(usize, &Digest)| {
-        lists.iter().filter(|list| list.get(*index) == Some(digest)).count() >= min_count
-    };
-    digests.iter().enumerate().take_while(is_confirmed).count()
+    /// The checkpoint that validators have offered during this stall.
+    offered_height: Option<Height>,
 }
 
 impl CommitFollower {
-    pub fn new(context: Arc<ShardContext>, client: InputClient) -> Self {
+    pub fn new(context: Arc<ShardContext>, client: Arc<InputClient>) -> Self {
         Self {
-            source_index: rand::random_range(0..client.members.len()),
             context,
+            fetcher: CommitFetcher::new(client.clone()),
             client,
             height: None,
             commits: Vec::new(),
             commit_bytes: 0,
-            reply_timeout: MIN_REPLY_TIMEOUT,
+            fetch_started_at: None,
             reached_at: None,
             stored_at: Instant::now(),
             stalled_since: None,
+            offered_height: None,
         }
-    }
-
-    /// Returns the confirmed commits after `height`, and whether f+1 members have further ones.
-    fn fetch_commits(&mut self, height: Height) -> (Vec<ArchivedCommit>, bool) {
-        let (network, started_at) = (self.context.get_network(), Instant::now());
-        let (size, source) = (network.committee_size, self.client.members[self.source_index]);
-        let requests = self
-            .client
-            .members
-            .iter()
-            .map(|id| (*id, InputRequest::GetCommits { height, needs_contents: *id == source }));
-        let (mut lists, mut commits, mut has_source_replied) =
-            (Vec::new(), Vec::<ArchivedCommit>::new(), false);
-        let mut digests = Vec::new();
-        for (from, reply) in self.client.call_all(requests, self.reply_timeout) {
-            let InputReply::Commits { digests: list, contents } = reply else { continue };
-            lists.push(list);
-            if from == source {
-                commits = contents.iter().map_while(|bytes| decode(bytes).ok()).collect();
-                (digests, has_source_replied) =
-                    (commits.iter().map(ArchivedCommit::compute_digest).collect(), true);
-            }
-            if has_source_replied && lists.len() >= size.quorum() {
-                break;
-            }
-        }
-        commits.truncate(count_confirmed(&digests, &lists, size.weak_quorum()));
-        let is_certified = |archived: &&ArchivedCommit| {
-            archived.certificate.header.shard == source.shard
-                && archived.certificate.verify(network, &mut rand::rng()).is_ok()
-        };
-        commits.truncate(commits.iter().take_while(is_certified).count());
-        let available_count =
-            lists.iter().map(|list| count_confirmed(list, &lists, size.weak_quorum())).max().unwrap_or(0);
-        // A few more are certified while it waits for the replies.
-        if lists.len() >= size.quorum() && commits.len() >= available_count {
-            self.reached_at = Some(started_at);
-        }
-        if started_at.elapsed() >= self.reply_timeout && !has_source_replied {
-            self.reply_timeout = (2 * self.reply_timeout).min(MAX_REPLY_TIMEOUT);
-        } else {
-            self.reply_timeout = (4 * started_at.elapsed()).clamp(MIN_REPLY_TIMEOUT, self.reply_timeout);
-        }
-        // A source that lags or withholds must not set the pace.
-        let has_more = commits.len() < available_count;
-        if has_more || commits.is_empty() {
-            self.source_index = (self.source_index + 1) % self.client.members.len();
-        }
-        (commits, has_more)
     }
 
     fn store_commits(&mut self, height: Height) -> Result<()> {
@@ -148,24 +88,23 @@ impl CommitFollower {
         Ok(last_height.unwrap_or(cut_height))
     }
 
-    /// Continues from a checkpoint above `height`, once validators have one.
-    fn skip_to_checkpoint(&mut self, height: Height) -> Result<()> {
-        self.store_commits(height)?;
-        self.context.lock_inputs().stored_height = None;
-        let Some((root, ..)) = self.client.find_checkpoint(Some(height)) else {
-            std::thread::sleep(IDLE_POLL_INTERVAL);
-            return Ok(());
-        };
-        // The validators may only have been unreachable.
-        if let (commits, false) = self.fetch_commits(height)
-            && commits.is_empty()
-        {
-            tracing::info!(%height, checkpoint = %root.height, "validators lack the next commit; continuing from a checkpoint");
-            self.context.lock_inputs().record_gap(root.height - 1);
-            self.height = Some(root.height);
+    /// Continues from a checkpoint above `height`, once validators have one and still send no commit. They may only have been
+    /// unreachable before.
+    fn skip_to_checkpoint(&mut self, height: Height) {
+        if let Some(checkpoint_height) = self.offered_height.take() {
+            tracing::info!(%height, checkpoint = %checkpoint_height, "validators lack the next commit; continuing from a checkpoint");
+            self.context.lock_inputs().record_gap(checkpoint_height - 1);
+            (self.height, self.stalled_since) = (Some(checkpoint_height), None);
+            return;
         }
-        self.stalled_since = None;
-        Ok(())
+        self.offered_height = self.client.find_checkpoint(Some(height)).map(|(root, ..)| root.height);
+        if self.offered_height.is_none() {
+            std::thread::sleep(IDLE_POLL_INTERVAL);
+        }
+    }
+
+    fn is_behind(&self, height: Height) -> bool {
+        self.context.next_height.load(Ordering::Relaxed) > height.0 + 1
     }
 
     fn is_awaited(&self) -> bool {
@@ -175,12 +114,13 @@ impl CommitFollower {
 
     pub fn run_round(&mut self) -> Result<()> {
         let mut height = self.height.map_or_else(|| self.find_start_height(), Ok)?;
+        let started_at = *self.fetch_started_at.get_or_insert_with(Instant::now);
         // After a failed write, it holds no more than one object.
-        let (commits, has_more) = if self.commit_bytes < TARGET_COMMITS_BYTES {
-            self.fetch_commits(height)
-        } else {
-            (Vec::new(), true)
-        };
+        let fetched =
+            (self.commit_bytes < TARGET_COMMITS_BYTES).then(|| self.fetcher.poll_commits(height)).flatten();
+        let is_fetching = fetched.is_none();
+        let FetchedCommits { commits, has_more } =
+            fetched.unwrap_or(FetchedCommits { commits: Vec::new(), has_more: false });
         let has_progress = !commits.is_empty();
         for archived in commits {
             let known_roots = self.commits.last().map_or(&[][..], |last| &last.bucket_roots);
@@ -192,24 +132,46 @@ impl CommitFollower {
             self.commits.push(archived);
         }
         self.height = Some(height);
+        if !is_fetching {
+            self.fetch_started_at = None;
+            self.reached_at = if has_more || !has_progress && self.is_behind(height) {
+                self.reached_at
+            } else {
+                Some(started_at)
+            };
+        }
         let is_stopping = self.context.is_stopping.load(Ordering::Relaxed);
         if self.commit_bytes >= TARGET_COMMITS_BYTES
             || self.stored_at.elapsed() >= MAX_STORE_INTERVAL
-            || (is_stopping || self.is_awaited()) && !has_more
+            || is_stopping
+            || self.is_awaited() && !is_fetching && !(has_more && has_progress)
+            || self.is_awaited() && started_at.elapsed() >= IDLE_POLL_INTERVAL
             || self.context.lock_inputs().stored_height.is_none()
         {
             self.store_commits(height)?;
         }
-        let is_behind = || self.context.next_height.load(Ordering::Relaxed) > height.0 + 1;
-        self.stalled_since = (!has_progress && !has_more && is_behind())
-            .then(|| self.stalled_since.unwrap_or_else(Instant::now));
+        // Validators list the digests of commits that their logs have released, so only contents are progress.
+        let is_stalled = !has_progress
+            && (has_more || self.is_behind(height) || is_fetching && self.stalled_since.is_some());
+        self.stalled_since = is_stalled.then(|| self.stalled_since.unwrap_or_else(Instant::now));
+        self.offered_height = self.offered_height.filter(|_| is_stalled);
         if self.stalled_since.is_some_and(|time| time.elapsed() >= STALL_TIMEOUT) {
-            return self.skip_to_checkpoint(height);
+            self.store_commits(height)?;
+            self.context.lock_inputs().stored_height = None;
+            if !is_fetching {
+                self.skip_to_checkpoint(height);
+                return Ok(());
+            }
+        }
+        if is_fetching {
+            return Ok(());
         }
         let started_at = Instant::now();
         while !(has_more && has_progress) && started_at.elapsed() < IDLE_POLL_INTERVAL {
             std::thread::sleep(WAIT_STEP);
-            if self.is_awaited() || (is_behind() || has_more) && started_at.elapsed() >= POLL_INTERVAL {
+            if self.is_awaited()
+                || (self.is_behind(height) || has_more) && started_at.elapsed() >= POLL_INTERVAL
+            {
                 break;
             }
         }

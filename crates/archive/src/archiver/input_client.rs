@@ -1,7 +1,7 @@
 //! Requests for inputs to the validators of one committee.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -19,10 +19,17 @@ use super::shard::ShardContext;
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
 const ROWS_TIMEOUT: Duration = Duration::from_secs(30);
 const ROWS_RETRY_DELAY: Duration = Duration::from_millis(250);
+/// A small request is repeated this often until it has a reply.
+pub const RESEND_INTERVAL: Duration = Duration::from_secs(2);
+/// A reply counts for this long after the last repetition of its request.
+const REPLY_TIMEOUT: Duration = Duration::from_secs(120);
+/// The limits of the time after which a large request also goes to another member.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(250);
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(30);
 
 pub struct InputClient {
     calls: CallClient<InputRequest, InputReply>,
-    network: Arc<Network>,
+    pub network: Arc<Network>,
     pub members: Vec<ValidatorId>,
 }
 
@@ -32,14 +39,14 @@ fn decode_reply(bytes: &[u8]) -> Option<(InputRequest, InputReply)> {
 }
 
 impl InputClient {
-    pub fn connect(context: &ShardContext, emulation: Option<LinkEmulation>) -> Result<Self> {
+    pub fn connect(context: &ShardContext, emulation: Option<LinkEmulation>) -> Result<Arc<Self>> {
         let network = context.get_network().clone();
         let endpoint = create_endpoint(network.clone(), Some(context.credential.clone()), emulation)?;
-        Ok(Self {
+        Ok(Arc::new(Self {
             calls: CallClient::start(endpoint, MIN_INPUTS_WIRE_VERSION, decode_reply)?,
             members: network.validators().filter(|id| id.shard == context.shard).collect(),
             network,
-        })
+        }))
     }
 
     pub fn call_all(
@@ -84,6 +91,68 @@ impl InputClient {
             }
         }
         offers.into_values().next_back().filter(|(root, ..)| Some(root.height) > above)
+    }
+}
+
+/// Calls that start at different times, and whose replies are received together.
+pub struct CallGroup {
+    client: Arc<InputClient>,
+    sender: mpsc::Sender<(ValidatorId, InputReply)>,
+    replies: mpsc::Receiver<(ValidatorId, InputReply)>,
+    pub started_at: Instant,
+}
+
+impl CallGroup {
+    pub fn new(client: Arc<InputClient>) -> Self {
+        let (sender, replies) = mpsc::channel();
+        Self { client, sender, replies, started_at: Instant::now() }
+    }
+
+    pub fn send_request(&self, members: impl IntoIterator<Item = ValidatorId>, request: InputRequest) {
+        let frame = encode(&ClientMessage::Archive(ArchiveRequest::Input(request)));
+        let calls = members.into_iter().map(|id| (id, request, frame.clone()));
+        self.client.calls.send_calls(calls, REPLY_TIMEOUT, &self.sender);
+    }
+
+    pub fn receive_reply(&self, timeout: Duration) -> Option<(ValidatorId, InputReply)> {
+        self.replies.recv_timeout(timeout).ok()
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct SourceRecord {
+    /// The requests since its last valid reply.
+    unanswered_count: u32,
+    latency: Duration,
+    /// The time that it would have needed for all that was requested.
+    total_latency: Duration,
+}
+
+/// Which member to ask for large replies.
+#[derive(Default)]
+pub struct SourceRanking(BTreeMap<ValidatorId, SourceRecord>);
+
+impl SourceRanking {
+    /// The member with the lowest rank is asked first.
+    pub fn get_rank(&self, id: ValidatorId) -> (u32, Duration) {
+        self.0
+            .get(&id)
+            .map_or_else(Default::default, |record| (record.unanswered_count, record.total_latency))
+    }
+
+    /// Returns the time after which another member is asked too. It doubles with each of `earlier_count` unanswered requests
+    /// for the same data, so that they do not saturate a slow link.
+    pub fn record_request(&mut self, id: ValidatorId, earlier_count: u32) -> Duration {
+        let record = self.0.entry(id).or_default();
+        record.unanswered_count = record.unanswered_count.saturating_add(1);
+        let delay = (2 * record.latency).max(MIN_HEDGE_DELAY);
+        delay.saturating_mul(2u32.saturating_pow(earlier_count)).min(MAX_HEDGE_DELAY)
+    }
+
+    /// All that was requested would take `reply_count` such replies.
+    pub fn record_success(&mut self, id: ValidatorId, latency: Duration, reply_count: u32) {
+        self.0
+            .insert(id, SourceRecord { unanswered_count: 0, latency, total_latency: latency * reply_count });
     }
 }
 

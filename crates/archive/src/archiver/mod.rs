@@ -5,6 +5,7 @@
 
 mod announcer;
 mod block_repairs;
+mod commit_fetcher;
 mod commit_follower;
 pub(crate) mod committee;
 mod follower;

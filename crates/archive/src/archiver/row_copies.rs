@@ -28,7 +28,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(3600);
 
 pub struct RowCopies {
     context: Arc<ShardContext>,
-    client: InputClient,
+    client: Arc<InputClient>,
     /// The newest checkpoint that this process has stored.
     checkpoint_height: Option<Height>,
     interval_bytes: usize,
@@ -40,7 +40,7 @@ pub struct RowCopies {
 }
 
 impl RowCopies {
-    pub fn new(context: Arc<ShardContext>, client: InputClient) -> Self {
+    pub fn new(context: Arc<ShardContext>, client: Arc<InputClient>) -> Self {
         let (bucket_roots, poll_at) = (BTreeSet::new(), Instant::now());
         Self {
             context,
