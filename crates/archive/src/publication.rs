@@ -1,6 +1,6 @@
 //! What the plan of a restore adds to the archive besides inputs: the blocks and volumes that the archiver has missed.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use mojave_crypto::Digest;
 use mojave_types::volume::{ProvenPages, VolumeKey};
 use mojave_types::{ClientCredential, Height, ShardId};
@@ -12,6 +12,16 @@ impl Archive {
     pub fn prepare_writing(&self) -> Result<()> {
         self.probe_writing()?;
         self.create_marker().map(drop)
+    }
+
+    /// Like [`Self::prepare_writing`], but the location must be this network's archive already. A marker in an empty mount
+    /// point would make every block count as missing.
+    pub fn require_writable(&self) -> Result<()> {
+        self.probe_reading()?;
+        self.probe_writing()?;
+        let is_new = self.create_marker()?;
+        ensure!(!is_new, "the archive {} has become empty, or it is not mounted", self.location);
+        Ok(())
     }
 
     /// Stores verified, encoded and consecutive `blocks`.

@@ -112,6 +112,13 @@ fn install_plan(
     let generations = Generations::new(&source.map_or(network.clone(), Arc::new));
     let archive = Archive::open(location, network.clone())?.with_retries().without_later_restores();
     archive.probe_reading()?;
+    // The cut says nothing of the blocks in an archive that the plan has not read.
+    ensure!(
+        archive.has_start_record(network.get_generation())?,
+        "{location} lacks the start record of restore {}, so the plan has written to another archive; check --archive and its \
+         mount on this host and for the plan",
+        network.get_generation()
+    );
     let shards: BTreeSet<_> = validators.iter().map(|id| id.shard).collect();
     let replay = HostReplay::new((&network, &generations), &archive, workspace, progress, shards.len());
     std::thread::scope(|scope| {

@@ -323,7 +323,7 @@ pub fn restore_network(
     let mut forked_validators = Vec::new();
     if new_genesis.is_none() {
         require_known_generations(&hosts, &generations)?;
-        archive.prepare_writing()?;
+        archive.require_writable()?;
         for survivor in hosts.list_survivors() {
             match survivor.has_fork(&generations, &archive)? {
                 true => forked_validators.push(survivor.id),
@@ -378,7 +378,10 @@ pub fn restore_network(
         };
         let network = Arc::new(Network::new(plan.genesis.clone())?);
         let destination = open_archive(&options.archive, &network)?;
-        destination.prepare_writing()?;
+        match recording {
+            Recording::Copy => destination.prepare_writing()?,
+            _ => destination.require_writable()?,
+        }
         // Only this genesis authenticates the unsigned blocks that follow.
         mojave_node::save_genesis(options.directory.get_genesis_path(), &plan.genesis)?;
         for (publication, shard) in publications.iter_mut().zip(&mut report.shards) {

@@ -1,5 +1,6 @@
 //! `mojave restore` and `mojave restore plan` under protocol 5.
 
+use std::io::{BufRead, BufReader, Read};
 use std::process::{Output, Stdio};
 
 use mojave_types::{DERIVED_TICKET_TERMS, SeatRange};
@@ -398,4 +399,50 @@ fn host_that_keeps_running_is_excluded_from_a_plan() {
     fixture.start_restored_network();
     fixture.resend_requests();
     fixture.assert_each_request_is_paid_once();
+}
+
+#[test]
+fn archive_that_is_unmounted_while_the_plan_waits_restores_nothing() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_for_execution("");
+    fixture.settle_transfer(0, 1);
+    fixture.stop_archived_network();
+    (1..=4).for_each(|host| fixture.delete_data(host, ""));
+    fs::create_dir(fixture.get_path("operator")).unwrap();
+    let (mount_path, network_id) = (fixture.get_path("mount"), fixture.client.network().id.to_string());
+    // An archiver on the operator's machine writes a marker to the empty mount point.
+    for (has_marker, expected) in [(false, "is not mounted"), (true, "has written to another archive")] {
+        fs::copy(fixture.get_path("h1/genesis.json"), fixture.get_path("operator/genesis.json")).unwrap();
+        std::os::unix::fs::symlink(fixture.get_path("storage/bucket/ledger"), &mount_path).unwrap();
+        let mut plan = fixture.start_command(
+            "restore plan --archive mount --directory operator --credential h1/keys/operator.key",
+        );
+        let (mut stderr, mut text) = (BufReader::new(plan.stderr.take().unwrap()), String::new());
+        while !text.contains("Waiting for") {
+            assert_ne!(stderr.read_line(&mut text).unwrap(), 0, "{text}");
+        }
+        fs::remove_file(&mount_path).unwrap();
+        fs::create_dir(&mount_path).unwrap();
+        if has_marker {
+            fs::create_dir(mount_path.join(&network_id)).unwrap();
+            fs::write(mount_path.join(&network_id).join("format-2"), "").unwrap();
+        }
+        let start_host =
+            |host| fixture.start_command(&format!("restore {ARCHIVE_OPTION} --directory h{host}"));
+        let hosts = [1, 2, 3, 4].map(start_host);
+        stderr.read_to_string(&mut text).unwrap();
+        let output = plan.wait_with_output().unwrap();
+        for mut host in hosts {
+            send_signal(host.id(), Signal::TERM);
+            host.wait().unwrap();
+        }
+        text += str::from_utf8(&output.stdout).unwrap();
+        assert!(!output.status.success() && text.contains(expected), "{text}");
+        assert_eq!(
+            mojave_node::load_network(fixture.get_path("h1/genesis.json")).unwrap().get_generation(),
+            0
+        );
+        assert_eq!(list_files(&mount_path).is_empty(), !has_marker);
+        fs::remove_dir_all(&mount_path).unwrap();
+    }
 }
