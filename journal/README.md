@@ -4,7 +4,7 @@ The history behind the [manual](../README.md). An entry in `decisions/` has a pr
 choice. An entry in `bugs/` has a symptom, its cause and its test.
 
 Entries describe the code as it was when they were written, and some decisions end with the detailed rules of release 0.2.0.
-[known-issues.md](../docs/known-issues.md) lists the bugs that are still open.
+The [README](../README.md#known-issues) lists the bugs that are still open.
 
 ## Decisions
 
