@@ -1,0 +1,31 @@
+"""A device whose clock is 10 minutes fast gets `id_in_future` for every new request.
+
+The control has a correct clock."""
+
+import time
+from unittest import mock
+
+import mojave_ledger as mojave
+
+from support.accounts import describe_result
+from support.localnet import Deployment, run_scenario
+from support.script import IS_CONTROL, SETUP_TIMEOUT_S
+
+EXPECTED_FAILURE = r"'id_in_future'\]"
+
+CLOCK_OFFSET_NS = 0 if IS_CONTROL else 600 * 10**9
+
+
+def run_case(deployment: Deployment) -> tuple[bool, str]:
+    deployment.start_network("--no-indexer", shard_count=1)
+    issuer, fan = deployment.open_wallets(2, 100)
+    deployment.settle_operations(issuer, [mojave.IssueTickets(1, mojave.SeatRange(1, 4, mojave.TicketTerms(7, 0, 7)))])
+    event = mojave.EventId(issuer.account, 1)
+    purchase = mojave.Purchase(issuer.account, event, mojave.AnySeats(1), 7)
+    with mock.patch("time.time_ns", lambda: time.clock_gettime_ns(time.CLOCK_REALTIME) + CLOCK_OFFSET_NS):
+        ledger = mojave.Ledger(deployment.url, deployment.network, SETUP_TIMEOUT_S)
+        codes = [describe_result(ledger.submit_batch([ledger.sign(fan, purchase)])[0]) for _ in range(3)]
+    return codes[-1] != "settled", f"three purchases in a row: {codes}"
+
+
+run_scenario(run_case)

@@ -1,0 +1,1 @@
+"""The networks that the scripts start, and their verdicts."""
