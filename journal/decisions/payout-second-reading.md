@@ -46,3 +46,18 @@ Those are three alternating runs each on a shared machine, and only the old buil
 A tester's 57 rows found three forms that were paid without a total: a header and rows that all end with a delimiter (`a,300,1001,` under `to,name,amount,invoice,`), a decimal comma before an exponent (`a,1,5e6`),
 and a space after a thousands separator (`a,1, 250`). Delimiters that also end the header are now dropped before the row is examined, which also removed a special case from the count of excess cells.
 The generated rows now have such endings too. `a;Main St;12;300` under `to;address;amount;note` still pays 12: it has the shape of every correct row with a name and an invoice number, so only a total can tell.
+
+## No guess about the other cells
+
+That remainder was a wrong payment: `a,Gift card,2,45.00` under `to,item,amount,note` [paid 2](../bugs/payout-paid-a-quantity.md). Each earlier patch had added to a list of the delimiters that may be inside a value, and
+each list had a gap. The list is gone: any delimiter between two unquoted cells may be inside a value, so the amount must be the only number that can reach its column.
+
+| Option | Verdict |
+|---|---|
+| Add "a text before a number" to the list | A fourth patch. Tabs, `2,red,45.00` and a quoted `"1 045.00"` would remain. |
+| Require a total whenever the header has a third column | It stops `to,amount,note`, whose rows with a text cannot be misread |
+| Count only the numbers that can shift into the amount's column | It accepts `a,2,10001` under `to,amount,invoice`, but a user cannot tell why `a,2,101` is refused, and a row with one surplus cell is paid |
+| Count those, and any unquoted number beside the amount | Chosen |
+
+`mojave replay` keeps the third option. A trace moves no money, and `value,gas` is its usual shape.
+Fifteen valid files of the tests now need their total or quotes. The generated rows now have all four delimiters, and values that end with a number.

@@ -44,6 +44,7 @@ def test_payout_file_passes_its_column(localnet, tmp_path):
     for text, expected in [
         ("to,amount\n{0},1\n", 'no header row has a column "Invoice"'),
         ("invoice,to,amount\n1.23457E+17,{0},1\n", "is a rounded number"),
+        ("invoice,to,amount\n1.23457e+17,{0},1\n", "is a rounded number"),
     ]:
         path.write_text(text.format(wallet.account))
         assert expected in localnet.run_command(*command, check=False).stderr

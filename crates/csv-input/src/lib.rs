@@ -54,7 +54,7 @@ pub struct Columns<'a> {
     /// A column of free text, whose cells may be empty.
     pub text: Option<&'a str>,
     pub format: AmountFormat,
-    /// Whether a refusal shows the `--total` to pass. A copied total checks nothing, so a payout must not.
+    /// Whether the file is a trace, whose refusal shows the `--total` to pass. A copied total checks nothing, so a payout must not.
     pub suggests_total: bool,
     /// Returns whether a text names an account. Without it, every text does.
     pub is_known_account: Option<&'a dyn Fn(&str) -> bool>,
@@ -195,7 +195,8 @@ fn parse_rows<T>(
             "the amount {text:?} and {first_text:?} in line {first_line} must have the same currency sign, or none"
         );
         if options.total.is_none()
-            && let Some(other) = find_second_reading(&table, record, columns.format.decimals)
+            && let Some(other) =
+                find_second_reading(&table, record, columns.format.decimals, columns.suggests_total)
         {
             ambiguities.add_row(record, format_args!("the amount is {text:?}, but {other:?} may be meant"));
         }
@@ -223,7 +224,7 @@ fn parse_rows<T>(
         ambiguities.row_count == 0,
         "{} of {row_count} rows have a second reading, with an omitted cell or an unquoted delimiter{ambiguities}\n\
          If they are right, pass --total {total_advice}. Otherwise write a \
-         {:?} for each empty cell, and put values that contain one in quotes.",
+         {:?} for each empty cell, and put every cell in quotes.",
         ambiguities.row_count,
         table.delimiter
     );

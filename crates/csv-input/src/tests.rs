@@ -44,7 +44,7 @@ fn spreadsheet_variants_give_the_same_fields() {
         "to,amount\nZoë,5".as_bytes(),
         "to,amount\nZoë,5,".as_bytes(),
         "to,amount,invoice\nZoë,5,\"101\"".as_bytes(),
-        "to;amount;invoice\nZoë;5;101".as_bytes(),
+        "to;amount;invoice\nZoë;5;INV-101".as_bytes(),
         "Payouts\nExported,2027-03-01\nto,amount\nZoë,5".as_bytes(),
         "to,amount,balance\nZoë,\"5\",500.00".as_bytes(),
         "to,amount,note\nZoë,5,\"12\"\" record, \"\"mint\"\"\nMain Street, Ely\"".as_bytes(),
@@ -112,10 +112,10 @@ fn split_amount_is_refused_whatever_follows_it() {
         "2,500.00 pesos",
     ];
     let layouts = [
-        ("invoice", "1001", ""),
+        ("invoice", "\"1001\"", ""),
         ("note", "rent", ""),
         ("date", "2027-03-01", ""),
-        ("invoice,currency", "1001,EUR", ",EUR"),
+        ("invoice,currency", "\"1001\",EUR", ",EUR"),
         ("currency,note", "EUR,rent", ",EUR"),
     ];
     for (amount, (columns, cells, suffix)) in
@@ -133,18 +133,10 @@ fn split_amount_is_refused_whatever_follows_it() {
 #[test]
 fn numbers_and_notes_after_the_amount_are_read() {
     let files = [
-        "to,amount,invoice\na,2,1001\nb,3.50,102\nc,4000,103",
         "to,amount,invoice\na,\"2\",500\nb,2,\"500\"",
-        "to, amount, invoice\na, 2, 500",
-        "to,amount,price\na,2,1500.00 EUR\nb,3,1200.50 EUR",
         "to,amount,tax\na,2,19%",
-        "to,quantity,amount\na,1,2.00",
         "unit,reference,amount,type,to\nParks,70000001_100,2,Revenue,a",
         "amount,to,invoice\n2,a,500",
-        "to,gross,amount,invoice\na,\"1,250\",2.00,1001",
-        "to,gross,amount,invoice\na,2.50,2.00,1001",
-        "to,date,amount,invoice\na,2027-03-01,2,1001\nb,01.03.2027,500,1002\nc,INV-12,500,1003",
-        "to,amount,note\na,2,chairs\nb,3,1001 seats",
         "to,amount,date\na,2,12.03.2027\nb,3,1/3/2027",
         "to,amount,note,date\na,2,\"first line\nsecond line\",2027-03-01",
         "to,amount,note,date\na,2,\"first line\nsecond line\",01.03.2027",
@@ -210,7 +202,7 @@ fn row_with_two_readings_is_refused_whatever_the_other_rows_are() {
         let message = parse_with_decimals(text.as_bytes(), *decimals).unwrap_err().to_string();
         assert!(message.contains("in quotes"), "{message}");
     }
-    let sequence = "to,amount,invoice\nb,1200,499\na,2,500\nc,\"950\",501";
+    let sequence = "to,amount,invoice\nb,1200,\"499\"\na,2,500\nc,\"950\",501";
     assert_eq!(list_refused_lines(sequence, 2), [3]);
 }
 
@@ -270,9 +262,83 @@ fn ambiguous_row_is_read_only_with_the_matching_total() {
 }
 
 #[test]
+fn number_beside_the_amount_needs_the_total_with_any_delimiter() {
+    let rows = [
+        ("to,item,amount,note", "a,Gift card,2,45.00", "45.00"),
+        ("to,address,amount,note", "a,Main St,12,30000", "30000"),
+        ("to,item,amount,date,note", "a,Gift card,2,red,45.00", "45.00"),
+        ("to,item,amount,note", "a,Gift card,2,\"1 045.00\"", "1 045.00"),
+        ("to,item,amount,note", "a,Gift card,2,45.50R", "45.50R"),
+        ("item,amount,note,to", "Gift card,2,45.00,a", "45.00"),
+        ("to,item,amount,note", "a,45.00,2,chairs", "45.00"),
+        ("to,amount,invoice", "a,2,10001", "10001"),
+        ("to,quantity,amount", "a,1.00,2", "1.00"),
+    ];
+    for ((header, row, second_reading), delimiter) in
+        rows.iter().flat_map(|row| [",", ";", "\t", "|"].map(|delimiter| (row, delimiter)))
+    {
+        let text = format!("{header}\n{row}").replace(',', delimiter);
+        let message = parse_payouts(text.as_bytes()).expect_err(&text).to_string();
+        assert!(message.contains(&format!("{second_reading:?} may be meant")), "{text}: {message}");
+        let amount = if row.contains("12") { 12 } else { 2 };
+        assert_eq!(parse_with_total(&text, &amount.to_string()).expect(&text)[0].1, 100 * amount);
+    }
+}
+
+#[test]
+fn valid_file_with_another_number_is_read_with_its_total_or_in_quotes() {
+    let files = [
+        "to,amount,invoice\na,2,1001\nb,3.50,102\nc,4000,103",
+        "to, amount, invoice\na, 2, 500",
+        "to,amount,price\na,2,1500.00 EUR\nb,3,1200.50 EUR",
+        "to,quantity,amount\na,1,2.00",
+        "to,gross,amount,invoice\na,\"1,250\",2.00,1001",
+        "to,gross,amount,invoice\na,2.50,2.00,1001",
+        "to,date,amount,invoice\na,2027-03-01,2,1001\nb,01.03.2027,500,1002\nc,INV-12,500,1003",
+        "to,amount,note\na,2,chairs\nb,3,1001 seats",
+        "to;gross;amount;note;\na;3;2;;",
+        "to;gross;amount;note\na;3;2;rent;",
+        "to; name; amount; invoice\na; Smith; 2; 1001",
+        "to\tfirst\tlast\tamount\tinvoice\na\tJohn\tSmith\t2\t1001",
+        "to;amount;invoice\na;2\nb;3;1001",
+        "to;note;amount\na;12;2\nb;2;500",
+        "to,note,amount\na,12,2\nd,1001,125\nd,1002,125.75",
+    ];
+    for text in files {
+        assert!(parse_payouts(text.as_bytes()).expect_err(text).to_string().contains("second reading"));
+        let table = Table::parse(text, &["to", "amount"]).unwrap();
+        let mut writer =
+            csv::WriterBuilder::new().quote_style(csv::QuoteStyle::Always).from_writer(Vec::new());
+        let mut write_record = |record: &Record| {
+            let column_indexes = 0..table.header.count_used_cells();
+            writer.write_record(column_indexes.map(|index| record.get_cell(index))).unwrap()
+        };
+        write_record(&table.header);
+        table.visit_records(MAX_ROW_COUNT, write_record).unwrap();
+        let rows = parse_payouts(&writer.into_inner().unwrap()).expect(text);
+        assert_eq!(rows[0], ("a".to_owned(), 200), "{text}");
+        let total = format_amount(rows.iter().map(|(_, amount)| amount).sum::<Amount>(), 2);
+        assert_eq!(parse_with_total(text, &total).expect(text), rows);
+    }
+}
+
+#[test]
+fn trace_needs_no_total_for_a_number_that_cannot_be_its_amount() {
+    let columns = Columns { suggests_total: true, ..build_columns(2) };
+    let parse_trace =
+        |text: &str| parse_rows("file", text.into(), &FileOptions::default(), columns, |row| Ok(row.amount));
+    assert_eq!(parse_trace("to,amount,gas\na,2,21000").unwrap(), [200]);
+    for text in
+        ["to,amount,gas\na,2,500", "to,amount,x,y\na,2,50,000", "to,item,amount,note\na,Gift card,2,45.00"]
+    {
+        assert!(parse_trace(text).expect_err(text).to_string().contains("pass --total 2.00"));
+    }
+}
+
+#[test]
 fn other_rows_do_not_decide_whether_a_row_is_ambiguous() {
     for (cell, row_count) in
-        ["", "rent", "INV-7", "4711", "3B"].into_iter().flat_map(|cell| [(cell, 1), (cell, 200)])
+        ["", "rent", "INV-7", "\"4711\"", "3B"].into_iter().flat_map(|cell| [(cell, 1), (cell, 200)])
     {
         let other_rows = format!("b,{cell},7.25\n").repeat(row_count);
         for row in ["a,2,500", "a,1250,50"] {
@@ -290,19 +356,15 @@ fn total_does_not_excuse_an_invalid_row() {
 fn rows_with_one_reading_need_no_total() {
     let files = [
         "to;amount;\na;2;checked",
-        "to;gross;amount;note;\na;3;2;;",
         ",to,amount\n0,a,2",
-        "to;gross;amount;note\na;3;2;rent;",
-        "to; name; amount; invoice\na; Smith; 2; 1001",
-        "to\tfirst\tlast\tamount\tinvoice\na\tJohn\tSmith\t2\t1001",
         "to,first,last,amount,note\na,John,Smith,2,rent",
-        "to;amount;invoice\na;2\nb;3;1001",
         "to,gross,amount,note\na,2.00,2.00",
-        "to,note,amount\na,\"12\",2\nb,12,\"500\"\nc,Order 12,500\nd,1001,125",
-        "to;note;amount\na;12;2\nb;2;500",
+        "to,note,amount\na,\"12\",2\nb,12,\"500\"\nc,Order 12,500",
         "to,name,note,amount\na,Ann,,2",
+        "to,amount,note,invoice\na,2,rent,1001",
+        "invoice,to,amount\n1001,a,2",
         "to,note,amount\na,15 JAN 2027,2\nb,3 @ 25,75\nc,12 - 15,250\nd,Q1,500\ne,Apt 4,500",
-        "to,reference,amount\na,INV-7,2\nb,555-123-4567,20\nc,SW1A 1AA,20\nd,1002,125.75\ne,#12,500",
+        "to,reference,amount\na,INV-7,2\nb,555-123-4567,20\nc,SW1A 1AA,20\ne,#12,500",
     ];
     for text in files {
         assert_eq!(parse_payouts(text.as_bytes()).expect(text)[0], ("a".to_owned(), 200), "{text}");
@@ -334,9 +396,12 @@ fn generated_row_is_refused_or_has_the_intended_amount() {
         "Smith,John",
         "12,High St",
         "Acme Inc.,Rome,IT",
+        "Main St,12",
+        "Gift card,2,red",
+        "3,4.50",
     ];
     let (mut rng, mut accepted_count) = (StdRng::seed_from_u64(1), 0);
-    for _ in 0..20_000 {
+    for index in 0..20_000 {
         let (amount, expected) = *amounts.choose(&mut rng).unwrap();
         let mut cells =
             Vec::from_iter((0..rng.random_range(0..5)).map(|_| ("x", *values.choose(&mut rng).unwrap())));
@@ -347,6 +412,7 @@ fn generated_row_is_refused_or_has_the_intended_amount() {
         row.retain(|cell| !cell.is_empty() || rng.random());
         let terminator = *["", "", ",", ",,"].choose(&mut rng).unwrap();
         let text = format!("{}{terminator}\n{}{terminator}", header.join(","), row.join(","));
+        let text = text.replace(',', [",", ";", "\t", "|"][if amount.contains(',') { 0 } else { index % 4 }]);
         // The command refuses any other recipient.
         if let Some(rows) = parse_payouts(text.as_bytes()).ok().filter(|rows| rows[0].0 == "a") {
             assert_eq!(rows[0].1, expected, "{text}");
@@ -415,14 +481,13 @@ fn row_above_the_header_is_refused_whatever_its_defect() {
 }
 
 #[test]
-fn generated_files_are_read_whole_once_they_are_quoted_or_use_semicolons() {
+fn generated_files_are_read_whole_once_their_amounts_are_quoted() {
     let mut rng = StdRng::seed_from_u64(1);
     let rows: Vec<[u64; 3]> =
         (0..2000).map(|_| std::array::from_fn(|_| 50_000_f64.powf(rng.random()) as u64)).collect();
     let expected: Vec<_> = rows.iter().map(|[_, amount, _]| ("a".to_owned(), 100 * amount)).collect();
-    for (delimiter, quote) in [(",", "\""), (";", "")] {
-        let format_row =
-            |[gross, amount, invoice]: &[u64; 3]| format!("a|{gross}|{quote}{amount}{quote}|{invoice}\n");
+    for delimiter in [",", ";"] {
+        let format_row = |[gross, amount, invoice]: &[u64; 3]| format!("a|{gross}|\"{amount}\"|{invoice}\n");
         let text = format!("to|gross|amount|invoice\n{}", rows.iter().map(format_row).collect::<String>());
         assert_eq!(parse_payouts(text.replace('|', delimiter).as_bytes()).unwrap(), expected);
     }

@@ -25,7 +25,7 @@ pub struct PayoutRow {
 
 /// An empty `text` gives no reference.
 fn parse_reference(text: &str, code: u16) -> Result<Option<Reference>> {
-    let is_rounded = text.split_once("E+").is_some_and(|(mantissa, exponent)| {
+    let is_rounded = text.to_uppercase().split_once("E+").is_some_and(|(mantissa, exponent)| {
         mantissa.replace(',', ".").parse::<f64>().is_ok() && exponent.parse::<u8>().is_ok()
     });
     ensure!(
