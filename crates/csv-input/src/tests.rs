@@ -244,7 +244,7 @@ const AMBIGUOUS_ROWS: [(&str, &str, &str, &str); 37] = [
     ("to,amount,note", "a,1,23457E+11", "1", "1,23457E+11"),
     ("to,amount,note", "a,1, 250", "1", "1,250"),
     ("\"to\",\"amount\",\"\"", "\"a\",\"2\",\"500\"", "2", "500"),
-    ("to\tgross\tamount\tnote\t", "a\t1\t250\t900\trent", "250", "900"),
+    ("to\tgross\tamount\tnote\t", "a\t1\t250\t900\trent", "250", "1"),
 ];
 
 #[test]
@@ -425,7 +425,7 @@ fn generated_row_is_refused_or_has_the_intended_amount() {
 #[test]
 fn currency_sign_that_all_amounts_share_is_read() {
     for form in
-        ["£#", "$ #", "#\u{a0}€", "#€", "EUR #", "# CHF", "US$#", "R$ #", "# kr.", "Rs.#", "₹#", "#円"]
+        ["£#", "$ #", "#\u{a0}€", "#€", "EUR #", "# CHF", "US$#", "R$ #", "# kr.", "Rs.#", "S/.#", "₹#", "#円"]
     {
         let [first, second] = ["1,204.10", "5"].map(|number| form.replace('#', number));
         let text = format!("to;amount\na;{first}\nb;{second}");
@@ -437,7 +437,7 @@ fn currency_sign_that_all_amounts_share_is_read() {
     for amount in ["€5", "5", "-$5", "$-5", "($5)", "$(5)", "$5-", "$5k", "$5 M", "$5 €", "$"] {
         assert_eq!(list_refused_lines(&format!("to,amount\na,$1\nb,{amount}"), 2), [3], "{amount}");
     }
-    for amount in ["50¢", "50p", "5 M€", "K$5", "5 MIO", "5 GBX", "5 CR", "5%"] {
+    for amount in ["₹.500", "50¢", "50p", "5 M€", "K$5", "5 MIO", "5 GBX", "5 CR", "5%"] {
         assert_eq!(list_refused_lines(&format!("to,amount\na,{amount}"), 2), [2], "{amount}");
     }
 }
