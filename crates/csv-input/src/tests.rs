@@ -424,9 +424,21 @@ fn generated_row_is_refused_or_has_the_intended_amount() {
 
 #[test]
 fn currency_sign_that_all_amounts_share_is_read() {
-    for form in
-        ["£#", "$ #", "#\u{a0}€", "#€", "EUR #", "# CHF", "US$#", "R$ #", "# kr.", "Rs.#", "S/.#", "₹#", "#円"]
-    {
+    for form in [
+        "£#",
+        "$ #",
+        "#\u{a0}€",
+        "#€",
+        "EUR #",
+        "# CHF",
+        "US$#",
+        "R$ #",
+        "# kr.",
+        "Rs.#",
+        "S/.#",
+        "₹#",
+        "#円",
+    ] {
         let [first, second] = ["1,204.10", "5"].map(|number| form.replace('#', number));
         let text = format!("to;amount\na;{first}\nb;{second}");
         let expected = [("a".to_owned(), 120_410), ("b".to_owned(), 500)];

@@ -48,6 +48,7 @@ define_codes! {
     NotFound => NOT_FOUND, Some(1000);
     MethodNotAllowed => METHOD_NOT_ALLOWED, None;
     IdConflict => CONFLICT, None;
+    ReferenceReleased => CONFLICT, None;
     ForeignCursor => CONFLICT, None;
     BrokenChain => CONFLICT, None;
     IdInFuture => CONFLICT, Some(5000);

@@ -16,6 +16,7 @@ export type SubmitResult = Outcome | RejectedError | UnresolvedError;
 
 export interface ResultJson {
   outcome?: { certificate_index: number; proven_entry: string };
+  duplicate_outcome?: ResultJson["outcome"];
   error?: ErrorJson;
 }
 
@@ -44,10 +45,11 @@ export class Submission {
   interpretResult(network: Network, result: ResultJson, certificates: string[]): SubmitResult {
     const { request } = this;
     const error = result.error && convertError(result.error);
-    if (error && !result.outcome) return interpretRefusal(network, request, error);
-    if (!result.outcome) throw new LedgerError("invalid_response", "the result is empty");
-    const certificate = certificates[result.outcome.certificate_index] ?? "";
-    const outcome = network.verifyEntry(certificate, result.outcome.proven_entry);
+    const proof = result.outcome ?? result.duplicate_outcome;
+    if (error && !proof) return interpretRefusal(network, request, error);
+    if (!proof) throw new LedgerError("invalid_response", "the result is empty");
+    const certificate = certificates[proof.certificate_index] ?? "";
+    const outcome = network.verifyEntry(certificate, proof.proven_entry);
     // Retired keys can sign an old height, and a resend gets a proof from the current committee.
     if (network.isSuperseded(outcome))
       throw new LedgerError("unavailable", "the proof is from a committee that has ended");
@@ -57,13 +59,15 @@ export class Submission {
     if (outcome.digest !== request.digest) {
       return new RejectedError("id_conflict", "another body was executed under this id", request, outcome);
     }
+    if (outcome.rejection === "duplicate_reference" && error?.code === "reference_released") {
+      return new RejectedError(error.code, error.detail, request, outcome);
+    }
     if (outcome.rejection) {
       const detail = error?.code === outcome.rejection ? error.detail : "the ledger rejected the request";
       return new RejectedError(outcome.rejection, detail, request, outcome);
     }
     if (outcome.status === "settled" || this.waitFor === "saved") return outcome;
-    if (this.waitFor === "allocated" && outcome.seats.length > 0 && isOrder(result.outcome.proven_entry))
-      return outcome;
+    if (this.waitFor === "allocated" && outcome.seats.length > 0 && isOrder(proof.proven_entry)) return outcome;
     this.#saved = outcome;
     const cause = error ?? new LedgerError("timeout", "the request is saved, not settled");
     return interpretRefusal(network, request, cause, outcome);

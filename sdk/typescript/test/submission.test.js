@@ -67,6 +67,13 @@ test("proof of another body is an id conflict", async (context) => {
   await assert.rejects(ledger.submit(request), { name: "RejectedError", code: "id_conflict" });
 });
 
+test("duplicate whose reference is released has its own code", async (context) => {
+  const { proven_entry } = vectors.entries.find(({ rejection }) => rejection === "duplicate_reference");
+  const result = { duplicate_outcome: { certificate_index: 0, proven_entry }, ...buildError("reference_released") };
+  const { ledger } = await startGateway(context, [[result]]);
+  await assert.rejects(ledger.submit(transfer), { name: "RejectedError", code: "reference_released" });
+});
+
 test("gateway of another network is refused", async (context) => {
   const { url } = await startGateway(context, []);
   await assert.rejects(Ledger.connect(url, "00".repeat(32)), { code: "wrong_network" });

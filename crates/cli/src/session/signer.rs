@@ -4,8 +4,10 @@ use std::io::Write;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, anyhow};
-use mojave_client::ClientError;
-use mojave_types::{Operation, Reference, ReferenceId, Refusal, Request, RequestId, RequestKey, Status};
+use mojave_client::{ClientError, RELEASED_REFERENCE_MESSAGE};
+use mojave_types::{
+    Operation, Reference, ReferenceId, Refusal, RejectCode, Request, RequestId, RequestKey, Status,
+};
 
 use super::connection::Session;
 use super::outcome::describe_entry;
@@ -86,6 +88,17 @@ impl SignerArguments {
             ),
         })?;
         let (mut text, mut json) = describe_entry(outcome.entry(), outcome.header())?;
+        let mut is_reference_released = false;
+        if let (Status::Rejected(RejectCode::DuplicateReference), Some(reference)) =
+            (outcome.status(), reference)
+        {
+            let counterparty = request.operation.get_counterparty();
+            is_reference_released = !(session.client.wait_for_claim((account, reference), counterparty))
+                .context("the first request with this reference may still be in transit; repeating the command is safe")?;
+        }
+        if is_reference_released {
+            json["code"] = serde_json::json!("reference_released");
+        }
         if let Operation::OpenAccount { account, .. } | Operation::OpenControlledAccount { account, .. } =
             request.operation
         {
@@ -105,6 +118,7 @@ impl SignerArguments {
         proof_result.with_context(|| {
             format!("the outcome is final, but its proof is not saved; fetch it with `mojave request {account} {id} --proof FILE`")
         })?;
+        anyhow::ensure!(!is_reference_released, RELEASED_REFERENCE_MESSAGE);
         if let Status::Rejected(code) = outcome.status() {
             return Err(anyhow!(code).context("the request was rejected"));
         }

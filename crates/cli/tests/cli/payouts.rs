@@ -202,6 +202,18 @@ fn rows_that_are_added_or_corrected_after_the_record_retention_are_paid() {
 }
 
 #[test]
+fn unique_reference_is_a_duplicate_after_the_record_retention() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    let _localnet = start_network_with_short_retention(&shell);
+    let command = "transfer --from treasury --to b --amount 7 --reference ch_1 --unique-reference --json";
+    expect_success(shell.0, &split_words(command));
+    wait_until_records_expire(&shell);
+    shell.expect_error(command, "duplicate_reference");
+    assert_eq!(get_balances(&shell), [0, 7, 0]);
+}
+
+#[test]
 fn new_batch_above_the_available_balance_pays_nothing() {
     let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
     let shell = Shell(directory.path());

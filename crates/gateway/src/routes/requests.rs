@@ -100,12 +100,15 @@ struct Outcome {
     proven_entry: Encoded,
 }
 
-/// A rejection has both fields. So have a timeout after `saved`, and `id_conflict`, whose outcome is that of the
+/// A rejection has both `outcome` and `error`. So have a timeout after `saved`, and `id_conflict`, whose outcome is that of the
 /// other body.
 #[derive(Serialize, ToSchema)]
 struct RequestResult {
     #[serde(skip_serializing_if = "Option::is_none")]
     outcome: Option<Outcome>,
+    /// Only with the error `reference_released`: the rejection of this request as `duplicate_reference`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    duplicate_outcome: Option<Outcome>,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<ApiError>,
 }
@@ -157,9 +160,13 @@ impl BatchResult {
     fn new(resolutions: Vec<(usize, Resolution)>, is_line: bool) -> Self {
         let indexes = is_line.then(|| resolutions.iter().map(|(index, _)| *index).collect());
         let mut table = CertificateTable::default();
-        let results = resolutions.into_iter().map(|(_, Resolution { outcome, error })| RequestResult {
-            outcome: outcome.map(|outcome| table.convert_outcome(&outcome)),
-            error,
+        let results = resolutions.into_iter().map(|(_, Resolution { outcome, error })| {
+            let mut outcome = outcome.map(|outcome| table.convert_outcome(&outcome));
+            // A released SDK would report the code in `outcome`, which its caller takes as a success.
+            let released_code = ErrorCode::Gateway(Code::ReferenceReleased);
+            let duplicate_outcome =
+                outcome.take_if(|_| error.as_ref().map(ApiError::get_code) == Some(released_code));
+            RequestResult { outcome, duplicate_outcome, error }
         });
         Self { results: results.collect(), indexes, certificates: table.certificates }
     }

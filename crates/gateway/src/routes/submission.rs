@@ -16,6 +16,7 @@ use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
+use super::duplicates::{confirm_duplicate, is_duplicate};
 use crate::access::CallerId;
 use crate::admission::{Admission, Completion, Effect, Permit, ProgressKey, Route, RouteSlot};
 use crate::error::{ApiError, Code};
@@ -396,6 +397,7 @@ impl Batch {
         let client = if permit.has_window() { &self.busy_client } else { &self.light_client };
         let progress_key = ProgressKey { route, is_round_trip: request.request.operation.is_round_trip() };
         let counterparty = request.request.operation.get_counterparty();
+        let claim = request.request.reference.map(|reference| (request.request.key.account, reference));
         let [first, allocated, last] = client.submit_in_stages(request, self.wait_for == WaitFor::Allocated);
         let first = first.shared();
         let awaited_stage = match self.wait_for {
@@ -416,7 +418,15 @@ impl Batch {
             late_at,
             batch: self.clone(),
         });
-        Ok(sent.wait_for_resolution(first, awaited_stage).await)
+        let resolution = sent.wait_for_resolution(first, awaited_stage).await;
+        drop(call);
+        let Some(claim) = claim.filter(|_| is_duplicate(&resolution)) else { return Ok(resolution) };
+        let outage = async {
+            tokio::time::sleep(UNMONITORED_WAIT).await;
+            self.monitor.wait_for_outage(route.1.owner).await
+        };
+        Ok(Box::pin(confirm_duplicate(client, resolution, claim, counterparty, (self.deadline, outage)))
+            .await)
     }
 }
 

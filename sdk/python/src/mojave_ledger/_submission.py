@@ -50,10 +50,11 @@ class Submission:
     def interpret_result(self, network: Network, result: Any, certificates: list[bytes]) -> SubmitResult:
         request = self.request
         error = convert_error(result["error"]) if "error" in result else None
-        if "outcome" not in result:
+        proof = result.get("outcome", result.get("duplicate_outcome"))
+        if proof is None:
             return interpret_refusal(network, request, error or LedgerError("invalid_response", "the result is empty"))
-        certificate = certificates[result["outcome"]["certificate_index"]]
-        proven_entry = bytes.fromhex(result["outcome"]["proven_entry"])
+        certificate = certificates[proof["certificate_index"]]
+        proven_entry = bytes.fromhex(proof["proven_entry"])
         try:
             outcome = network.verify_entry(certificate, proven_entry)
         except LedgerError as proof_error:
@@ -65,6 +66,8 @@ class Submission:
             return UnresolvedError(LedgerError("invalid_proof", "the proof is about another request"), request)
         if outcome.digest != request.digest:
             return RejectedError("id_conflict", "another body was executed under this id", request, outcome)
+        if outcome.rejection == "duplicate_reference" and error and error.code == "reference_released":
+            return RejectedError(error.code, error.message, request, outcome)
         if outcome.rejection:
             message = error.message if error and error.code == outcome.rejection else "the ledger rejected the request"
             return RejectedError(outcome.rejection, message, request, outcome)

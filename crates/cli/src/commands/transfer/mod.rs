@@ -1,6 +1,7 @@
 //! `mojave transfer`.
 
 mod batch_checks;
+mod earlier_rows;
 mod journal_import;
 mod ledger_batch;
 mod manifest;

@@ -207,7 +207,7 @@ impl NamedBatch<'_> {
         if let Err(error) = check_slots.into_iter().try_for_each(|slot| sender.send_marker(slot)) {
             print_notice(format_args!("warning: cannot record the checks of the batch: {error:#}"));
         }
-        sender.send_all(&mut summary)?;
+        sender.send_all(&mut summary);
         // A ledger that was restored during the run has lost payments that it had confirmed.
         let confirmed_count = self.rows.len() - summary.count_failures();
         if confirmed_count == self.rows.len() {

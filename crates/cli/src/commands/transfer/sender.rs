@@ -1,6 +1,6 @@
 //! Sends the payments of a schedule. The ledger pays each index once, so a request takes the time at which it is sent.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow};
@@ -19,9 +19,6 @@ use super::report::Summary;
 use super::schedule::{RowAction, Schedule};
 use super::window::{MIN_WINDOW_SIZE, Window};
 use crate::session::{AccountKey, explain_error};
-
-/// The most recipients of skipped rows that are read at once.
-const MAX_RECIPIENT_READS: usize = 4096;
 
 pub struct Sender<'a> {
     pub client: &'a Client,
@@ -120,55 +117,24 @@ impl Sender<'_> {
     }
 
     /// Pays the rows, and adds every row to `summary`.
-    pub fn send_all(&self, summary: &mut Summary) -> Result<()> {
-        let missing_recipients = self.find_missing_recipients()?;
-        for row_index in
-            self.schedule.list_rows(RowAction::Skip).chain(self.schedule.list_rows(RowAction::Import))
-        {
-            let PayoutRow { line, payment, .. } = self.rows[row_index];
-            if missing_recipients.contains(&payment.to) {
-                summary.add_failure(line, "an earlier run sent it, but a restore has lost its recipient");
-            } else {
-                summary.earlier_count += 1;
-            }
-        }
+    pub fn send_all(&self, summary: &mut Summary) {
+        summary.earlier_count += self.schedule.list_rows(RowAction::Import).count();
         for (row, action) in self.rows.iter().zip(&self.schedule.actions) {
             if matches!(action, RowAction::Hold | RowAction::Report(_)) {
                 summary.add_failure(row.line, &action.to_string());
             }
         }
-        self.send_rows(RowAction::Pay, summary);
-        Ok(())
+        let mut earlier_rows = self.send_rows(RowAction::Pay, summary);
+        earlier_rows.extend(self.schedule.list_rows(RowAction::Skip));
+        self.confirm_earlier_rows(&earlier_rows, summary);
     }
 
-    /// Returns the recipients of skipped rows that do not exist. Only a restore removes an account, and the index of its
-    /// row stays paid until the money has returned.
-    fn find_missing_recipients(&self) -> Result<BTreeSet<AccountId>> {
-        let mut missing_recipients = BTreeSet::new();
-        if self.client.network().genesis.restores.is_empty() {
-            return Ok(missing_recipients);
-        }
-        let mut recipients: Vec<_> = self
-            .schedule
-            .list_rows(RowAction::Skip)
-            .map(|row_index| self.rows[row_index].payment.to)
-            .collect();
-        recipients.sort_unstable();
-        recipients.dedup();
-        for accounts in recipients.chunks(MAX_RECIPIENT_READS) {
-            let reads: Vec<_> =
-                accounts.iter().map(|account| (*account, self.client.get_account(*account))).collect();
-            for (account, read) in reads {
-                if read.wait().context("cannot read the recipient of a paid row; nothing was paid")?.is_none()
-                {
-                    missing_recipients.insert(account);
-                }
-            }
-        }
-        Ok(missing_recipients)
-    }
-
-    fn add_failures(&self, row_indexes: impl Iterator<Item = usize>, reason: &str, summary: &mut Summary) {
+    pub fn add_failures(
+        &self,
+        row_indexes: impl Iterator<Item = usize>,
+        reason: &str,
+        summary: &mut Summary,
+    ) {
         row_indexes.for_each(|row_index| summary.add_failure(self.rows[row_index].line, reason));
     }
 
@@ -196,8 +162,10 @@ impl Sender<'_> {
         Ok(self.client.submit(self.key.sign_request(self.client.network(), request)?))
     }
 
-    /// Each recipient is read first, because under protocol 3 an index stays paid even if its money returns.
-    fn send_rows(&self, action: RowAction, summary: &mut Summary) {
+    /// Each recipient is read first, because under protocol 3 an index stays paid even if its money returns. Returns the
+    /// rows that it has not paid because their indexes were paid, which it leaves out of `summary`.
+    fn send_rows(&self, action: RowAction, summary: &mut Summary) -> Vec<usize> {
+        let mut earlier_rows = Vec::new();
         let mut unread_rows = self.schedule.list_rows(action);
         let progress = ProgressBar::new(unread_rows.clone().count() as u64);
         let (mut reads, mut payments, mut timed_out) = (VecDeque::new(), VecDeque::new(), VecDeque::new());
@@ -261,7 +229,7 @@ impl Sender<'_> {
                 Ok(true) if action == RowAction::Pay => {
                     summary.add_payment(self.rows[attempt.row_index].payment)
                 }
-                Ok(_) => summary.earlier_count += 1,
+                Ok(_) => earlier_rows.push(attempt.row_index),
                 Err(failure) => is_stopped |= report_failure(attempt.row_index, failure, summary),
             }
             progress.inc(1);
@@ -271,5 +239,6 @@ impl Sender<'_> {
         self.add_failures(timed_out.into_iter().map(|attempt| attempt.row_index), &timeout_reason, summary);
         let unsent_rows = reads.into_iter().map(|(row_index, ..)| row_index).chain(unread_rows);
         self.add_failures(unsent_rows, "not sent after an error", summary);
+        earlier_rows
     }
 }
