@@ -10,9 +10,8 @@
 
 ## What the first fix does not give
 
-The signer of a plan is still trusted with money. A host replays only its own shards, so it checks neither that the cut is consistent nor what the plan's manifest vouches for without a certificate.
-By reading, a dishonest plan can keep a credit without its debit, name an uncertified commit with attestations that nobody made, or name an uncertified handover of another shard.
-Closing that needs every host to repeat the planning run from the survivors' logs. Until then, a host's consent is that its operator runs `mojave restore`.
+A host replayed only its own shards, so it checked neither that the cut is consistent nor what the plan's manifest vouches for without a certificate.
+[Hosts now check the cut](host-trusted-the-cut.md), and that entry lists what remains.
 
 ## A false alarm of the simulator
 

@@ -176,6 +176,15 @@ impl ChangeSet for Piece {
     }
 }
 
+/// Returns the size of the keys and values of [`plan_rows`].
+pub fn measure_rows(network: &Arc<Network>, shard: ShardId) -> u64 {
+    let mut size_bytes = 0;
+    for mut rows in plan_rows(network, shard) {
+        rows.visit_sorted(&mut |key, value| size_bytes += (key.len() + value.map_or(0, <[u8]>::len)) as u64);
+    }
+    size_bytes
+}
+
 /// Returns the initial rows of `shard` as non-empty, non-overlapping pieces in ascending order, which threads can
 /// write in parallel. Each derives its accounts' keys when it is visited.
 pub fn plan_rows(network: &Arc<Network>, shard: ShardId) -> Vec<Box<dyn ChangeSet>> {

@@ -25,8 +25,8 @@ pub use own_process::{
     read_inherited_state, restart_with_state, restore_process_name,
 };
 pub use process::{
-    ProcessOptions, StandardInput, StopReason, bind_listener, load_handovers, measure_disk_space,
-    pin_own_committee, run_validator,
+    ProcessOptions, StandardInput, StopReason, bind_listener, load_governance, load_handovers,
+    measure_disk_space, pin_own_committee, run_validator,
 };
 pub use store::{
     build_genesis_store, build_missing_genesis_store, initialize_data_directory,

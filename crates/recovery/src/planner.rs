@@ -1,7 +1,7 @@
 //! Executes the commits of all shards in a causal order until none can follow, or those of one shard up to a known cut.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, MutexGuard};
 
 use mojave_consensus::Commit;
 use mojave_crypto::Digest;
@@ -41,6 +41,15 @@ pub trait PlanEnvironment: Sync {
     /// sources do, and those of a running network grow.
     fn find_target_height(&self, _shard: ShardId) -> Option<Height> {
         None
+    }
+
+    /// Fails unless the disk has space for a write whose size `measure_bytes` returns. The caller holds the result until it has
+    /// written.
+    fn reserve_space(
+        &self,
+        _measure_bytes: &dyn Fn() -> u64,
+    ) -> Result<Option<MutexGuard<'_, ()>>, PlanError> {
+        Ok(None)
     }
 
     /// Reports the size of some downloaded chunks.

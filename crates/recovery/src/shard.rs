@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use mojave_crypto::Digest;
 use mojave_execution::Executor;
+use mojave_execution::genesis::{measure_rows, plan_rows};
 use mojave_sync::{StateStore, decode_chunks};
 use mojave_types::checkpoint::{CertifiedCheckpoint, CheckpointRoot};
 use mojave_types::{BlockId, CONTROL_SHARD, Height, MoveId, Retirement, ShardId};
@@ -94,11 +95,13 @@ fn ingest_rows(
         pending.extend(chunks);
         pending_bytes += size_bytes;
         if pending_bytes >= INGESTION_BYTES {
+            let _reservation = environment.reserve_space(&|| pending_bytes as u64)?;
             store.ingest(vec![decode_chunks(move_id, std::mem::take(&mut pending))]);
             pending_bytes = 0;
         }
         environment.observe_download(size_bytes)
     })?;
+    let _reservation = environment.reserve_space(&|| pending_bytes as u64)?;
     store.ingest(vec![decode_chunks(move_id, pending)]);
     Ok(is_complete)
 }
@@ -139,7 +142,10 @@ impl<'a> ShardReplay<'a> {
                 checkpoint.as_ref().map_or(0, |(_, start)| start.certificate.header.epoch.get_generation());
             let network = generations.find_network(generation).expect("it has verified the checkpoint");
             match &checkpoint {
-                None => store.ingest(mojave_execution::genesis::plan_rows(network, shard)),
+                None => {
+                    let _reservation = environment.reserve_space(&|| measure_rows(network, shard))?;
+                    store.ingest(plan_rows(network, shard))
+                }
                 Some((root, _))
                     if ingest_rows(environment, sources, (None, root.manifest_root), &*store)? => {}
                 Some(_) => continue,
@@ -251,6 +257,8 @@ impl<'a> ShardReplay<'a> {
         let (environment, shard) = (self.context.environment, self.shard);
         let (previous_height, mut bucket_roots) =
             (self.get_executor().get_height(), list_required_roots(self.get_executor()));
+        // The margin of a reserve covers the flush of one snapshot.
+        drop(environment.reserve_space(&|| 0)?);
         let mut seal_result = Ok(());
         let blocks = self.replay.execute_sealing_commit(&commit, |task, root, state| {
             seal_result = environment.observe_seal(shard, task, root, state);
@@ -284,11 +292,8 @@ impl<'a> ShardReplay<'a> {
         if let Some(retirement) = self.find_retirement(peer.shard) {
             return self.shard == CONTROL_SHARD && peer.get_executor().get_height() <= retirement.height;
         }
-        let progress = self.get_executor().get_channel_progress(peer.shard);
-        let peer_progress = peer.get_executor().get_channel_progress(self.shard);
-        let early_ranges = self.get_executor().list_early_ranges(peer.shard);
-        let received_end = early_ranges.last().map_or(progress.next_missing, |range| range.end);
-        received_end > peer_progress.sent_count || progress.acknowledged_count > peer_progress.received_count
+        let state = peer.get_executor().get_channel_states().get(self.shard.index()).copied();
+        self.get_executor().is_ahead_of(peer.shard, &state.unwrap_or_default())
     }
 
     /// Makes the next attempt start earlier.

@@ -56,12 +56,15 @@ pub fn adopt_restores(
     Ok(network)
 }
 
-/// Returns the network of a host, with the handovers that its validators have stored.
+/// Returns the network of a host, with the proposals and the handovers that its validators have stored.
 pub fn load_host_network(directory: &HostDirectory) -> Result<Arc<Network>> {
-    let network = mojave_node::load_network(directory.get_genesis_path())?;
-    for id in directory.list_validator_directories().unwrap_or_default() {
-        mojave_node::load_handovers(&network, &directory.get_data_directory(id));
+    let mut network = mojave_node::load_network(directory.get_genesis_path())?;
+    let ids = directory.list_validator_directories().unwrap_or_default();
+    let paths = Vec::from_iter(ids.into_iter().map(|id| directory.get_data_directory(id)));
+    for path in &paths {
+        network = mojave_node::load_governance(network, path);
     }
+    paths.iter().for_each(|path| mojave_node::load_handovers(&network, path));
     Ok(network)
 }
 

@@ -6,10 +6,11 @@ mod disk_reserve;
 pub mod entry_replay;
 mod generations;
 mod host;
+mod host_calls;
 mod installation;
 mod plan;
 mod progress;
-mod protocol;
+pub mod protocol;
 mod scratch_stores;
 
 pub use self::generations::{ArchivedRestores, has_checkpoints};

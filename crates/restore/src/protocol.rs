@@ -6,7 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, Domain, Signature, hash_bulk};
 use mojave_types::checkpoint::{CertifiedCheckpoint, ManifestPage};
 use mojave_types::volume::{ProvenPages, VolumeKey};
-use mojave_types::{Certificate, Genesis, Height, Network, ServerMessage, decode, encode};
+use mojave_types::{
+    BlockHeader, Certificate, ChannelState, Genesis, Height, Network, ServerMessage, decode, encode,
+};
 use serde::{Deserialize, Serialize};
 
 /// It starts each frame, and is the tag of no message of a validator.
@@ -22,6 +24,16 @@ pub struct Plan {
     pub genesis: Genesis,
     /// For a restore as a new network: the network that has made the blocks, with the same restores.
     pub source_genesis: Option<Genesis>,
+    /// A host checks its own shards against them, so that it need not trust the signer with the consistency of the cut.
+    pub shard_ends: Vec<ShardEnd>,
+}
+
+/// The last kept block of a shard.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ShardEnd {
+    pub header: BlockHeader,
+    /// The leaves of its `channels_root`.
+    pub channels: Vec<ChannelState>,
 }
 
 /// Returns what the operator of `network` signs for the JSON of a [`Plan`].
@@ -59,9 +71,10 @@ pub enum HostRequest {
         offset: u64,
         bytes: Vec<u8>,
     },
-    /// Makes the host replay and install that plan. A repetition has no effect.
+    /// Makes the host replay and install that plan, and returns its outcome for that plan. A repetition only asks.
     Install(Signature),
-    GetOutcome,
+    /// The plan has the final outcome of this validator, so its host may exit.
+    Acknowledge,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -88,8 +101,7 @@ pub struct ValidatorSummary {
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum HostOutcome {
-    /// With a description of its progress.
-    Running(String),
+    Running,
     Restored,
     Failed(String),
 }
@@ -106,6 +118,9 @@ pub enum HostReply {
     Certificates(Vec<Certificate>),
     VolumeNodes(Vec<ProvenPages>),
     Outcome(HostOutcome),
+    /// In place of a summary, since its host has accepted a plan and is replacing its disks.
+    Installing,
+    Received,
 }
 
 pub fn encode_frame(call_id: u64, message: &impl BorshSerialize) -> Vec<u8> {

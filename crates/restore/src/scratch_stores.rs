@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::Result;
 use mojave_crypto::Digest;
@@ -58,6 +58,11 @@ impl<'a> ScratchStores<'a> {
         let store = directory.store.clone();
         lock(&self.directories).insert(shard, (name, directory));
         Ok(store)
+    }
+
+    /// See [`mojave_recovery::PlanEnvironment::reserve_space`].
+    pub fn reserve_space(&self, measure_bytes: &dyn Fn() -> u64) -> Result<Option<MutexGuard<'_, ()>>> {
+        self.workspace.reserve.as_ref().map(|reserve| reserve.reserve_space(measure_bytes())).transpose()
     }
 
     /// Returns the volumes beside the newest store of `shard`.

@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, MerklePath, hash_bulk, hash_leaf, hash_parts};
+use serde::{Deserialize, Serialize};
 
 use crate::{Certificate, ProofError, ShardId, encode};
 
@@ -14,7 +15,9 @@ use crate::{Certificate, ProofError, ShardId, encode};
 pub const MAX_BUNDLE_SEGMENT_BYTES: usize = 256 << 10;
 
 /// One shard's view of its two channels with `peer`. It is a leaf of `BlockHeader::channels_root`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize,
+)]
 pub struct ChannelState {
     pub peer: ShardId,
     /// The number of segments sent to `peer`. Segments are numbered from 0.

@@ -121,6 +121,15 @@ impl Executor {
         self.channels.as_slice().get(peer.index()).map(Channel::list_early_ranges).unwrap_or_default()
     }
 
+    /// Returns whether this shard has received a segment or an acknowledgement that `peer` has not sent, if `state` is the
+    /// view that `peer` has of their channels.
+    pub fn is_ahead_of(&self, peer: ShardId, state: &ChannelState) -> bool {
+        let progress = self.get_channel_progress(peer);
+        let received_end =
+            self.list_early_ranges(peer).last().map_or(progress.next_missing, |range| range.end);
+        received_end > state.sent_count || progress.acknowledged_count > state.received_count
+    }
+
     /// Returns the unacknowledged segments from `first_sequence` that `state`, this shard's view at any height,
     /// proves: as many as fit in `max_bytes`, but at least one if there is one. Returns `None` if segments after
     /// `state` are acknowledged already, or if `state` is newer than the executed height.

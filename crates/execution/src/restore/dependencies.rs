@@ -2,12 +2,23 @@
 //!
 //! Only what reaches the restored state counts. Acknowledgements, load reports and the copy of a bucket do not.
 
-use mojave_types::{CONTROL_SHARD, CertifiedBlock, Entry, EventId, Operation, ShardEvent, Status, Step};
+use mojave_types::{
+    CONTROL_SHARD, CertifiedBlock, Entry, EventId, Operation, Restore, ShardEvent, Status, Step,
+};
 
 use super::Replay;
 
 impl Replay {
-    /// Returns whether everything that `block`, the next one of its shard, has received was sent in a replayed block.
+    /// Returns whether `block` changes state that only execution reproduces. A replay ends before it, unless an earlier replay
+    /// of entries has kept it, whose result it must repeat.
+    pub fn needs_execution(&self, block: &CertifiedBlock) -> bool {
+        let generation = block.certificate.header.epoch.get_generation();
+        self.network.genesis.restores.get(generation).is_none_or(Restore::is_executed)
+            && (block.entries.iter().any(is_unknown_request) || block.events.iter().any(is_unknown_event))
+    }
+
+    /// Returns whether it knows all rules of `block`, the next one of its shard, and everything that the block has received was
+    /// sent in a replayed one.
     pub fn can_apply(&self, block: &CertifiedBlock) -> bool {
         let header = &block.certificate.header;
         let generation = header.epoch.get_generation();
@@ -17,6 +28,7 @@ impl Replay {
             self.network.shards().all(is_complete)
         });
         follows_earlier_generations
+            && !self.needs_execution(block)
             && (0..block.events.len()).all(|index| self.has_event_cause(block, index))
             && (0..block.entries.len()).all(|index| self.has_entry_cause(&block.entries, index))
     }
@@ -68,6 +80,38 @@ impl Replay {
         !matches!(entry.step, Step::Receipt(_))
             || self.ledger.has_receipt(entry)
             || entries[..index].iter().rev().any(is_earlier_hop)
+    }
+}
+
+fn is_unknown_request(entry: &Entry) -> bool {
+    let Step::Request { operation, .. } = &entry.step else { return false };
+    // These change only rows of one account, by the ledger's rules.
+    let is_local = matches!(
+        operation,
+        Operation::SetResaleCap { .. }
+            | Operation::SetOrderLimits { .. }
+            | Operation::ListTicketForBuyer { .. }
+    );
+    entry.reference.is_some() || operation.get_min_version().get_config().has_checkpoints && !is_local
+}
+
+fn is_unknown_event(event: &ShardEvent) -> bool {
+    match event {
+        ShardEvent::DrawReceived { .. }
+        | ShardEvent::ProposalApplied(_)
+        | ShardEvent::ShardRetired(_)
+        | ShardEvent::CommitteeEnded(_) => true,
+        ShardEvent::EpochStarted { .. }
+        | ShardEvent::BucketActivated { .. }
+        | ShardEvent::MoveStarted { .. }
+        | ShardEvent::EventCancelled { .. }
+        | ShardEvent::PlanDecided(_)
+        | ShardEvent::MoveAborted { .. }
+        | ShardEvent::CheckpointCertified(_)
+        | ShardEvent::BucketStaged { .. }
+        | ShardEvent::OrderRateReceived { .. }
+        | ShardEvent::TimerLeadChanged { .. }
+        | ShardEvent::SystemConfigChanged(_) => false,
     }
 }
 

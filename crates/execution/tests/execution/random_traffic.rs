@@ -29,7 +29,7 @@ struct Run {
     /// The share of the operations and reads that are those of `docs/sales.md`.
     sale_share: f64,
     sale_traffic: SaleTraffic,
-    /// The replay of entries, which restores archives from before protocol 5, knows no carts.
+    /// The replay of entries, which restores archives from before protocol 5, knows no carts and no draws.
     has_carts: bool,
     /// Whether controllers act and requests have references.
     has_controls: bool,
@@ -154,7 +154,8 @@ impl Run {
             return self.choose_control_operation();
         }
         if let Some(choice) = self.draw_for_sale(|traffic, scene, rng| traffic.draw_operation(scene, rng))
-            && (self.has_carts || !matches!(choice.1, Operation::Cart { .. }))
+            && (self.has_carts
+                || !matches!(choice.1, Operation::Cart { .. } | Operation::ScheduleDraw { .. }))
         {
             return choice;
         }

@@ -37,6 +37,7 @@ pub use self::disk_watch::measure_disk_space;
 use self::event_loop::EventLoop;
 pub use self::event_loop::StopReason;
 use self::faults::FaultyValidator;
+pub use self::governance::load_governance;
 use self::handovers::{HandoverWatch, wait_for_handover};
 pub use self::handovers::{load_handovers, pin_own_committee};
 use self::input::InputSender;
@@ -89,7 +90,7 @@ pub enum StandardInput {
 
 /// Runs a validator on the calling thread until it stops. It installs the handlers of SIGTERM and SIGINT.
 pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
-    let network = governance::load_governance(options.network, &options.data_directory);
+    let network = load_governance(options.network, &options.data_directory);
     let has_faults = options.behavior.is_some() || options.standard_input == StandardInput::FaultCommands;
     ensure!(
         network.genesis.is_test_network || !has_faults,

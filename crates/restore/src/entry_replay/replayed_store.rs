@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_execution::genesis::plan_rows;
+use mojave_execution::genesis::{measure_rows, plan_rows};
 use mojave_execution::{Replay, RowMap, StateImport};
 use mojave_storage::{DataDirectory, initialize, open, write_genesis_store};
 use mojave_types::storage::{ChangeSet, ChangeVisitor, Partition, StateChanges, Watermarks};
@@ -32,7 +32,8 @@ struct ReplayDisk {
 impl ReplayDisk {
     /// `size_bytes` is that of `rows` before compression.
     fn ingest_rows(&self, rows: Vec<Box<dyn ChangeSet>>, size_bytes: u64) -> Result<()> {
-        self.reserve.iter().try_for_each(|reserve| reserve.require_space(size_bytes))?;
+        let _reservation =
+            self.reserve.as_ref().map(|reserve| reserve.reserve_space(size_bytes)).transpose()?;
         self.directory.store.ingest(rows);
         Ok(())
     }
@@ -103,12 +104,7 @@ impl ReplayedStore {
     pub fn create(network: &Arc<Network>, workspace: &Workspace) -> Result<Self> {
         let disk = create_disk(network, workspace)?;
         for shard in network.shards() {
-            let mut size_bytes = 0;
-            for mut rows in disk.reserve.iter().flat_map(|_| plan_rows(network, shard)) {
-                rows.visit_sorted(&mut |key, value| {
-                    size_bytes += (key.len() + value.map_or(0, <[u8]>::len)) as u64
-                });
-            }
+            let size_bytes = disk.reserve.as_ref().map_or(0, |_| measure_rows(network, shard));
             disk.ingest_rows(plan_rows(network, shard), size_bytes)?;
         }
         Ok(Self {

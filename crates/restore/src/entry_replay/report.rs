@@ -10,7 +10,7 @@ use mojave_types::{Height, Network, ShardId, ValidatorId};
 use serde::Serialize;
 
 use super::snapshots::{ReplayStart, find_snapshot_heights};
-use super::stop_cause::{can_continue_replay, has_replay_defect};
+use super::stop_cause::{can_continue_replay, has_replay_defect, needs_execution};
 use super::survivors::Survivors;
 use crate::discarded_requests::{JsonLines, RequestList};
 
@@ -26,6 +26,8 @@ pub struct ShardReport {
     pub known_height: Height,
     /// The first archived block after `height` that is missing or damaged.
     pub unreadable_height: Option<Height>,
+    /// Whether the block after `height` has an operation or a proposal that only `mojave restore plan` reproduces.
+    pub needs_execution: bool,
     /// This host's validators whose directories have every block that they have signed.
     pub intact_validators: Vec<ValidatorId>,
     /// Whether the shard may have certified blocks after `known_height`. Each has 2f+1 signers, so it takes f+1 intact
@@ -96,6 +98,7 @@ pub fn build_report(
             archived_height,
             known_height,
             unreadable_height,
+            needs_execution: needs_execution(archive, shard, replay)?,
             may_have_later_blocks: intact_validators.len() < required_intact_count,
             intact_validators,
         });

@@ -3,7 +3,7 @@
 use anyhow::Result;
 use mojave_archive::Archive;
 use mojave_execution::Replay;
-use mojave_types::{Entry, Network, Receipt, Step};
+use mojave_types::{Entry, Network, Receipt, ShardId, Step};
 
 use super::blocks::read_blocks;
 
@@ -37,12 +37,18 @@ pub fn can_continue_replay(archive: &Archive, network: &Network, replay: &Replay
     Ok(false)
 }
 
+/// Returns whether the next block of `shard` is archived, and has an operation or a proposal of protocol 5.
+pub fn needs_execution(archive: &Archive, shard: ShardId, replay: &Replay) -> Result<bool> {
+    let blocks = read_blocks(archive, shard, replay.get_header(shard).height + 1)?;
+    Ok(blocks.first().is_some_and(|block| replay.needs_execution(block)))
+}
+
 /// Returns whether `replay`, which can apply no further block, is known to have stopped without a lost one.
 pub fn has_replay_defect(archive: &Archive, network: &Network, replay: &Replay) -> Result<bool> {
     let mut next_entries = Vec::new();
     for shard in network.shards() {
         let block = read_blocks(archive, shard, replay.get_header(shard).height + 1)?.into_iter().next();
-        next_entries.push(block.map(|block| block.entries));
+        next_entries.push(block.filter(|block| !replay.needs_execution(block)).map(|block| block.entries));
     }
     Ok(is_stop_unexplained(&next_entries, &replay.list_receipts_in_transit())
         && !can_continue_replay(archive, network, replay)?)

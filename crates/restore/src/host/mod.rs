@@ -1,6 +1,7 @@
 //! A host's part of a restore: it serves what is left of its disks, waits for the plan, and replays its own shards.
 
 mod disk;
+mod plan_checks;
 mod replay;
 mod server;
 
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, anyhow, ensure};
 use mojave_archive::{Archive, ArchiveLocation};
 use mojave_crypto::Digest;
+use mojave_execution::Executor;
 use mojave_network::{Endpoint, EndpointConfig, Identity, Limits};
 use mojave_node::ValidatorKeys;
 use mojave_node::deployment::HostDirectory;
@@ -20,17 +22,16 @@ use mojave_types::{Network, ValidatorId};
 use serde::Serialize;
 
 use self::disk::SurvivingDisk;
+use self::plan_checks::{require_consistent_cut, require_current_signer};
 use self::replay::HostReplay;
-use self::server::{HostState, Server};
+use self::server::{AcceptedPlan, HostState, Server};
 use crate::installation::{Workspace, install_stores};
 use crate::progress::{RestoreProgress, lock};
 use crate::protocol::{HostOutcome, Plan};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
-/// How long it stays for the plan to learn its outcome.
-const REPORT_TIMEOUT: Duration = Duration::from_secs(10);
-/// So that the last reply leaves before the connection is closed.
-const CLOSING_DELAY: Duration = Duration::from_millis(200);
+/// How long it waits for a plan that has lost its connection before it acknowledged the outcome.
+const RECONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Debug, Serialize)]
 pub struct HostReport {
@@ -57,6 +58,7 @@ fn start_server(
     );
     let address = &network.find_address(id).unwrap_or_default();
     let listener = mojave_node::bind_listener(address, None).context("stop this host's validators first")?;
+    let key = keys.secret_key.public_key();
     let disk = SurvivingDisk::open(directory, generations, id)
         .with_context(|| format!("cannot read {}", directory.get_data_directory(id).display()))?;
     let endpoint = Endpoint::new(EndpointConfig {
@@ -67,7 +69,13 @@ fn start_server(
         limits: Limits { uses_datagrams: false, ..Limits::default() },
     })?;
     Ok((
-        Server { nonce: Digest(rand::random()), disk: Mutex::new(disk), has_reported: false.into() },
+        Server {
+            key,
+            nonce: Digest(rand::random()),
+            disk: Mutex::new(disk),
+            is_acknowledged: false.into(),
+            is_connected: false.into(),
+        },
         endpoint,
     ))
 }
@@ -89,20 +97,25 @@ fn check_network_ids(own_id: Digest, planned_id: Digest, source_id: Option<Diges
 }
 
 fn install_plan(
-    (directory, workspace, own_id): (&HostDirectory, &Workspace, Digest),
+    (directory, workspace, own): (&HostDirectory, &Workspace, &Network),
     location: &ArchiveLocation,
     (validators, servers): (&[ValidatorId], &[Server]),
-    Plan { genesis, source_genesis }: &Plan,
+    AcceptedPlan { plan, signer, .. }: &AcceptedPlan,
     progress: &RestoreProgress,
 ) -> Result<HostReport> {
     progress.set_stage("Replaying this host's shards")?;
+    let Plan { genesis, source_genesis, shard_ends } = plan;
     let network = Arc::new(Network::new(genesis.clone())?);
     let source = source_genesis.clone().map(Network::new).transpose()?;
-    check_network_ids(own_id, network.id, source.as_ref().map(|source| source.id))?;
+    check_network_ids(own.id, network.id, source.as_ref().map(|source| source.id))?;
+    let restore = genesis.restores.last().context("the plan has no restore")?;
     let is_live = |id: &ValidatorId| !network.is_retired(id.shard);
-    for (id, server) in validators.iter().zip(servers).filter(|(id, _)| is_live(id)) {
-        let manifest = genesis.restores.last().and_then(|restore| restore.manifest.get(id.shard.index()));
-        let nonces = manifest.into_iter().flat_map(|manifest| &manifest.nonces);
+    // A host may also have the key of a former member, or of one that waits for its handover. Neither has a nonce.
+    let is_member = |(id, server): &(&ValidatorId, &Server)| {
+        is_live(id) && network.get_validator(**id).is_some_and(|member| member.public_key == server.key)
+    };
+    for (id, server) in validators.iter().zip(servers).filter(is_member) {
+        let nonces = restore.manifest.get(id.shard.index()).into_iter().flat_map(|manifest| &manifest.nonces);
         ensure!(
             nonces.map(|nonce| (nonce.index, nonce.value)).any(|nonce| nonce == (id.index, server.nonce)),
             "the plan has not reached validator {id}; run it again"
@@ -121,10 +134,18 @@ fn install_plan(
     );
     let shards: BTreeSet<_> = validators.iter().map(|id| id.shard).collect();
     let replay = HostReplay::new((&network, &generations), &archive, workspace, progress, shards.len());
+    let check_state = |executor: &Executor| {
+        // The operator of a copy has other keys than that of its source.
+        if source_genesis.is_none() {
+            require_current_signer(executor, own, *signer)?;
+        }
+        require_consistent_cut(executor, restore, shard_ends)
+    };
     std::thread::scope(|scope| {
         let replay = &replay;
-        let start_replay =
-            |shard| scope.spawn(move || replay.write_store(shard, &workspace.get_store_path(shard)));
+        let start_replay = |shard| {
+            scope.spawn(move || replay.write_store(shard, &workspace.get_store_path(shard), check_state))
+        };
         let threads: Vec<_> = shards.into_iter().map(start_replay).collect();
         threads
             .into_iter()
@@ -136,6 +157,22 @@ fn install_plan(
     install_stores(directory, workspace, &network, &validators)?;
     let generation_id = network.compute_generation_id().to_string();
     Ok(HostReport { generation: network.get_generation(), generation_id, validators })
+}
+
+/// Returns once the plan knows the outcome of each validator that it has, or has been disconnected for [`RECONNECT_TIMEOUT`].
+fn wait_for_acknowledgements(plan: &Plan, servers: &[Server], progress: &RestoreProgress) {
+    let is_pending =
+        |server: &&Server| server.is_in_plan(plan) && !server.is_acknowledged.load(Ordering::Relaxed);
+    let mut connected_at = Instant::now();
+    while servers.iter().any(|server| is_pending(&server))
+        && connected_at.elapsed() < RECONNECT_TIMEOUT
+        && !progress.is_cancelled()
+    {
+        std::thread::sleep(POLL_INTERVAL);
+        if servers.iter().filter(is_pending).any(|server| server.is_connected.load(Ordering::Relaxed)) {
+            connected_at = Instant::now();
+        }
+    }
 }
 
 /// Returns once this host has installed a plan. Until it starts to, it changes no ledger data.
@@ -166,7 +203,6 @@ pub fn restore_host(
     let (servers, endpoints): (Vec<_>, Vec<_>) = started.collect::<Result<_>>()?;
     let host = HostState {
         network,
-        progress,
         plan: Default::default(),
         outcome: Default::default(),
         is_stopping: false.into(),
@@ -185,7 +221,7 @@ pub fn restore_host(
             loop {
                 if let Some(plan) = host.plan.get() {
                     return install_plan(
-                        (directory, &workspace, host.network.id),
+                        (directory, &workspace, &host.network),
                         location,
                         (&validators, &servers),
                         plan,
@@ -203,21 +239,9 @@ pub fn restore_host(
             Ok(_) => HostOutcome::Restored,
             Err(error) => HostOutcome::Failed(format!("{error:#}")),
         });
-        let governance = host.plan.get().and_then(|plan| plan.genesis.governance.as_ref());
-        let is_retired = |id: &ValidatorId| {
-            governance.is_some_and(|governance| governance.retired_shards.contains_key(&id.shard))
-        };
-        let deadline =
-            Instant::now() + if host.plan.get().is_some() { REPORT_TIMEOUT } else { Duration::ZERO };
-        while Instant::now() < deadline
-            && !validators
-                .iter()
-                .zip(&servers)
-                .all(|(id, server)| is_retired(id) || server.has_reported.load(Ordering::Relaxed))
-        {
-            std::thread::sleep(POLL_INTERVAL);
+        if let Some(accepted) = host.plan.get() {
+            wait_for_acknowledgements(&accepted.plan, &servers, progress);
         }
-        std::thread::sleep(CLOSING_DELAY);
         host.is_stopping.store(true, Ordering::Relaxed);
         result
     })

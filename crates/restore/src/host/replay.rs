@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
 use mojave_archive::{Archive, ArchivedInputs};
-use mojave_execution::CacheConfig;
+use mojave_execution::{CacheConfig, Executor};
 use mojave_recovery::{
     Generations, Origin, PlanEnvironment, PlanError, ReplayedCommit, build_first_rows, replay_shard,
 };
@@ -69,11 +69,17 @@ impl<'a> HostReplay<'a> {
         Self { network, generations, archive, stores, progress, shard_count, certificates }
     }
 
-    /// Writes the genesis store of the new generation of `shard` to `path`.
-    pub fn write_store(&self, shard: ShardId, path: &Path) -> Result<()> {
+    /// Writes the genesis store of the new generation of `shard` to `path`, unless `check_state` refuses the state at the cut.
+    pub fn write_store(
+        &self,
+        shard: ShardId,
+        path: &Path,
+        check_state: impl Fn(&Executor) -> Result<()>,
+    ) -> Result<()> {
         let (inputs, mut rng) =
             (ArchivedInputs::new(self.archive, shard), ChaCha20Rng::from_seed(rand::random()));
         let cut = replay_shard(self.generations, (shard, &[&inputs]), self, &mut rng)?;
+        check_state(cut.replay.get_executor())?;
         let certificate = lock(&self.certificates).remove(&shard);
         let rows = build_first_rows(self.network, cut, certificate)
             .context("the archive has commits after the new restore")?;

@@ -1,16 +1,17 @@
 //! Answers `mojave restore plan` at the address of one stopped validator.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
-use mojave_crypto::{Digest, Signature};
+use anyhow::{Context, Result, ensure};
+use mojave_crypto::{Digest, PublicKey, Signature};
 use mojave_network::{Endpoint, Event, Peer};
 use mojave_types::{Lane, Network};
 
 use super::disk::SurvivingDisk;
-use crate::progress::{RestoreProgress, lock};
+use crate::progress::lock;
 use crate::protocol::{
     HostOutcome, HostReply, HostRequest, MAX_PLAN_BYTES, Plan, ValidatorSummary, compute_plan_message,
     decode_frame, encode_frame,
@@ -18,44 +19,66 @@ use crate::protocol::{
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
+/// The plan that a host installs. It accepts no second one.
+pub struct AcceptedPlan {
+    pub plan: Plan,
+    pub signer: PublicKey,
+    signature: Signature,
+}
+
 /// What the servers of one host share with the thread that installs the plan.
-pub struct HostState<'a> {
+pub struct HostState {
     pub network: Arc<Network>,
-    pub progress: &'a RestoreProgress,
-    pub plan: OnceLock<Plan>,
+    pub plan: OnceLock<AcceptedPlan>,
     pub outcome: OnceLock<HostOutcome>,
     pub is_stopping: AtomicBool,
 }
 
 pub struct Server {
+    pub key: PublicKey,
     pub nonce: Digest,
     /// It is emptied before the directory is replaced.
     pub disk: Mutex<SurvivingDisk>,
-    /// Whether the plan has received the final outcome.
-    pub has_reported: AtomicBool,
+    /// Whether the plan has acknowledged the final outcome.
+    pub is_acknowledged: AtomicBool,
+    /// Whether a connection that has sent a part of a plan is open.
+    pub is_connected: AtomicBool,
 }
 
 impl Server {
-    fn accept_plan(&self, host: &HostState<'_>, json: &[u8], signature: &Signature) -> Result<()> {
-        let (domain, digest) = compute_plan_message(&host.network, json);
-        let is_signed =
-            host.network.settings.operator_keys.iter().any(|key| key.verify(&domain, &digest, signature));
-        anyhow::ensure!(is_signed, "the plan lacks the signature of the operator's key");
-        let plan: Plan = serde_json::from_slice(json).context("the plan is from another release")?;
+    /// Returns whether `plan` was made with this validator's summary.
+    pub fn is_in_plan(&self, plan: &Plan) -> bool {
         let manifest = plan.genesis.restores.last().into_iter().flat_map(|restore| &restore.manifest);
-        let is_fresh = manifest.flat_map(|shard| &shard.nonces).any(|nonce| nonce.value == self.nonce);
-        anyhow::ensure!(is_fresh, "the plan was made before this host's `mojave restore` started");
-        host.plan.get_or_init(|| plan);
-        Ok(())
+        manifest.flat_map(|shard| &shard.nonces).any(|nonce| nonce.value == self.nonce)
     }
 
-    fn handle_request(&self, host: &HostState<'_>, json: &mut Vec<u8>, request: HostRequest) -> HostReply {
-        let describe_outcome = || {
-            let text = [host.progress.get_stage(), host.progress.describe_detail()].join(" ");
-            HostReply::Outcome(host.outcome.get().cloned().unwrap_or(HostOutcome::Running(text)))
+    fn verify_plan(&self, host: &HostState, json: &[u8], signature: Signature) -> Result<AcceptedPlan> {
+        let (domain, digest) = compute_plan_message(&host.network, json);
+        let mut keys = host.network.settings.operator_keys.iter().copied();
+        let signer = keys.find(|key| key.verify(&domain, &digest, &signature));
+        let signer = signer.context("the plan lacks the signature of the operator's key")?;
+        let plan: Plan = serde_json::from_slice(json).context("the plan is from another release")?;
+        ensure!(self.is_in_plan(&plan), "the plan was made before this host's `mojave restore` started");
+        Ok(AcceptedPlan { plan, signer, signature })
+    }
+
+    /// Returns the outcome of the plan with `signature`, and of no other.
+    fn accept_plan(&self, host: &HostState, json: &[u8], signature: Signature) -> Result<HostOutcome> {
+        let accepted = match host.plan.get() {
+            Some(accepted) => accepted,
+            None => {
+                let plan = self.verify_plan(host, json, signature)?;
+                host.plan.get_or_init(|| plan)
+            }
         };
+        ensure!(accepted.signature == signature, "its host is installing another plan");
+        Ok(host.outcome.get().cloned().unwrap_or(HostOutcome::Running))
+    }
+
+    fn handle_request(&self, host: &HostState, json: &mut Vec<u8>, request: HostRequest) -> HostReply {
         let mut disk = lock(&self.disk);
         match request {
+            HostRequest::GetSummary if host.plan.get().is_some() => HostReply::Installing,
             HostRequest::GetSummary => HostReply::Summary(Box::new(ValidatorSummary {
                 nonce: self.nonce,
                 generation: (host.network.get_generation() as u64, host.network.compute_generation_id()),
@@ -82,35 +105,42 @@ impl Server {
             HostRequest::WritePlan { offset, bytes } => {
                 json.truncate((offset as usize).min(MAX_PLAN_BYTES));
                 json.extend(bytes);
-                describe_outcome()
+                HostReply::Received
             }
-            HostRequest::Install(signature) => match self.accept_plan(host, json, &signature) {
-                Ok(()) => describe_outcome(),
-                Err(error) => HostReply::Outcome(HostOutcome::Failed(format!("{error:#}"))),
-            },
-            HostRequest::GetOutcome => {
-                self.has_reported.store(host.outcome.get().is_some(), Ordering::Relaxed);
-                describe_outcome()
+            HostRequest::Install(signature) => HostReply::Outcome(
+                self.accept_plan(host, json, signature)
+                    .unwrap_or_else(|error| HostOutcome::Failed(format!("{error:#}"))),
+            ),
+            HostRequest::Acknowledge => {
+                self.is_acknowledged.store(host.outcome.get().is_some(), Ordering::Relaxed);
+                HostReply::Received
             }
         }
     }
 
     /// Serves until the host stops.
-    pub fn serve_requests(&self, host: &HostState<'_>, mut endpoint: Endpoint) -> Result<()> {
-        let mut json = Vec::new();
+    pub fn serve_requests(&self, host: &HostState, mut endpoint: Endpoint) -> Result<()> {
+        let (mut json, mut plan_clients) = (Vec::new(), BTreeSet::new());
         while !host.is_stopping.load(Ordering::Relaxed) {
-            let mut requests = Vec::new();
-            endpoint.poll(Some(POLL_INTERVAL), &mut |event| {
-                if let Event::Frame { from: Peer::Client(client), bytes } = event {
+            let (mut requests, mut closed_clients) = (Vec::new(), Vec::new());
+            endpoint.poll(Some(POLL_INTERVAL), &mut |event| match event {
+                Event::Frame { from: Peer::Client(client), bytes } => {
                     requests.extend(decode_frame::<HostRequest>(bytes).map(|call| (client, call)));
                 }
+                Event::Disconnected(Peer::Client(client)) => closed_clients.push(client),
+                _ => {}
             })?;
             for (client, (call_id, request)) in requests {
                 if endpoint.is_archiver(client) {
+                    if matches!(request, HostRequest::WritePlan { .. } | HostRequest::Install(_)) {
+                        plan_clients.insert(client);
+                    }
                     let reply = self.handle_request(host, &mut json, request);
                     endpoint.send(Peer::Client(client), Lane::Data, &encode_frame(call_id, &reply));
                 }
             }
+            plan_clients.retain(|client| !closed_clients.contains(client));
+            self.is_connected.store(!plan_clients.is_empty(), Ordering::Relaxed);
             endpoint.flush();
         }
         Ok(())

@@ -1,13 +1,13 @@
 //! The plan's connections to the hosts.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use mojave_archive::Archive;
-use mojave_crypto::Digest;
+use mojave_crypto::{Digest, Signature};
 use mojave_network::{CallClient, Endpoint, EndpointConfig, Identity, Limits};
 use mojave_recovery::{Generations, InputSource};
 use mojave_types::archive::ArchiveError;
@@ -17,6 +17,7 @@ use mojave_types::{Certificate, ClientCredential, Height, Network, ValidatorId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
+use crate::host_calls::HostCalls;
 use crate::progress::RestoreProgress;
 use crate::protocol::{
     HostOutcome, HostReply, HostRequest, Plan, SUMMARY_CALL_ID, ValidatorSummary, compute_plan_message,
@@ -25,21 +26,16 @@ use crate::protocol::{
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 const POLL_TIMEOUT: Duration = Duration::from_secs(5);
-/// A survivor may have to hash its checkpoint before it answers.
-const CALL_TIMEOUT: Duration = Duration::from_secs(600);
-/// How long it waits for the validators that may be missing.
+/// How long after the last new host it waits for the validators that may be missing.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(10);
-/// A host that has not answered for this long has ended.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 /// A part of the plan fits in a client's frame.
 const PLAN_PART_BYTES: usize = 48 << 10;
 /// Far more than any validator keeps. It ends the log of a faulty survivor.
 const MAX_LOG_BYTES: u64 = 16 << 30;
 
-pub struct Hosts {
+pub struct Hosts<'a> {
     network: Arc<Network>,
-    calls: CallClient<u64, HostReply>,
-    next_call_id: AtomicU64,
+    calls: HostCalls<'a>,
     /// The validators that take part.
     pub summaries: BTreeMap<ValidatorId, ValidatorSummary>,
 }
@@ -48,14 +44,14 @@ fn join_ids<'a>(ids: impl IntoIterator<Item = &'a ValidatorId>) -> String {
     ids.into_iter().map(ValidatorId::to_string).collect::<Vec<_>>().join(", ")
 }
 
-impl Hosts {
+impl<'a> Hosts<'a> {
     /// Waits until the hosts of all but `max_missing_count` validators of each committee run `mojave restore`. It asks
     /// none of `excluded_ids`, which count towards f but not towards `max_missing_count`.
     pub fn connect(
         network: &Arc<Network>,
         credential: &ClientCredential,
         (max_missing_count, excluded_ids): (usize, &[ValidatorId]),
-        progress: &RestoreProgress,
+        progress: &'a RestoreProgress,
     ) -> Result<Self> {
         let max_faulty = network.committee_size.max_faulty();
         let count_members = |ids: &[ValidatorId], shard| ids.iter().filter(|id| id.shard == shard).count();
@@ -77,16 +73,21 @@ impl Hosts {
             emulation: None,
             limits,
         })?;
-        let (calls, started_at) = (CallClient::start(endpoint, 0, decode_reply)?, Instant::now());
+        let (calls, mut last_arrival_at) = (CallClient::start(endpoint, 0, decode_reply)?, Instant::now());
         let mut summaries = BTreeMap::<_, ValidatorSummary>::new();
         loop {
             let frame = encode_frame(SUMMARY_CALL_ID, &HostRequest::GetSummary);
             let requests = ids.iter().map(|id| (*id, SUMMARY_CALL_ID, frame.clone()));
-            let mut running_ids = Vec::new();
+            let (mut running_ids, mut installing_ids) = (BTreeSet::new(), BTreeSet::new());
             for (id, reply) in calls.call_all(requests, POLL_TIMEOUT) {
                 match reply {
-                    HostReply::Summary(summary) => _ = summaries.insert(id, *summary),
-                    _ => running_ids.push(id),
+                    HostReply::Summary(summary) => {
+                        if summaries.insert(id, *summary).is_none() {
+                            last_arrival_at = Instant::now();
+                        }
+                    }
+                    HostReply::Installing => _ = installing_ids.insert(id),
+                    _ => _ = running_ids.insert(id),
                 }
             }
             let counts = network.count_handovers();
@@ -103,7 +104,11 @@ impl Hosts {
                 std::thread::sleep(POLL_INTERVAL);
                 continue;
             }
-            running_ids.sort_unstable();
+            ensure!(
+                installing_ids.is_empty(),
+                "the hosts of the validators {} are installing an earlier plan. Once they have ended, run `mojave restore` on all hosts again, and then the plan",
+                join_ids(&installing_ids)
+            );
             ensure!(
                 running_ids.is_empty(),
                 "validators are running: {}. Stop all hosts first, or name a faulty member in --exclude",
@@ -115,14 +120,10 @@ impl Hosts {
                     <= max_missing_count.min(max_faulty - count_members(excluded_ids, shard))
             };
             if missing_ids.is_empty()
-                || started_at.elapsed() >= STRAGGLER_TIMEOUT && network.shards().all(has_enough)
+                || last_arrival_at.elapsed() >= STRAGGLER_TIMEOUT && network.shards().all(has_enough)
             {
-                return Ok(Self {
-                    network: network.clone(),
-                    calls,
-                    next_call_id: (SUMMARY_CALL_ID + 1).into(),
-                    summaries,
-                });
+                let calls = HostCalls::new(calls, progress);
+                return Ok(Self { network: network.clone(), calls, summaries });
             }
             progress.set_stage(format!(
                 "Waiting for `mojave restore` on the hosts of the validators {}",
@@ -132,24 +133,8 @@ impl Hosts {
         }
     }
 
-    fn call_all<'a>(
-        &self,
-        ids: impl IntoIterator<Item = &'a ValidatorId>,
-        request: &HostRequest,
-        timeout: Duration,
-    ) -> impl Iterator<Item = (ValidatorId, HostReply)> {
-        let call_id = self.next_call_id.fetch_add(1, Ordering::Relaxed);
-        let frame = encode_frame(call_id, request);
-        self.calls.call_all(Vec::from_iter(ids.into_iter().map(|id| (*id, call_id, frame.clone()))), timeout)
-    }
-
     fn call_one(&self, id: ValidatorId, request: &HostRequest) -> Result<HostReply, ArchiveError> {
-        let reply = self.call_all([&id], request, CALL_TIMEOUT).next().map(|(_, reply)| reply);
-        reply.ok_or_else(|| {
-            ArchiveError::Unreachable(format!(
-                "the host of validator {id} has stopped answering; --exclude plans without it"
-            ))
-        })
+        self.calls.call_host(id, request).map_err(|error| ArchiveError::Unreachable(format!("{error:#}")))
     }
 
     pub fn list_survivors(&self) -> impl Iterator<Item = Survivor<'_>> {
@@ -170,46 +155,46 @@ impl Hosts {
     ) -> Result<BTreeMap<ValidatorId, String>> {
         let json = serde_json::to_vec(plan)?;
         let (domain, digest) = compute_plan_message(&self.network, &json);
-        let parts = json.chunks(PLAN_PART_BYTES).zip((0..).step_by(PLAN_PART_BYTES));
-        let writes = parts.map(|(bytes, offset)| HostRequest::WritePlan { offset, bytes: bytes.to_vec() });
-        let mut heard_at: BTreeMap<_, _> = self.summaries.keys().map(|id| (*id, Instant::now())).collect();
-        let mut failures = BTreeMap::new();
-        let requests = writes.chain([HostRequest::Install(credential.secret_key.sign(&domain, &digest))]);
-        for request in requests.chain(std::iter::repeat_with(|| HostRequest::GetOutcome)) {
-            let is_poll = matches!(request, HostRequest::GetOutcome);
-            let ids = Vec::from_iter(heard_at.keys().copied());
-            for (id, reply) in
-                self.call_all(&ids, &request, if is_poll { POLL_TIMEOUT } else { SILENCE_TIMEOUT })
-            {
-                match reply {
-                    HostReply::Outcome(HostOutcome::Restored) if is_poll => _ = heard_at.remove(&id),
-                    HostReply::Outcome(HostOutcome::Failed(cause)) => {
-                        heard_at.remove(&id);
-                        failures.insert(id, cause);
-                    }
-                    _ => _ = heard_at.insert(id, Instant::now()),
+        let (json, signature) = (&json[..], credential.secret_key.sign(&domain, &digest));
+        std::thread::scope(|scope| {
+            let start_thread = |&id| (id, scope.spawn(move || self.install_on_host(id, json, signature)));
+            let mut threads = BTreeMap::from_iter(self.summaries.keys().map(start_thread));
+            let mut failures = BTreeMap::new();
+            loop {
+                for (id, thread) in threads.extract_if(.., |_, thread| thread.is_finished()) {
+                    let result = thread.join().map_err(|_| anyhow!("a call has panicked"))?;
+                    failures.extend(result.err().map(|error| (id, format!("{error:#}"))));
                 }
-            }
-            let silent = heard_at.extract_if(.., |_, time| time.elapsed() >= SILENCE_TIMEOUT);
-            failures.extend(silent.map(|(id, _)| (id, "its host has stopped answering".to_owned())));
-            if heard_at.is_empty() {
-                return Ok(failures);
-            }
-            if is_poll {
-                progress.set_stage(format!(
-                    "Waiting for the replay of the validators {}",
-                    join_ids(heard_at.keys())
-                ))?;
+                if threads.is_empty() {
+                    return progress.require_active().map(|()| failures);
+                }
+                let ids = join_ids(threads.keys());
+                progress.set_stage(format!("Waiting for the replay of the validators {ids}"))?;
                 std::thread::sleep(POLL_INTERVAL);
             }
+        })
+    }
+
+    fn install_on_host(&self, id: ValidatorId, json: &[u8], signature: Signature) -> Result<()> {
+        for (bytes, offset) in json.chunks(PLAN_PART_BYTES).zip((0..).step_by(PLAN_PART_BYTES)) {
+            self.calls.call_host(id, &HostRequest::WritePlan { offset, bytes: bytes.to_vec() })?;
         }
-        bail!("the polls never end")
+        let result = loop {
+            match self.calls.call_host(id, &HostRequest::Install(signature))? {
+                HostReply::Outcome(HostOutcome::Running) => std::thread::sleep(POLL_INTERVAL),
+                HostReply::Outcome(HostOutcome::Restored) => break Ok(()),
+                HostReply::Outcome(HostOutcome::Failed(cause)) => break Err(anyhow!(cause)),
+                _ => bail!("its host has sent no outcome"),
+            }
+        };
+        self.calls.notify_host(id, &HostRequest::Acknowledge);
+        result
     }
 }
 
 /// What one validator's host has left. A reply of the wrong kind counts as a lack of the data.
 pub struct Survivor<'a> {
-    hosts: &'a Hosts,
+    hosts: &'a Hosts<'a>,
     pub id: ValidatorId,
     pub summary: &'a ValidatorSummary,
     /// What it has sent of its log since the first record.

@@ -25,12 +25,13 @@ use self::hosts::{Hosts, Survivor};
 use self::publication::ShardPublication;
 use self::recorder::{Recorder, Recording};
 pub use self::report::{PlanReport, PlannedShard};
+use crate::disk_reserve::DiskReserve;
 use crate::generations::{
     ArchivedRestores, adopt_restores, find_unused_generation, load_host_network, open_archive,
 };
 use crate::installation::Workspace;
 use crate::progress::{RestoreProgress, lock};
-use crate::protocol::Plan;
+use crate::protocol::{Plan, ShardEnd};
 use crate::scratch_stores::ScratchStores;
 
 /// The subdirectory for the plan's temporary files. A host's restore may run in the same directory.
@@ -153,10 +154,10 @@ fn create_publications<'a>(
     generations.get_newest().shards().map(create_publication).collect()
 }
 
-fn run_in_workspace<T>(directory: &Path, run: impl FnOnce(&Workspace) -> Result<T>) -> Result<T> {
+fn run_in_workspace<T>(directory: &Path, run: impl FnOnce(&mut Workspace) -> Result<T>) -> Result<T> {
     let path = directory.join(WORKSPACE_NAME);
     std::fs::create_dir_all(&path).with_context(|| format!("cannot create {}", path.display()))?;
-    let result = run(&Workspace::create(&path)?);
+    let result = run(&mut Workspace::create(&path)?);
     _ = std::fs::remove_dir(&path);
     result
 }
@@ -169,6 +170,7 @@ pub fn rehearse_restore(options: &PlanOptions, progress: &RestoreProgress) -> Re
     archive.probe_reading()?;
     let survivors: Vec<_> = lost.shards().map(|_| Vec::new()).collect();
     run_in_workspace(&options.directory.0, |workspace| {
+        workspace.reserve = DiskReserve::find(&options.directory.0)?.map(Arc::new);
         let PlannedCut { cuts, recorder, mut report } =
             find_cut(&generations, (&archive, &survivors), Recording::Nothing, workspace, progress)?;
         for (publication, shard) in
@@ -361,6 +363,11 @@ pub fn restore_network(
             .handovers
             .extend(publications.iter().filter_map(|publication| publication.find_last_handover(&lost)));
         let restored = Network::new(genesis)?;
+        let describe_end = |cut: &ShardCut| ShardEnd {
+            header: cut.get_header().clone(),
+            channels: cut.replay.get_executor().get_channel_states(),
+        };
+        let shard_ends = cuts.iter().map(describe_end).collect();
         let plan = match new_genesis {
             Some(genesis) => Plan {
                 genesis: Genesis {
@@ -371,10 +378,13 @@ pub fn restore_network(
                     ..genesis
                 },
                 source_genesis: Some(restored.genesis.clone()),
+                shard_ends,
             },
-            None => {
-                Plan { genesis: Genesis { governance, ..restored.genesis.clone() }, source_genesis: None }
-            }
+            None => Plan {
+                genesis: Genesis { governance, ..restored.genesis.clone() },
+                source_genesis: None,
+                shard_ends,
+            },
         };
         let network = Arc::new(Network::new(plan.genesis.clone())?);
         let destination = open_archive(&options.archive, &network)?;

@@ -1,7 +1,7 @@
 //! Keeps what the planning run executes and the hosts' archive lacks.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{Context, Result};
 use mojave_archive::Archive;
@@ -108,6 +108,13 @@ impl PlanEnvironment for Recorder<'_> {
             });
         }
         Ok(())
+    }
+
+    fn reserve_space(
+        &self,
+        measure_bytes: &dyn Fn() -> u64,
+    ) -> Result<Option<MutexGuard<'_, ()>>, PlanError> {
+        self.stores.reserve_space(measure_bytes).map_err(convert_error)
     }
 
     fn observe_download(&self, size_bytes: usize) -> Result<(), PlanError> {

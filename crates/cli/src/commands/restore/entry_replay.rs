@@ -45,6 +45,10 @@ fn describe_shard(
     if archived_height > height {
         let cause = match unreadable_height.filter(|unreadable| *unreadable == height + 1) {
             Some(unreadable) => format!("block {unreadable} is missing or damaged in the archive"),
+            None if report.needs_execution => format!(
+                "block {} has an operation or a proposal of protocol 5, which only `mojave restore plan` reproduces, from a checkpoint in the archive or on any host",
+                height + 1
+            ),
             None if let Some(number) = limiting_restore => format!(
                 "restore {number} in genesis.json ends before them; to keep them, undo it on all hosts, and restore again"
             ),

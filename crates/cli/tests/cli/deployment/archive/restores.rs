@@ -1,11 +1,13 @@
 //! `mojave restore`, after the loss of every disk and of one committee.
 
+mod activation;
 mod archive_errors;
 mod by_execution;
 mod data_directories;
 mod foreign_objects;
 mod generations;
 mod handovers;
+mod host_checks;
 mod late_archive;
 mod manifests;
 mod returned_payouts;

@@ -107,11 +107,20 @@ fn snapshot_that_dies_at_a_write_leaves_no_files() {
     wait_until("its files are deleted", || !fixture.get_path("h1/restore.partial").exists());
 }
 
-/// It needs user namespaces, in which it mounts a small file system.
 #[test]
 fn snapshot_stops_before_it_uses_the_disk_reserve_of_validators() {
     let _lock = lock_machine();
-    let mut fixture = Fixture::create_for_entry_replay();
+    assert_snapshot_keeps_disk_reserve(Fixture::create_for_entry_replay());
+}
+
+#[test]
+fn rehearsal_stops_before_it_uses_the_disk_reserve_of_validators() {
+    let _lock = lock_machine();
+    assert_snapshot_keeps_disk_reserve(Fixture::create_with_settings(false, ""));
+}
+
+/// It needs user namespaces, in which it mounts a small file system.
+fn assert_snapshot_keeps_disk_reserve(mut fixture: Fixture) {
     // They confirm that the empty archive lacks no block.
     for host in 2..=3 {
         fixture.hosts.push(fixture.deployment.start_host(host));

@@ -7,18 +7,18 @@ use mojave_types::{DERIVED_TICKET_TERMS, SeatRange};
 
 use super::*;
 
-const ARCHIVE_OPTION: &str = "--archive storage/bucket/ledger";
+pub(super) const ARCHIVE_OPTION: &str = "--archive storage/bucket/ledger";
 /// Checkpoints and seals then come every few seconds.
 const FREQUENT_SNAPSHOTS: &str = "[parameters]\nsnapshot_interval_ms = 300";
 
 impl Fixture {
-    fn start_command(&self, line: &str) -> std::process::Child {
+    pub(super) fn start_command(&self, line: &str) -> std::process::Child {
         let mut command = create_command(&self.get_path(""), &line.split_whitespace().collect::<Vec<_>>());
         command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap()
     }
 
     /// Runs the restore on `hosts`, and the plan in the directory of the first. Returns the plan's output.
-    fn run_plan(&self, hosts: &[usize], options: &str) -> Output {
+    pub(super) fn run_plan(&self, hosts: &[usize], options: &str) -> Output {
         let start_host = |host| self.start_command(&format!("restore {ARCHIVE_OPTION} --directory h{host}"));
         let children: Vec<_> = hosts.iter().map(start_host).collect();
         let line = format!("restore plan {ARCHIVE_OPTION} --directory h{} {options}", hosts[0]);
@@ -65,13 +65,13 @@ impl Fixture {
         serde_json::from_slice(&output.stdout).unwrap()
     }
 
-    fn assert_plan_fails(&self, options: &str, expected: &str) {
+    pub(super) fn assert_plan_fails(&self, options: &str, expected: &str) {
         let output = self.run_plan(&[1, 2, 3, 4], options);
         let text = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
         assert!(!output.status.success() && text.contains(expected), "{text}");
     }
 
-    fn list_inputs(&self, shard: u16, kind: &str) -> Vec<PathBuf> {
+    pub(super) fn list_inputs(&self, shard: u16, kind: &str) -> Vec<PathBuf> {
         let mut paths = list_files(&self.get_path("storage"));
         paths.retain(|path| path.to_str().unwrap().contains(&format!("/inputs/{shard}/{kind}/")));
         paths.sort();

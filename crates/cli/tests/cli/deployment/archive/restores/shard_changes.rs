@@ -4,7 +4,7 @@ use super::*;
 
 impl Fixture {
     /// Creates a proposal with `options`, and submits it with the approvals of the operator, of shard 0 and of `keys`.
-    fn apply_proposal(&self, name: &str, options: &str, keys: &[String]) {
+    pub(super) fn apply_proposal(&self, name: &str, options: &str, keys: &[String]) {
         let run = |line: String| self.deployment.run_command(&format!("proposal {line} --network h1"));
         run(format!("create {name} {options}"));
         let control_keys = (0..4).map(|index| format!("h{}/validators/0-{index}/validator.key", index + 1));

@@ -1,0 +1,29 @@
+//! The loss of every disk after the activation of checkpoints, and before the archive has one.
+
+use super::*;
+
+#[test]
+fn replay_of_entries_ends_before_a_unique_reference_and_needs_consent() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_with_wallets();
+    fixture.deployment.run_command("protocol activate 5 --network h1");
+    fixture.settle_transfer(0, 1);
+    let registrar = fixture.client.network().genesis.registrar;
+    let payment = format!(
+        "transfer --network h1 --from treasury --to {registrar} --amount 100 --reference order-1 --unique-reference"
+    );
+    fixture.deployment.run_command(&payment);
+    fixture.stop_archived_network();
+    (1..=4).for_each(|host| fixture.delete_data(host, ""));
+    let checkpoints = [0, 1].map(|shard| fixture.list_inputs(shard, "checkpoints")).concat();
+    checkpoints.iter().for_each(|path| fs::remove_file(path).unwrap());
+
+    fixture
+        .deployment
+        .assert_command_fails(&fixture.prepare_restore("h1"), "an operation or a proposal of protocol 5");
+    fixture.restore_hosts(1..=4, "--max-discarded-blocks 1000");
+    fixture.start_restored_network();
+    fixture.assert_each_request_is_paid_once();
+    fixture.deployment.run_command(&payment);
+    assert_eq!(fixture.client.get_account(registrar).wait().unwrap().unwrap().balance, 100);
+}
