@@ -1,15 +1,17 @@
 """The hops of carts, written from docs/carts.md. No event of the workload has an escrow or a limit on tickets."""
 
-from collections import Counter
+from collections import Counter, defaultdict
 from dataclasses import dataclass, field
 from typing import Protocol
 
 import mojave_ledger as mojave
 
 from history import RequestKey, ViolationError, get_key, require_equal
-from sale_model import RejectionError
+from sale_model import RejectionError, reject_if
 
 TIMEOUT_MS = 20_000
+RETURN_WINDOW_MS = 600_000
+RETURN_COOLDOWN_MS = 30_000
 HopResult = tuple[str, str | None]
 """The status and the rejection code."""
 
@@ -26,12 +28,28 @@ class Offer:
     reserved_buyers: tuple[str | None, ...] = ()
 
 
+class LegReturns:
+    """The time and the buyer of each return of a listed ticket, by its holder and its id."""
+
+    def __init__(self) -> None:
+        self._returns: defaultdict[tuple[str, mojave.TicketId], list[tuple[int, str]]] = defaultdict(list)
+
+    def add_return(self, ticket: mojave.TicketId, entry: mojave.Entry) -> None:
+        self._returns[entry.account, ticket].append((entry.ledger_time_ms, entry.sender))
+
+    def check_leg(self, ticket: mojave.TicketId, entry: mojave.Entry) -> None:
+        ages = [(entry.ledger_time_ms - time_ms, buyer) for time_ms, buyer in self._returns[entry.account, ticket]]
+        buyers = [buyer for age_ms, buyer in ages if age_ms < RETURN_WINDOW_MS]
+        is_in_cooldown = len(buyers) >= 4 and ages[-1][0] < RETURN_COOLDOWN_MS
+        reject_if(buyers.count(entry.sender) >= 2 or is_in_cooldown, "hold_limit_exceeded")
+
+
 class CartLedger(Protocol):
     """The rules for single accounts, which `Model` has."""
 
     def offer_leg(self, leg: mojave.CartLeg, entry: mojave.Entry, is_cancelled: bool) -> Offer: ...
 
-    def restore_leg(self, leg: mojave.PurchaseLeg, offer: Offer, buyer: str) -> None: ...
+    def restore_leg(self, leg: mojave.PurchaseLeg, offer: Offer, entry: mojave.Entry) -> None: ...
 
     def deliver_legs(self, key: RequestKey, offers: list[Offer]) -> None: ...
 
@@ -123,7 +141,7 @@ class Carts:
             require_equal(entry.sale, amounts, ("the amounts of", entry))
             self._ledger.credit_account(entry.account, offer.total - offer.royalty - offer.fee)
         elif entry.kind == "leg_return" and isinstance(leg, mojave.PurchaseLeg):
-            self._ledger.restore_leg(leg, offer, entry.sender)
+            self._ledger.restore_leg(leg, offer, entry)
 
     def _reject_cart(self, cart: CartState, index: int, code: str) -> None:
         cart.decision = "rejected", code

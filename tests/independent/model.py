@@ -8,7 +8,7 @@ from dataclasses import dataclass, field, replace
 
 import mojave_ledger as mojave
 
-from cart_model import Carts, Offer, find_ordered_events, get_account, sum_max_totals
+from cart_model import Carts, LegReturns, Offer, find_ordered_events, get_account, sum_max_totals
 from cluster import SHARD_COUNT
 from control_model import Controls
 from draw_model import Draws
@@ -136,6 +136,7 @@ class Model:
         self._cancellations = Cancellations(history)
         self._carts = Carts(self, history.feed)
         # The buyer of each ticket's last listing, if that was reserved.
+        self._leg_returns = LegReturns()
         self.reserved_buyers: dict[mojave.TicketId, str | None] = {}
         self._submissions = history.find_executed_submissions()
         rates = {
@@ -557,6 +558,11 @@ class Model:
         is_hold = is_primary and isinstance(order, mojave.PurchaseLeg) and not isinstance(order.seats, mojave.HeldSeats)
         if is_hold:
             self._get_running_event(order.event).sale.check_hold_limit(entry.sender)
+        if isinstance(order, mojave.PurchaseLeg) and isinstance(order.seats, mojave.NamedSeats):
+            for seat in order.seats.numbers:
+                ticket = self.accounts[order.seller].tickets.get(mojave.TicketId(order.event, seat))
+                if ticket and ticket.state == "listed":
+                    self._leg_returns.check_leg(ticket.id, entry)
         if is_primary:
             tickets = self._select_unsold_tickets(entry.sender, order, entry.ledger_time_ms)
         else:
@@ -604,8 +610,10 @@ class Model:
         reject_if(get_account(leg) not in self.accounts, "unknown_recipient")
         return self._take_seats(leg, entry, is_cancelled) if isinstance(leg, mojave.PurchaseLeg) else Offer(leg.amount)
 
-    def restore_leg(self, leg: mojave.PurchaseLeg, offer: Offer, buyer: str) -> None:
+    def restore_leg(self, leg: mojave.PurchaseLeg, offer: Offer, entry: mojave.Entry) -> None:
         if leg.seller != leg.event.issuer:
+            for ticket in offer.tickets:
+                self._leg_returns.add_return(ticket.id, entry)
             self._update_account(leg.seller, stored=offer.tickets)
             self.reserved_buyers.update(
                 zip((ticket.id for ticket in offer.tickets), offer.reserved_buyers, strict=True)
@@ -613,7 +621,7 @@ class Model:
             return
         event = self.events[leg.event]
         event.unsold_seats.update((ticket.id.seat, event.sale.find_range(ticket.id.seat)) for ticket in offer.tickets)
-        event.sale.restore_holds(buyer, offer.held_seats)
+        event.sale.restore_holds(entry.sender, offer.held_seats)
 
     def deliver_legs(self, key: RequestKey, offers: list[Offer]) -> None:
         tickets = tuple(mark_held(ticket) for offer in offers for ticket in offer.tickets)

@@ -54,8 +54,12 @@ impl ShardRow {
         let (version, contents) = row.split_at(size_of::<u16>());
         let version: u16 = decode_row(version);
         assert_eq!(version, ROW_VERSION, "the state store has an unsupported format version");
-        let (state, changed_buckets): (Self, Vec<(BucketId, Bucket)>) = decode_row(contents);
+        let (mut state, changed_buckets): (Self, Vec<(BucketId, Bucket)>) = decode_row(contents);
         assert_eq!(state.header.shard, shard, "the state store belongs to another shard");
+        // The validators of a restore must agree before their first block, and not all of them have that local row.
+        if state.ownership.epoch == state.header.epoch {
+            state.source.load_credits(store, &state.header);
+        }
         for (id, bucket) in changed_buckets {
             buckets[id.index()] = bucket;
         }

@@ -149,6 +149,8 @@ pub enum SaleKey {
     /// The account time at which the account was opened.
     OpenedAt(AccountId),
     Controller(AccountId),
+    /// It has the holder, and the hash of a ticket, whose id would not fit.
+    ReturnedOffers(AccountId, [u8; 20]),
 }
 
 impl SaleKey {
@@ -161,6 +163,7 @@ impl SaleKey {
             | Self::OpenedAt(account)
             | Self::RecalledSeat(account, _)
             | Self::PendingCart(account, _)
+            | Self::ReturnedOffers(account, _)
             | Self::ReferenceClaim(account, ..)
             | Self::SeatGrants(account, _) => account,
             Self::Sale(event)

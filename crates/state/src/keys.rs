@@ -325,6 +325,11 @@ impl RowKey {
         Self::for_table(Partition::SHARD, ORDER_RATES_TABLE)
     }
 
+    /// It is in the partition of local rows, which no snapshot includes, and sorts before those of a flush.
+    pub fn for_backlog_credits() -> Self {
+        Self::for_table(Partition(u32::MAX), 0).append(b"backlog")
+    }
+
     pub fn for_cart_timeouts() -> Self {
         Self::for_order_rates().append(b"carts")
     }

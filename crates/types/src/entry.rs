@@ -95,7 +95,9 @@ pub enum RejectCode {
     EscrowLocked,
     #[error("the event has more orders than its order rate; a new request may succeed")]
     Oversubscribed,
-    #[error("the account has been granted the event's max_holds_per_account")]
+    #[error(
+        "the account has been granted the event's max_holds_per_account, or too many carts have returned this listed ticket"
+    )]
     HoldLimitExceeded,
     #[error(
         "an earlier request with the same operation has claimed this unique reference; it has settled or is in transit"

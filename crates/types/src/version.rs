@@ -188,6 +188,10 @@ pub struct ProtocolConfig {
     pub has_draws: bool,
     /// Whether proposals change the role keys, the parameters, the addresses and the shards.
     pub has_proposals: bool,
+    /// Whether carts that have returned a listed ticket limit later ones, and a leg joins no escrow that may be released.
+    pub limits_failing_carts: bool,
+    /// Whether a commit ends with no credit for sending a move's backlog. Otherwise that of a cart's timeout carries over.
+    pub ends_backlog_credit_with_commit: bool,
 }
 
 /// Indexed by version, from 1. The entry of a released version never changes.
@@ -250,6 +254,8 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     has_proposals: false,
     has_order_rates: false,
     has_draws: false,
+    limits_failing_carts: false,
+    ends_backlog_credit_with_commit: false,
 };
 
 const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
@@ -308,6 +314,8 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     has_proposals: false,
     has_order_rates: false,
     has_draws: false,
+    limits_failing_carts: false,
+    ends_backlog_credit_with_commit: false,
 };
 
 const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
@@ -368,7 +376,12 @@ const PROTOCOL_5: ProtocolConfig = ProtocolConfig {
     ..PROTOCOL_4
 };
 
-const PROTOCOL_6: ProtocolConfig = ProtocolConfig { version: ProtocolVersion::V6, ..PROTOCOL_5 };
+const PROTOCOL_6: ProtocolConfig = ProtocolConfig {
+    version: ProtocolVersion::V6,
+    limits_failing_carts: true,
+    ends_backlog_credit_with_commit: true,
+    ..PROTOCOL_5
+};
 
 /// The configuration that every shard replicates. The operator changes it, at an epoch boundary.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]

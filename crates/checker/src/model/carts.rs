@@ -166,6 +166,7 @@ impl Bucket<'_> {
         if is_hold {
             self.find_uncancelled_sale(event, conditions)?.1.check_hold_limit(buyer)?;
         }
+        self.check_leg_returns(order, conditions.account_time_ms)?;
         let quotes = self.quote_seats(order, conditions)?;
         let total = quotes.iter().try_fold(0, |total: Amount, (_, price)| total.checked_add(*price));
         let total = total.filter(|total| *total <= order.payment).ok_or(RejectCode::PriceTooHigh)?;
@@ -180,8 +181,10 @@ impl Bucket<'_> {
                 sale.seats.push(OfferedSeat { seat, origin });
             }
             let seats: Vec<_> = quotes.iter().map(|(seat, _)| *seat).collect();
-            sale.is_escrowed = self.record_sale(event, buyer, &seats, 0);
+            let has_escrow = self.record_sale(event, buyer, &seats, 0);
             let state = self.sales.entry(event).or_default();
+            let is_releasable = state.rules.escrow_until_ms <= Some(conditions.time_ms);
+            sale.is_escrowed = has_escrow && !(is_releasable && conditions.protocol.limits_failing_carts);
             sale.is_counted = state.rules.max_tickets_per_account.is_some();
             state.pending_leg_count += u64::from(sale.is_escrowed);
             if is_hold {
@@ -199,6 +202,24 @@ impl Bucket<'_> {
         let fee_bps = if sale.is_escrowed { 0 } else { conditions.settings.parameters.fee_bps };
         sale.fee = compute_share(total, fee_bps).min(total - sale.royalty);
         Ok((total, Some(sale)))
+    }
+
+    fn check_leg_returns(&self, order: &Order, time_ms: u64) -> Result<(), RejectCode> {
+        let SeatChoice::Named(seats) = order.choice else { return Ok(()) };
+        for &seat in seats {
+            let key = (order.seller, TicketId { event: order.event, seat });
+            if self.tickets.get(&key).is_some_and(|ticket| matches!(ticket.state, TicketState::Listed { .. }))
+            {
+                let list_returns = |max_age_ms: u64| {
+                    let returns = self.leg_returns.get(&key).into_iter().flatten();
+                    returns.filter(move |(returned_at_ms, _)| time_ms < returned_at_ms + max_age_ms)
+                };
+                let own_count = list_returns(600_000).filter(|(_, buyer)| *buyer == order.buyer).count();
+                let is_in_cooldown = list_returns(600_000).count() >= 4 && list_returns(30_000).count() > 0;
+                require(own_count < 2 && !is_in_cooldown, RejectCode::HoldLimitExceeded)?;
+            }
+        }
+        Ok(())
     }
 
     fn end_pending_leg(&mut self, event: EventId) {
@@ -227,6 +248,10 @@ impl Bucket<'_> {
                 self.insert_seat(offer.account, event, seat, TicketState::Listed { price });
                 let ticket = TicketId { event, seat: seat.number };
                 self.reserved_buyers.extend(is_reserved.then_some(((offer.account, ticket), buyer)));
+                if conditions.protocol.limits_failing_carts {
+                    let returns = self.leg_returns.entry((offer.account, ticket)).or_default();
+                    returns.push((conditions.account_time_ms, buyer));
+                }
             } else if let Ok((seats, state)) = self.find_sale(event, conditions.account_time_ms) {
                 seats.mark_unsold(seat.number);
                 if let Some(count) = state.bought_counts.get_mut(&buyer).filter(|_| sale.is_counted) {

@@ -112,6 +112,8 @@ pub struct Bucket<'a> {
     carts: carts::Carts,
     /// Per holder and listed ticket, the only account that may buy it.
     reserved_buyers: BTreeMap<(AccountId, TicketId), AccountId>,
+    /// Per holder and ticket, the account time and the buyer of each `LegReturn`.
+    leg_returns: BTreeMap<(AccountId, TicketId), Vec<(u64, AccountId)>>,
     draw_schedules: BTreeMap<EventId, Vec<DrawSchedule>>,
     /// Those of the accounts that were opened under a protocol with draws.
     opening_times_ms: HashMap<AccountId, u64>,
@@ -138,6 +140,7 @@ impl<'a> Bucket<'a> {
             grants: BTreeMap::new(),
             carts: BTreeMap::new(),
             reserved_buyers: BTreeMap::new(),
+            leg_returns: BTreeMap::new(),
             draw_schedules: BTreeMap::new(),
             opening_times_ms: HashMap::new(),
             payouts: Payouts::default(),

@@ -122,7 +122,9 @@ impl Executor {
     pub fn get_checkpoint_status(&self, validator: ValidatorIndex) -> CheckpointStatus {
         let Checkpoints { newest, staged_buckets, .. } = &self.checkpoints;
         let pending = newest.as_ref().filter(|(_, tally)| tally.certified_root.is_none());
-        let needs_attestation = pending.is_some_and(|(_, tally)| !tally.roots.contains_key(&validator));
+        let needs_attestation = pending.is_some_and(|(height, tally)| {
+            !tally.roots.contains_key(&validator) && self.source.incomplete_checkpoint_height != Some(*height)
+        });
         CheckpointStatus {
             certified_height: self.find_certified_height(),
             pending_height: pending.map(|(height, _)| *height),

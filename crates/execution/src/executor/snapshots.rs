@@ -2,8 +2,8 @@
 
 use mojave_state::State;
 use mojave_state::keys::RowKey;
-use mojave_types::BucketId;
 use mojave_types::storage::{Partition, StateChanges};
+use mojave_types::{BucketId, ValidatorIndex};
 
 use super::Executor;
 use crate::moves::create_residues;
@@ -14,6 +14,9 @@ use crate::system_row::{SystemRow, write_optional_row};
 impl Executor {
     /// Runs after the last block of a commit.
     pub(super) fn take_snapshot_if_due(&mut self) -> Option<StateChanges> {
+        if self.protocol.ends_backlog_credit_with_commit {
+            self.source.replace_credits(Default::default());
+        }
         let (exported, timer_ms) = (self.source.start_exports(self.get_height()), self.get_timer_ms());
         let is_due = !exported.is_empty()
             || self.needs_first_checkpoint()
@@ -33,6 +36,8 @@ impl Executor {
         self.write_introduction_row();
         write_optional_row(&mut self.state, RowKey::for_drain_phase(), &self.drain_phase);
         let (header, timer_ms) = (self.block.get_finished_header(), self.get_timer_ms());
+        let pending_height = self.get_checkpoint_status(ValidatorIndex(0)).pending_height;
+        self.source.write_credits(&mut self.state, header, pending_height);
         if self.protocol.leaves_residues {
             let (parameters, ages) = (&self.network.settings.parameters, &self.snapshots.id_ages);
             create_residues(&mut self.state, parameters, header.ledger_time_ms, ages, exported);

@@ -1,5 +1,6 @@
 //! Moves of buckets between shards. `docs/moves.md` explains the protocol.
 
+mod backlog_credits;
 mod destination;
 mod ledger_leads;
 mod residues;

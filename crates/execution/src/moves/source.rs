@@ -55,7 +55,7 @@ struct OutgoingMove {
     exporters: Option<BTreeMap<ManifestId, ValidatorSet>>,
     /// The validators that have lost the snapshot.
     loss_reporters: ValidatorSet,
-    /// The size of the rows added to the backlog in this commit.
+    /// The size of the rows added to the backlog since `advance_moves`. It is a credit for the next call, which sends as much more.
     #[borsh(skip)]
     new_backlog_bytes: usize,
 }
@@ -110,6 +110,9 @@ pub struct MigrationSource {
     /// The first move with `BacklogLayout::Expiring`. It is stored separately, because the encoding of `moves` is released.
     #[borsh(skip)]
     pub first_expiring_id: Option<MoveId>,
+    /// A pending checkpoint that this validator must not attest to; see `backlog_credits`.
+    #[borsh(skip)]
+    pub incomplete_checkpoint_height: Option<Height>,
 }
 
 impl MigrationSource {
@@ -133,6 +136,18 @@ impl MigrationSource {
     /// Returns whether a per-commit limit left deltas to send.
     pub fn has_work(&self, channels: &Channels, parameters: &Parameters) -> bool {
         self.moves.values().any(|outgoing| outgoing.can_send_backlog(channels, parameters))
+    }
+
+    /// Returns each `new_backlog_bytes` above 0.
+    pub fn list_credits(&self) -> BTreeMap<MoveId, usize> {
+        let credits = self.moves.iter().map(|(id, outgoing)| (*id, outgoing.new_backlog_bytes));
+        credits.filter(|(_, credit_bytes)| *credit_bytes > 0).collect()
+    }
+
+    pub fn replace_credits(&mut self, credit_bytes: BTreeMap<MoveId, usize>) {
+        for (id, outgoing) in &mut self.moves {
+            outgoing.new_backlog_bytes = credit_bytes.get(id).copied().unwrap_or(0);
+        }
     }
 
     fn get_backlog_layout(&self, id: MoveId) -> BacklogLayout {
@@ -282,7 +297,7 @@ impl MigrationSource {
         }
     }
 
-    /// Runs after the last write to a bucket in each commit.
+    /// Runs once in each commit, after its items.
     pub fn advance_moves(
         &mut self,
         state: &mut State,

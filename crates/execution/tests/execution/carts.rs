@@ -7,6 +7,7 @@ use mojave_types::*;
 use crate::harness::*;
 
 const PRICE: Amount = 5000;
+const ESCROW_DURATION_MS: u64 = CART_TIMEOUT_MS / 2;
 
 fn create_network(shard_count: u16) -> (TestNetwork, EventId) {
     let test =
@@ -246,9 +247,10 @@ fn pending_cart_survives_moves_freezes_and_a_recall() {
 #[test]
 fn cancellation_rejects_an_undecided_cart_and_its_leg_locks_the_escrow() {
     let (mut test, event) = create_network(3);
-    let escrow_until_ms = Some(test.now_ms);
+    let escrow_until_ms = Some(test.now_ms + ESCROW_DURATION_MS);
     set_rules(&mut test, event, SaleRules { escrow_until_ms, ..SaleRules::default() });
     let signed = start_stalled_cart(&mut test, event);
+    test.now_ms += ESCROW_DURATION_MS;
     let release = Operation::ReleaseEscrow { event_number: 0 };
     assert_eq!(submit_operation(&mut test, event.issuer, release.clone()), Rejected(EscrowLocked));
     assert_eq!(submit_operation(&mut test, event.issuer, Operation::CancelEvent { event_number: 0 }), Saved);
@@ -263,7 +265,7 @@ fn cancellation_rejects_an_undecided_cart_and_its_leg_locks_the_escrow() {
 fn payment_repays_a_refund_that_has_preceded_it() {
     let (mut test, event) = create_network(3);
     let [buyer] = test.get_wallets();
-    let escrow_until_ms = Some(test.now_ms);
+    let escrow_until_ms = Some(test.now_ms + ESCROW_DURATION_MS);
     set_rules(&mut test, event, SaleRules { escrow_until_ms, ..SaleRules::default() });
     assert_eq!(test.run(buyer, Operation::Transfer { to: event.issuer, amount: PRICE }), Settled);
     let balance = test.get_balance(event.issuer);
@@ -324,4 +326,59 @@ fn reserved_listing_sells_only_to_its_buyer() {
     assert_eq!(test.run(buyer, Operation::ListTicket { ticket, price: 1 }), Settled);
     assert_eq!(test.run(stranger, build_purchase(buyer, event, &[3], 1)), Settled);
     test.verify_history();
+}
+
+#[test]
+fn failing_carts_take_a_listed_ticket_only_a_few_times() {
+    let (mut test, event) = create_network(3);
+    let [bot, holder, payee, second_bot, third_bot, buyer] = test.get_wallets();
+    let ticket = test.buy_ticket(holder, 40);
+    assert_eq!(test.run(holder, Operation::ListTicket { ticket, price: 8000 }), Settled);
+    let leg = build_resale_leg(holder, ticket);
+    let failing_cart = build_cart([leg.clone(), build_payment(get_unknown_account(2))]);
+    let count_offers = |test: &mut TestNetwork, sender| {
+        let takes_ticket = |_: &usize| {
+            let signed = test.sign(sender, failing_cart.clone());
+            assert!(matches!(test.settle(&signed).status, Rejected(_)));
+            test.list_entries(signed.request.key).iter().any(|entry| entry.seats == [ticket.seat])
+        };
+        (0..5).filter(takes_ticket).count()
+    };
+    assert_eq!([bot, second_bot, third_bot].map(|sender| count_offers(&mut test, sender)), [2, 2, 0]);
+    test.move_bucket(holder.bucket(), 2);
+    let cart = build_cart([leg, build_payment(payee)]);
+    assert_eq!(test.run(buyer, cart.clone()), Rejected(HoldLimitExceeded));
+    test.now_ms += 30_000;
+    assert_eq!([bot, third_bot].map(|sender| count_offers(&mut test, sender)), [0, 1]);
+    test.now_ms += 600_000;
+    assert_eq!(count_offers(&mut test, bot), 2);
+    assert_eq!(test.run(buyer, cart), Settled);
+
+    // The next holder starts without returns, and a cooldown does not apply to a purchase.
+    assert_eq!(test.run(buyer, Operation::ListTicket { ticket, price: 8000 }), Settled);
+    let failing_cart = build_cart([build_resale_leg(buyer, ticket), build_payment(get_unknown_account(2))]);
+    for sender in [bot, bot, second_bot, second_bot] {
+        assert_eq!(test.run(sender, failing_cart.clone()), Rejected(UnknownRecipient));
+    }
+    assert_eq!(test.run(bot, build_cart([build_resale_leg(buyer, ticket)])), Rejected(HoldLimitExceeded));
+    assert_eq!(test.run(bot, build_purchase(buyer, event, &[40], 9000)), Settled);
+    test.verify_history();
+}
+
+#[test]
+fn leg_does_not_lock_an_escrow_that_may_be_released() {
+    for (protocol_version, expected) in
+        [(ProtocolVersion::V5, Rejected(EscrowLocked)), (ProtocolVersion::V6, Settled)]
+    {
+        let mut test = TestNetwork::with_protocol(3, protocol_version);
+        let (event, escrow_until_ms) = (test.get_genesis_event(), Some(test.now_ms));
+        set_rules(&mut test, event, SaleRules { escrow_until_ms, ..SaleRules::default() });
+        let signed = start_stalled_cart(&mut test, event);
+        let release = Operation::ReleaseEscrow { event_number: 0 };
+        assert_eq!(submit_operation(&mut test, event.issuer, release), expected);
+        test.drain();
+        assert_eq!(test.get_final_entry(signed.request.key).status, Settled);
+        assert_eq!(get_reserved_amount(&mut test, event.issuer), if expected == Settled { 0 } else { PRICE });
+        test.verify_history();
+    }
 }

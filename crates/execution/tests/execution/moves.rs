@@ -417,6 +417,42 @@ fn large_backlog_is_sent_in_bounded_parts_under_traffic() {
 }
 
 #[test]
+fn cart_timeout_during_the_catch_up_is_reproduced_from_a_snapshot() {
+    for protocol_version in [ProtocolVersion::V5, ProtocolVersion::LATEST] {
+        let mut test = TestNetwork::with_protocol(3, protocol_version);
+        let [payee, buyer, _, _, to] = test.get_wallets();
+        advance_to_ready(&mut test);
+        for _ in 0..13 {
+            let requests = (0..3000).map(|_| test.sign(buyer, Operation::Transfer { to, amount: 1 }));
+            let items = requests.map(Item::Request).collect();
+            test.commit(1, items);
+        }
+        let cart =
+            test.sign(buyer, Operation::Cart { legs: vec![CartLeg::Payment { to: payee, amount: 1 }] });
+        assert_eq!(test.submit(&cart).unwrap().status, Saved);
+        assert!(test.relay(2, 1));
+        test.now_ms += CART_TIMEOUT_MS;
+        let height = test.get_executor(1).get_height();
+        test.commit(1, vec![Item::Attestation(Attestation::CheckpointNeeded { above: height })]);
+        assert_eq!(test.get_final_entry(cart.request.key).status, Status::Rejected(RejectCode::LegTimedOut));
+        while test.shards[1].secondary.flush_snapshot() {}
+
+        // Only a checkpoint of protocol 6 has all that the next commit needs.
+        let is_complete = protocol_version != ProtocolVersion::V5;
+        if is_complete {
+            test.sync_secondary(1)
+        } else {
+            test.restart_secondary(1)
+        }
+        let status = test.shards[1].secondary.executor.get_checkpoint_status(ValidatorIndex(0));
+        test.commit(1, vec![Item::Tick]);
+        assert_eq!((status.pending_height, status.needs_attestation), (Some(height + 1), is_complete));
+        test.drain();
+        test.verify_history();
+    }
+}
+
+#[test]
 fn many_parked_receipts_are_applied_over_several_blocks() {
     let mut test = TestNetwork::new(3);
     let [_, to, sender] = test.get_wallets();

@@ -469,6 +469,7 @@ fn describe_draw() -> Json {
     use rand::SeedableRng;
 
     let mut genesis = mojave_types::testing::build_genesis(1, 7);
+    genesis.protocol_version = mojave_types::ProtocolVersion::V5;
     let secrets = mojave_crypto::coin::deal(7, 5, &mut rand_chacha::ChaCha20Rng::seed_from_u64(1));
     for (validator, secret) in genesis.committees[0].validators.iter_mut().zip(&secrets) {
         validator.coin_key = secret.public_key();

@@ -8,6 +8,7 @@ use mojave_types::{
 };
 
 use super::address_receipt;
+use super::returned_offers::ReturnedOffers;
 use crate::controls::check_recipient;
 use crate::managed_sale::{ManagedSale, load_buyer};
 use crate::orders::{Order, check_seller, fill_order};
@@ -94,13 +95,17 @@ fn offer_seats<S: LedgerState>(
         }
     }
     let origins = list_origins(state, environment, seller, order);
+    for &(seat, _) in origins.iter().filter(|_| seller != event.issuer) {
+        let returns = ReturnedOffers::load(state, environment, seller, TicketId { event, seat });
+        returns.map_or(Ok(()), |returns| returns.check_leg(order.buyer))?;
+    }
     let sale = fill_order(state, environment, seller, handle, order)?;
 
     if let Some(hold_count) = hold_count {
         state.write_sale_row(SaleKey::HoldCount(event, order.buyer), &hold_count);
     }
     let (is_escrowed, is_counted) =
-        (rules.escrow_until_ms.is_some(), rules.max_tickets_per_account.is_some());
+        (order.is_escrowed(environment, &rules), rules.max_tickets_per_account.is_some());
     if is_escrowed {
         change_pending_leg_count(state, event, 1);
     }
@@ -157,8 +162,12 @@ pub(super) fn restore_seats(
             let SeatOrigin::Listed { price, is_reserved } = origin else { continue };
             let reserved_buyer = is_reserved.then_some(buyer);
             let row = TicketRow { terms: seat.terms, state: TicketState::Listed { price }, reserved_buyer };
-            state.write_ticket(offer.account, TicketId { event, seat: seat.number }, row);
+            let ticket = TicketId { event, seat: seat.number };
+            state.write_ticket(offer.account, ticket, row);
             state.change_ticket_count(offer.account, 1);
+            if let Some(returns) = ReturnedOffers::load(state, environment, offer.account, ticket) {
+                returns.add_return(state, buyer);
+            }
         }
         return effects;
     }

@@ -2,6 +2,7 @@
 
 mod coordinator;
 mod legs;
+mod returned_offers;
 
 use mojave_types::{AccountId, CartLeg, CartReceipt, ReceiptBody, RequestKey};
 

@@ -98,7 +98,8 @@ impl Replica {
         changes.rows.visit_sorted(&mut |key, _| {
             let is_live =
                 changes.live_partitions.iter().any(|partition| key.starts_with(&partition.prefix()));
-            assert!(is_live, "key {key:02x?} is outside the live partitions");
+            let is_local = key == mojave_state::keys::RowKey::for_backlog_credits().as_bytes();
+            assert!(is_live || is_local, "key {key:02x?} is outside the live partitions");
         });
         self.store.ingest(vec![changes.rows]);
         self.store.delete_partitions(&changes.dropped_partitions);

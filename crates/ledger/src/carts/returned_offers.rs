@@ -1,0 +1,61 @@
+//! Limits how often carts that fail can take a listed ticket from its holder, which costs their buyers nothing.
+//!
+//! One account takes it at most twice in a window. All accounts together take it four times, and then once per cooldown.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_types::{AccountId, RejectCode, TicketId, hash_value};
+
+use crate::rows::SaleKey;
+use crate::state::LedgerState;
+use crate::step::{Environment, require};
+
+const WINDOW_MS: u64 = 600_000;
+/// A corrected cart is still accepted.
+const MAX_RETURNS_PER_BUYER: usize = 2;
+const RETURNS_BEFORE_COOLDOWN: usize = 4;
+/// It exceeds the timeout of a cart, so a ticket is mostly with its holder even while another leg's shard is stopped.
+const COOLDOWN_MS: u64 = 30_000;
+
+#[derive(PartialEq, BorshSerialize, BorshDeserialize)]
+struct ReturnedOffer {
+    buyer: AccountId,
+    time_ms: u64,
+}
+
+/// The returns of one ticket to one holder within the window, oldest first. The cooldown bounds their number to 24.
+pub(super) struct ReturnedOffers {
+    key: SaleKey,
+    time_ms: u64,
+    returns: Vec<ReturnedOffer>,
+}
+
+impl ReturnedOffers {
+    /// Returns `None` under a protocol without the limit.
+    pub fn load(
+        state: &mut impl LedgerState,
+        environment: &Environment<'_>,
+        holder: AccountId,
+        ticket: TicketId,
+    ) -> Option<Self> {
+        environment.protocol.limits_failing_carts.then(|| {
+            let digest = hash_value("mojave/ticket:", &ticket);
+            let key = SaleKey::ReturnedOffers(holder, std::array::from_fn(|index| digest.0[index]));
+            let time_ms = state.get_account_time_ms(environment, holder);
+            let mut returns: Vec<ReturnedOffer> = state.load_sale_row(key);
+            returns.retain(|returned| time_ms < returned.time_ms + WINDOW_MS);
+            Self { key, time_ms, returns }
+        })
+    }
+
+    pub fn check_leg(&self, buyer: AccountId) -> Result<(), RejectCode> {
+        let own_count = self.returns.iter().filter(|returned| returned.buyer == buyer).count();
+        let is_in_cooldown = self.returns.len() >= RETURNS_BEFORE_COOLDOWN
+            && self.returns.last().is_some_and(|returned| self.time_ms < returned.time_ms + COOLDOWN_MS);
+        require(own_count < MAX_RETURNS_PER_BUYER && !is_in_cooldown, RejectCode::HoldLimitExceeded)
+    }
+
+    pub fn add_return(mut self, state: &mut impl LedgerState, buyer: AccountId) {
+        self.returns.push(ReturnedOffer { buyer, time_ms: self.time_ms });
+        state.write_sale_row(self.key, &self.returns);
+    }
+}
