@@ -4,6 +4,8 @@ That member needs the former one to catch up, so one more fault would stall the 
 applied. The control keeps it running.
 """
 
+import re
+
 from support.real_network import Network
 from support.script import IS_CONTROL, require, run_script, wait_or_raise
 
@@ -18,12 +20,14 @@ def main() -> tuple[bool, str]:
         network.replace_members(["0-0"])
         require(network.wait_until_ready(["0-0", "0-1", "0-2"]), "the new committee has no ready quorum")
 
-        def read_states() -> list[str]:
-            [report] = network.read_json("member", "status")["shards"]
-            return [member["state"] for member in report["members"] if report["handover_count"]]
+        def read_status() -> str | None:
+            """Returns None until the running members are reported as ready after the handover."""
+            output = network.run_command("member", "status").stdout
+            return (
+                output if "handover 1" in output and len(re.findall(r"^  0-[012] +ready", output, re.M)) == 3 else None
+            )
 
-        wait_or_raise(lambda: read_states()[:3] == ["ready"] * 3, "the handover")
-        output = network.run_command("member", "status").stdout
+        output = wait_or_raise(read_status, "the handover")
         return not ("unreachable" in output and "may be stopped" in output), f"`member status` prints: {output}"
 
 

@@ -5,7 +5,7 @@ The control passes `--archive`.
 
 import time
 
-from support.real_network import SHORT_RETENTION, Network, fetch_json
+from support.real_network import FAST_DRAIN_PARAMETERS, Network, fetch_json
 from support.script import IS_CONTROL, require, run_script, wait_until
 
 EXPECTED_FAILURE = r"waits without naming"
@@ -14,7 +14,7 @@ OBSERVATION_S = 30
 
 
 def main() -> tuple[bool, str]:
-    with Network(shard_count=2, host_count=8, parameters=SHORT_RETENTION) as network:
+    with Network(shard_count=2, host_count=8, parameters=FAST_DRAIN_PARAMETERS) as network:
         network.start_hosts()
         network.start_archiver()
         network.start_planner()

@@ -9,14 +9,17 @@ import time
 
 import mojave_ledger as mojave
 
-from support.real_network import SHORT_RETENTION, Network
+from support.real_network import FAST_DRAIN_PARAMETERS, Network
 from support.script import IS_CONTROL, SETUP_TIMEOUT_S, print_step, require, run_script
 
 EXPECTED_FAILURE = r"has discarded"
 
+# A shard that has sealed a record retires only once that has expired.
+PARAMETERS = FAST_DRAIN_PARAMETERS | {"record_retention_ms": 90_000}
+
 
 def main() -> tuple[bool, str]:
-    with Network(shard_count=2, host_count=8, parameters=SHORT_RETENTION) as network:
+    with Network(shard_count=2, host_count=8, parameters=PARAMETERS) as network:
         network.start_hosts()
         network.start_archiver()
         network.start_planner()
@@ -53,7 +56,7 @@ def main() -> tuple[bool, str]:
         network.start_server("gateway", 8640)
         balance = network.connect_ledger(8640, "operator/genesis.json").get_account(payee.account).balance
         require(balance == 1_000_777, f"the payee's balance is {balance}")
-        result = network.run_command("verify", "payment.proof", "--archive", "archive", "--timeout", "10")
+        result = network.run_command("verify", "payment.proof", "--archive", "archive", "--timeout", SETUP_TIMEOUT_S)
         return (
             "has discarded" not in result.stdout,
             f"the payee still has the 777, and `verify` prints: {result.stdout.strip().splitlines()[-1]}",

@@ -6,14 +6,14 @@ Control: the key of a replaced member announces it.
 
 import shutil
 
-from support.real_network import SHORT_RETENTION, Network
+from support.real_network import FAST_DRAIN_PARAMETERS, Network
 from support.script import IS_CONTROL, print_step, require, run_script
 
 EXPECTED_FAILURE = r"[1-3] of 3 announcements were applied"
 
 
 def main() -> tuple[bool, str]:
-    with Network(shard_count=2, host_count=8, parameters=SHORT_RETENTION) as network:
+    with Network(shard_count=2, host_count=8, parameters=FAST_DRAIN_PARAMETERS) as network:
         network.start_hosts()
         network.start_archiver()
         network.start_planner()

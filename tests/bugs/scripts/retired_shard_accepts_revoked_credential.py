@@ -7,27 +7,24 @@ import json
 import os
 import shutil
 import time
-from typing import Any
 
-from support.real_network import SHORT_RETENTION, Network
-from support.script import IS_CONTROL, print_step, require, run_script
+from support.real_network import FAST_DRAIN_PARAMETERS, Network
+from support.script import IS_CONTROL, SETUP_TIMEOUT_S, require, run_script, wait_or_raise
 
-EXPECTED_FAILURE = r"reads the heights \[[1-9]"
+EXPECTED_FAILURE = r"gets the height \d+"
 
 
 def main() -> tuple[bool, str]:
-    with Network(shard_count=2, parameters=SHORT_RETENTION) as network:
+    with Network(shard_count=2, parameters=FAST_DRAIN_PARAMETERS) as network:
         network.start_hosts()
         network.start_archiver()
         network.start_planner()
-        network.start_server("gateway", 8640)
-        network.open_wallets(network.connect_ledger(8640), 10)
         os.mkdir(f"{network.root}/partner")
         shutil.copy(f"{network.root}/first-genesis.json", f"{network.root}/partner/genesis.json")
         network.run_checked("credential", "issue", "partner", "--output", "partner/credential.key")
 
-        def revoke_credential() -> Any:
-            return print_step(network.run_checked("credential", "revoke", "partner/credential.key"))
+        def revoke_credential() -> None:
+            network.run_checked("credential", "revoke", "partner/credential.key", "--timeout", SETUP_TIMEOUT_S)
 
         if IS_CONTROL:
             revoke_credential()
@@ -44,17 +41,17 @@ def main() -> tuple[bool, str]:
             validator["address"] = f"127.0.0.1:{9000 + index}"
         with open(f"{network.root}/partner/genesis.json", "w") as file:
             json.dump(genesis, file)
-        status = network.run_command("status", "--timeout", 15, directory="partner").stdout
-        print_step(status)
-        report = (
-            network.read_json("status", "--timeout", 15, directory="partner")
-            if "revoked" not in status
-            else {"shards": []}
-        )
-        heights = [shard.get("height") for shard in report["shards"] if shard["shard"] == 1]
-        return not any(
-            heights
-        ), f"with the revoked credential, `status` reads the heights {heights} from shard 1 (expected a refusal)"
+
+        def read_result() -> str | None:
+            output = network.run_command("status", "--json", "--timeout", 10, directory="partner").stdout
+            if "revoked" in output:
+                return "a refusal"
+            report = json.JSONDecoder().raw_decode(output[output.index("{") :])[0]
+            height = report["shards"][1].get("height")
+            return f"the height {height}" if height else None
+
+        result = wait_or_raise(read_result, "an answer of shard 1")
+        return result == "a refusal", f"with the revoked credential, `status` gets {result} from shard 1"
 
 
 run_script(main)

@@ -38,7 +38,7 @@ def main() -> tuple[bool, str]:
                 if key in ("handovers", "shard_additions")
             },
         )
-        ledger = network.connect_ledger(8640, timeout_s=30)
+        ledger = network.connect_ledger(8640)
         for host in stopped_hosts:
             network.start_host(host)
         require(network.wait_until_ready(), "a validator is not ready")

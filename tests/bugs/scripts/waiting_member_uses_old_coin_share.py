@@ -10,7 +10,7 @@ import re
 import mojave_ledger as mojave
 
 from support.real_network import Network
-from support.script import IS_CONTROL, SETUP_TIMEOUT_S, print_step, require, run_script, wait_until
+from support.script import IS_CONTROL, SETUP_TIMEOUT_S, print_step, require, run_script, wait_or_raise
 
 EXPECTED_FAILURE = r"of 60 payments settle"
 
@@ -30,9 +30,7 @@ def main() -> tuple[bool, str]:
         operator = network.start_process(
             "replace", "member", "replace", candidate, "--exchange", "second", "--network", "operator"
         )
-        digest = require(wait_until(lambda: re.findall(r"^plan +(\S+)", network.read_log("replace"), re.M)), "no plan")[
-            0
-        ]
+        [digest] = wait_or_raise(lambda: re.findall(r"^plan +(\S+)\n", network.read_log("replace"), re.M), "the plan")
         approvals = [
             network.start_process(
                 f"approve-{host}",

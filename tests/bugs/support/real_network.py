@@ -17,13 +17,7 @@ import mojave_ledger as mojave
 
 from support.script import MOJAVE, SETUP_TIMEOUT_S, CommandResult, Popen, require, wait_until
 
-# A drained shard retires one record retention after its last bucket has left.
-SHORT_RETENTION = {
-    "record_retention_ms": 10000,
-    "snapshot_interval_ms": 1000,
-    "max_concurrent_moves": 1024,
-    "move_cooldown_ms": 1000,
-}
+FAST_DRAIN_PARAMETERS = {"snapshot_interval_ms": 1000, "max_concurrent_moves": 1024, "move_cooldown_ms": 1000}
 
 
 def fetch_json(port: int, path: str, timeout_s: float = 15) -> tuple[int, Any]:
