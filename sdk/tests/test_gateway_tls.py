@@ -3,9 +3,10 @@
 import os
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
-from support import Localnet, start_server, wait_until
+from support import TEST_TIMEOUT_S, Localnet, start_server, wait_until
 from test_gateway_process import TYPESCRIPT_PROGRAM
 
 PYTHON_PROGRAM = """
@@ -22,8 +23,8 @@ def create_certificate(directory: Path, name: str) -> tuple[Path, Path]:
     return certificate, key
 
 
-def fetch_version_and_status(url: str, certificate: Path, option: str = "--http2") -> str:
-    command = ["curl", "-so", os.devnull, "-w", "%{http_version} %{http_code}", "--noproxy", "*", option]
+def fetch_version_and_status(url: str, certificate: Path, option: str = "--http2", *options: str) -> str:
+    command = ["curl", "-so", os.devnull, "-w", "%{http_version} %{http_code}", "--noproxy", "*", option, *options]
     arguments = [*command, "--cacert", str(certificate), f"{url}/v1/network"]
     return subprocess.run(arguments, check=False, capture_output=True, text=True).stdout
 
@@ -49,3 +50,21 @@ def test_tls_serves_both_http_versions_and_sdks_and_follows_a_renewal(localnet: 
         assert fetch_version_and_status(gateway.url, certificate) == "2 200"
         new_certificate.rename(certificate)
         wait_until(lambda: fetch_version_and_status(gateway.url, certificate) == "2 200")
+
+
+def test_key_that_cannot_be_read_again_delays_no_revocation_or_exit(localnet: Localnet, tmp_path: Path) -> None:
+    (certificate, key), pipe, tokens = create_certificate(tmp_path, "tls"), tmp_path / "key.pipe", tmp_path / "tokens"
+    os.mkfifo(pipe)
+    threading.Thread(target=pipe.write_bytes, args=[key.read_bytes()], daemon=True).start()
+    tokens.write_text("a" * 32)
+    options = ["--listen", "127.0.0.1:0", "--tls-certificate", certificate, "--tls-key", pipe, "--token-file", tokens]
+    with start_server("gateway", "--network", localnet.directory, *options) as gateway:
+        try:
+            arguments = gateway.url, certificate, "--http2", "--header", f"Mojave-Token: {tokens.read_text()}"
+            assert fetch_version_and_status(*arguments) == "2 200"
+            tokens.write_text("b" * 32)
+            wait_until(lambda: fetch_version_and_status(*arguments) == "2 401")
+            gateway.terminate()
+            assert gateway.wait(TEST_TIMEOUT_S) == 0
+        finally:
+            gateway.kill()

@@ -1,18 +1,21 @@
 //! One connection's use of the limits that all connections share.
 
 use std::net::IpAddr;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
 use axum::body::Bytes;
-use axum::http::Version;
+use axum::http::{HeaderValue, Version};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
 use crate::eviction::{EvictionPool, Lease};
 
 /// About the memory of an HTTP/2 stream without its head and bodies. The number of connections does not bound it.
-const STREAM_OVERHEAD_BYTES: usize = 1 << 10;
+const STREAM_OVERHEAD_BYTES: usize = 2 << 10;
+/// What remains of a cancelled HTTP/2 stream while it is in the send queue.
+const CANCELLED_STREAM_BYTES: usize = 512;
 
 struct Activity {
     call_count: usize,
@@ -20,6 +23,8 @@ struct Activity {
     progressed_at: Instant,
     /// Set while `call_count` is 0. A new connection may then replace this one.
     idle_lease: Option<Lease>,
+    /// Of the responses that were cancelled while the connection could not be written.
+    cancelled_lease: Option<Lease>,
 }
 
 pub struct Caller {
@@ -31,6 +36,8 @@ pub struct Caller {
     buffers: Arc<EvictionPool>,
     idle_connections: Arc<EvictionPool>,
     activity: Mutex<Activity>,
+    /// Whether the last write of an HTTP/2 connection had to wait.
+    is_write_blocked: AtomicBool,
 }
 
 /// A complete call that the gateway works on. A connection without one is idle.
@@ -38,7 +45,21 @@ pub struct ActiveCall(Arc<Caller>);
 
 struct LeasedBuffer {
     bytes: Bytes,
+    caller: Arc<Caller>,
     _lease: Lease,
+}
+
+impl Drop for LeasedBuffer {
+    /// A blocked connection has not written it. h2 then keeps its stream queued, and no longer counts that toward its limit.
+    fn drop(&mut self) {
+        let Caller { is_write_blocked, buffers, close_signal, .. } = &*self.caller;
+        if is_write_blocked.load(Ordering::Relaxed) {
+            let mut activity = self.caller.lock_activity();
+            let lease =
+                activity.cancelled_lease.get_or_insert_with(|| buffers.create_lease(close_signal.clone()));
+            lease.add_amount(CANCELLED_STREAM_BYTES);
+        }
+    }
 }
 
 impl AsRef<[u8]> for LeasedBuffer {
@@ -56,9 +77,23 @@ impl Caller {
     ) -> Self {
         let close_signal = Arc::new(Notify::new());
         let idle_lease = Some(idle_connections.create_lease(close_signal.clone()));
-        let activity = Mutex::new(Activity { call_count: 0, progressed_at: Instant::now(), idle_lease });
+        let activity = Mutex::new(Activity {
+            call_count: 0,
+            progressed_at: Instant::now(),
+            idle_lease,
+            cancelled_lease: None,
+        });
         let http_version = OnceLock::new();
-        Self { address, stall_timeout, http_version, close_signal, buffers, idle_connections, activity }
+        Self {
+            address,
+            stall_timeout,
+            http_version,
+            close_signal,
+            buffers,
+            idle_connections,
+            activity,
+            is_write_blocked: AtomicBool::new(false),
+        }
     }
 
     fn lock_activity(&self) -> MutexGuard<'_, Activity> {
@@ -112,8 +147,30 @@ impl Caller {
     }
 
     /// Charges `bytes` until the result is dropped, which hyper does once it has written them.
-    pub fn lease_response(&self, bytes: Bytes) -> Bytes {
-        Bytes::from_owner(LeasedBuffer { _lease: self.create_buffer_lease(bytes.len()), bytes })
+    pub fn lease_response(self: &Arc<Self>, bytes: Bytes) -> Bytes {
+        let _lease = self.create_buffer_lease(bytes.len());
+        Bytes::from_owner(LeasedBuffer { bytes, caller: self.clone(), _lease })
+    }
+
+    /// Returns a copy of `value` that charges its HTTP/2 response until the head is written.
+    pub fn lease_header(self: &Arc<Self>, value: &HeaderValue) -> HeaderValue {
+        let bytes = self.lease_response(Bytes::copy_from_slice(value.as_bytes()));
+        let mut leased_value =
+            HeaderValue::from_maybe_shared(bytes).expect("the bytes are those of a header");
+        // The table of the header compression would otherwise keep it.
+        leased_value.set_sensitive(true);
+        leased_value
+    }
+
+    pub fn set_write_blocked(&self, is_blocked: bool) {
+        self.is_write_blocked.store(is_blocked, Ordering::Relaxed);
+    }
+
+    /// Runs between polls of the connection. One whose last write has not waited has emptied the send queue.
+    pub fn release_cancelled_streams(&self) {
+        if !self.is_write_blocked.load(Ordering::Relaxed) {
+            self.lock_activity().cancelled_lease = None;
+        }
     }
 }
 

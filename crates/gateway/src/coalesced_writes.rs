@@ -23,6 +23,11 @@ impl<S: AsyncWrite + Unpin> CoalescedWrites<S> {
         Self { stream: BufWriter::with_capacity(BUFFER_BYTES, stream), caller, is_flush_pending: false }
     }
 
+    fn record_write<T>(&self, result: Poll<T>) -> Poll<T> {
+        self.caller.set_write_blocked(self.caller.is_multiplexed() && result.is_pending());
+        result
+    }
+
     /// HTTP/1 never touches the buffer's memory. The version is known only after the first call has arrived.
     fn select_writer(&mut self) -> Pin<&mut (dyn AsyncWrite + Unpin + '_)> {
         Pin::new(if self.caller.is_multiplexed() { &mut self.stream } else { self.stream.get_mut() })
@@ -35,6 +40,7 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for CoalescedWrites<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
+        self.caller.release_cancelled_streams();
         if self.is_flush_pending {
             self.is_flush_pending = Pin::new(&mut self.stream).poll_flush(context)?.is_pending();
         }
@@ -48,7 +54,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for CoalescedWrites<S> {
         context: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        self.select_writer().poll_write(context, bytes)
+        let result = self.select_writer().poll_write(context, bytes);
+        self.record_write(result)
     }
 
     fn poll_write_vectored(
@@ -56,7 +63,8 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for CoalescedWrites<S> {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.select_writer().poll_write_vectored(context, slices)
+        let result = self.select_writer().poll_write_vectored(context, slices);
+        self.record_write(result)
     }
 
     fn is_write_vectored(&self) -> bool {

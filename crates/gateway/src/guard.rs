@@ -10,7 +10,7 @@ use axum::Router;
 use axum::body::{Body, Bytes, HttpBody};
 use axum::extract::Request;
 use axum::http::request::Parts;
-use axum::http::{HeaderMap, HeaderValue, Uri, header};
+use axum::http::{HeaderMap, HeaderValue, Method, Uri, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::FutureExt;
 use futures_util::future::{OptionFuture, poll_immediate};
@@ -40,6 +40,9 @@ const MAX_ADMITTED_BYTES: usize = 256 << 20;
 /// A call whose body is within an equal share of this does not count, so that large batches cannot lock small calls out.
 /// With the default limits, that share is 18 KiB for HTTP/1 and 2 KiB for HTTP/2.
 const MAX_UNCOUNTED_BYTES: usize = 128 << 20;
+
+/// The entry of a header in its map. Compression lets a caller send hundreds in as many bytes.
+const HEADER_OVERHEAD_BYTES: usize = 64;
 
 /// The type of a response whose every frame is one JSON object. The guard makes each a line.
 pub const STREAM_TYPE: &str = "application/x-ndjson";
@@ -107,7 +110,11 @@ async fn receive_body(
 fn measure_head(request: &Request) -> usize {
     let target_size = request.uri().path_and_query().map_or(0, |target| target.as_str().len());
     target_size
-        + request.headers().iter().map(|(name, value)| name.as_str().len() + value.len()).sum::<usize>()
+        + request
+            .headers()
+            .iter()
+            .map(|(name, value)| HEADER_OVERHEAD_BYTES + name.as_str().len() + value.len())
+            .sum::<usize>()
 }
 
 impl Guard {
@@ -259,6 +266,7 @@ fn forward_objects(
 
 pub async fn guard_call(guard: Arc<Guard>, caller: Arc<Caller>, request: Request) -> Response {
     let subject = Subject::for_api_call(guard.network_id, request.uri());
+    let is_head_call = request.method() == Method::HEAD;
     let (response, permit) =
         guard.run_call(&caller, request).await.unwrap_or_else(|error| (error.into_response(), None));
     let (mut head, body) = response.into_parts();
@@ -269,12 +277,17 @@ pub async fn guard_call(guard: Arc<Guard>, caller: Arc<Caller>, request: Request
         let policy = const { HeaderValue::from_static(CONTENT_SECURITY_POLICY) };
         head.headers.insert(header::CONTENT_SECURITY_POLICY, policy);
     }
-    head.headers.entry(header::CACHE_CONTROL).or_insert(const { HeaderValue::from_static("no-store") });
+    let delimiters = find_delimiters(&head.headers);
+    let cache_control =
+        head.headers.entry(header::CACHE_CONTROL).or_insert(const { HeaderValue::from_static("no-store") });
+    // Every unsent HTTP/2 response has a lease. It is in the head unless a body is certain to follow.
+    if caller.is_multiplexed() && (is_head_call || body.is_end_stream() || delimiters.is_some()) {
+        *cache_control = caller.lease_header(cache_control);
+    }
     if body.is_end_stream() {
         return Response::from_parts(head, body);
     }
     head.headers.insert(header::X_CONTENT_TYPE_OPTIONS, const { HeaderValue::from_static("nosniff") });
-    let delimiters = find_delimiters(&head.headers);
     let (subject, _permit) = match (delimiters, subject, permit) {
         (Some(delimiters), Some(subject), Some(permit)) => {
             let body = forward_objects(body, delimiters, subject, guard, caller, permit);

@@ -18,6 +18,7 @@ mod long_polls;
 mod overview;
 mod page_reads;
 mod readiness;
+mod reload_thread;
 mod routes;
 mod server;
 mod services;

@@ -12,6 +12,8 @@ use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use tokio_rustls::TlsAcceptor;
 
+use crate::reload_thread::ReloadThread;
+
 #[allow(deprecated, reason = "ring is the one TLS backend of this workspace")]
 fn create_provider() -> CryptoProvider {
     rustls::crypto::ring::default_provider()
@@ -74,9 +76,23 @@ impl TlsFiles {
         self.identity.clone()
     }
 
+    /// Returns a function that starts a reload, and never blocks.
+    pub fn into_reloader(mut self) -> Result<impl FnMut()> {
+        let mut thread = ReloadThread::spawn("tls-reload", move || self.reload_certificate())?;
+        Ok(move || _ = thread.request_reload())
+    }
+
+    /// A pipe has its contents once, and opening it again would block every later reload.
+    fn load_regular_files(&self) -> Result<Arc<CertifiedKey>> {
+        for path in [&self.certificate_path, &self.key_path] {
+            ensure!(path.is_file(), "{} must be a regular file to be reloaded", path.display());
+        }
+        load_certified_key(&self.certificate_path, &self.key_path)
+    }
+
     /// Keeps the previous certificate while the files are unusable, since a renewal replaces them one at a time.
-    pub fn reload_certificate(&mut self) {
-        match load_certified_key(&self.certificate_path, &self.key_path) {
+    fn reload_certificate(&mut self) {
+        match self.load_regular_files() {
             Ok(certified_key) => {
                 *self.identity.0.write().unwrap_or_else(PoisonError::into_inner) = certified_key;
                 self.last_error = None;

@@ -8,8 +8,11 @@ use anyhow::{Context, Result, ensure};
 use rustix::fs::OFlags;
 
 use crate::TokenSet;
+use crate::reload_thread::ReloadThread;
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
+/// A read that outlasts this many reloads could hide a revocation. The gateway asks for ten per second.
+const MAX_MISSED_RELOAD_COUNT: usize = 50;
 
 pub struct TokenFile {
     path: PathBuf,
@@ -46,6 +49,21 @@ impl TokenFile {
         let text = self.read_text().inspect_err(|_| self.tokens.clear());
         text.and_then(|text| self.tokens.replace_tokens(&text))
             .with_context(|| format!("cannot use --token-file {}", self.path.display()))
+    }
+
+    /// Returns a function that starts a reload, and never blocks.
+    pub fn into_reloader(mut self) -> Result<impl FnMut()> {
+        let (tokens, path) = (self.get_tokens(), self.path.clone());
+        let mut thread = ReloadThread::spawn("token-reload", move || self.reload_tokens())?;
+        Ok(move || {
+            if thread.request_reload() == MAX_MISSED_RELOAD_COUNT {
+                tracing::error!(
+                    "a read of --token-file {} blocks; no token is accepted until it ends",
+                    path.display()
+                );
+                tokens.clear();
+            }
+        })
     }
 
     /// Reads the file again, and logs when it becomes unusable or usable.

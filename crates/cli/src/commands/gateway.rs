@@ -102,7 +102,7 @@ impl ServerArguments {
         };
         let connect_client =
             || anyhow::Ok(Client::connect(network.clone(), config.clone(), self.emulate_link)?);
-        let mut token_file = self.token_file.map(TokenFile::open).transpose()?;
+        let token_file = self.token_file.map(TokenFile::open).transpose()?;
         let authentication = match load_authentication(token_file.as_ref())? {
             Authentication::LoopbackOnly if self.allow_anonymous => Authentication::Anonymous,
             Authentication::Tokens(tokens) if self.allow_anonymous && token_file.is_some() => {
@@ -111,8 +111,7 @@ impl ServerArguments {
             authentication => authentication,
         };
         let tls_paths = self.tls_certificate.zip(self.tls_key);
-        let mut tls_files =
-            tls_paths.map(|(certificate, key)| TlsFiles::open(certificate, key)).transpose()?;
+        let tls_files = tls_paths.map(|(certificate, key)| TlsFiles::open(certificate, key)).transpose()?;
         let gateway_config = GatewayConfig {
             role,
             listen_address,
@@ -125,11 +124,13 @@ impl ServerArguments {
             ..GatewayConfig::default()
         };
         let gateway = Gateway::start(connect_client, gateway_config)?;
+        let mut reload_tokens = token_file.map(TokenFile::into_reloader).transpose()?;
+        let mut reload_certificate = tls_files.map(TlsFiles::into_reloader).transpose()?;
         print_progress(format!("id        {}\ngateway   {}", network.id, gateway.get_url()));
         while !interrupt.is_set() && !service.has_other_shards() {
             check_health()?;
-            token_file.iter_mut().for_each(TokenFile::reload_tokens);
-            tls_files.iter_mut().for_each(TlsFiles::reload_certificate);
+            reload_tokens.iter_mut().for_each(|reload| reload());
+            reload_certificate.iter_mut().for_each(|reload| reload());
             std::thread::sleep(WATCH_INTERVAL);
         }
         Ok(())

@@ -1,6 +1,7 @@
 //! HTTP/2 callers, whose calls share a connection.
 
 use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
 use std::time::Duration;
 
 use axum::body::Bytes;
@@ -10,12 +11,19 @@ use h2::client::SendRequest;
 use mojave_client::ClientConfig;
 use mojave_gateway::{ConnectionLimits, GatewayConfig};
 use serde_json::json;
+use socket2::{Domain, Socket, Type};
 use tokio::task::JoinHandle;
 
 use crate::fixture::Fixture;
 use crate::limits::{assert_write_is_admitted, open_stream};
 
 const STREAM_TYPE: &str = "application/x-ndjson";
+const HEADERS: u8 = 1;
+const RST_STREAM: u8 = 3;
+const SETTINGS: u8 = 4;
+const GOAWAY: u8 = 7;
+const END_STREAM_AND_HEADERS: u8 = 5;
+const CANCEL: u32 = 8;
 
 fn start_gateway(limits: ConnectionLimits) -> Fixture {
     let client_config = ClientConfig { timeout: 600_000_000, ..Default::default() };
@@ -127,12 +135,6 @@ fn encode_frame(frame_type: u8, flags: u8, stream_id: u32, payload: &[u8]) -> Ve
 /// A gateway that is behind reads each call together with its cancellation.
 #[test]
 fn calls_that_are_cancelled_before_they_are_read_leave_their_connection_open() {
-    const HEADERS: u8 = 1;
-    const RST_STREAM: u8 = 3;
-    const SETTINGS: u8 = 4;
-    const GOAWAY: u8 = 7;
-    const END_STREAM_AND_HEADERS: u8 = 5;
-    const CANCEL: u32 = 8;
     // HPACK for `GET http://localhost/health`.
     let head = b"\x82\x86\x01\x09localhost\x04\x07/health";
     let last_stream_id = 401;
@@ -156,4 +158,65 @@ fn calls_that_are_cancelled_before_they_are_read_leave_their_connection_open() {
             return;
         }
     }
+}
+
+/// Returns whether the gateway closes a connection that reads nothing and sends `call_count` calls, in groups.
+fn is_closed_without_reads(fixture: &Fixture, head: &[u8], (call_count, cancels_calls): (u32, bool)) -> bool {
+    const GROUP_SIZE: u32 = 100;
+    let address: SocketAddr = fixture.connect_stream().peer_addr().unwrap();
+    let socket = Socket::new(Domain::for_address(address), Type::STREAM, None).unwrap();
+    // The kernels would otherwise buffer the responses.
+    socket.set_recv_buffer_size(2048).unwrap();
+    socket.set_tcp_mss(536).unwrap();
+    socket.connect(&address.into()).unwrap();
+    socket.set_tcp_nodelay(true).unwrap();
+    let mut stream = TcpStream::from(socket);
+    // The setting turns the compression of response heads off.
+    let settings = encode_frame(SETTINGS, 0, 0, &[0, 1, 0, 0, 0, 0]);
+    stream.write_all(&[b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n", &settings[..]].concat()).unwrap();
+    let mut send_group = |first_index: u32, frame_type, flags, payload: &[u8]| {
+        let indexes = first_index..first_index + GROUP_SIZE;
+        let frames =
+            Vec::from_iter(indexes.flat_map(|index| encode_frame(frame_type, flags, 2 * index + 1, payload)));
+        std::thread::sleep(Duration::from_millis(5));
+        stream.write_all(&frames).is_ok()
+    };
+    let has_sent_all = (0..call_count).step_by(GROUP_SIZE as usize).all(|first_index| {
+        send_group(first_index, HEADERS, END_STREAM_AND_HEADERS, head)
+            && (!cancels_calls || send_group(first_index, RST_STREAM, 0, &CANCEL.to_be_bytes()))
+    });
+    // Frames of an unknown type are ignored, so they only test the connection while the gateway catches up.
+    !has_sent_all || !(0..6000).all(|_| send_group(0, u8::MAX, 0, &[]))
+}
+
+#[test]
+fn unsent_responses_without_a_body_and_cancelled_ones_count_as_buffered_bytes() {
+    let stall_timeout = Duration::from_secs(3600);
+    let fixture =
+        start_gateway(ConnectionLimits { max_buffered_bytes: 1 << 20, stall_timeout, ..Default::default() });
+    let cases: [(&[u8], _); 3] = [
+        (b"\x02\x04HEAD\x86\x01\x09localhost\x04\x07/health", (16_000, false)),
+        (b"\x02\x04HEAD\x86\x01\x05other\x04\x05/v1/x", (16_000, false)),
+        (b"\x82\x86\x01\x09localhost\x04\x07/health", (1_000_000, true)),
+    ];
+    for (head, calls) in cases {
+        assert!(is_closed_without_reads(&fixture, head, calls), "{}", head.escape_ascii());
+    }
+    assert_write_is_admitted(&fixture);
+}
+
+#[test]
+fn sent_responses_without_a_body_leave_their_connection_open() {
+    let fixture = start_gateway(ConnectionLimits { max_buffered_bytes: 64 << 10, ..Default::default() });
+    run_with_connection(&fixture, async |sender, _| {
+        for _ in 0..200 {
+            let head = Request::head("http://localhost/health").body(()).unwrap();
+            let (response, _) = sender.clone().ready().await.unwrap().send_request(head, true).unwrap();
+            let response = response.await.unwrap();
+            assert_eq!(
+                (response.status().as_u16(), &response.headers()["cache-control"].as_bytes()),
+                (200, &&b"no-store"[..])
+            );
+        }
+    });
 }
