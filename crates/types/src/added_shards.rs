@@ -117,7 +117,10 @@ impl Network {
         let (governance, added_terms) = (self.governance.clone(), self.added_terms.clone());
         let mut added_terms = added_terms.lock().unwrap_or_else(PoisonError::into_inner);
         for signed in &governance.additions {
-            let link = signed.proposal.compute_digest();
+            // The addresses in genesis.json may be edited. In a copy, nobody has approved the proposal, and none applied it.
+            let digest = signed.proposal.compute_digest();
+            let applied_digest = governance.applied_digests.get(signed.proposal.number as usize);
+            let link = *applied_digest.filter(|_| !signed.approvals.is_empty()).unwrap_or(&digest);
             let addition = signed.proposal.find_addition().filter(|addition| {
                 addition.start.shard.index() == self.terms.len()
                     && addition.members.len() == self.committee_size.0
@@ -129,6 +132,8 @@ impl Network {
                 self.push_shard(Committee::from_members(members), link, start.generation as usize)?;
                 added_terms.insert(link, self.terms[start.shard.index()].clone());
             }
+            // The first governance of an added shard has no `applied_digests`.
+            added_terms.entry(digest).or_insert_with(|| self.terms[start.shard.index()].clone());
         }
         Ok(())
     }

@@ -283,7 +283,9 @@ impl Network {
         };
         network
             .derive_genesis_terms()
-            .map_err(|error| GenesisError(format!("one of handovers is invalid: {error}")))?;
+            .map_err(|error| GenesisError(format!(
+                "one of handovers is invalid: {error}. They are certified, so change the address of a member only in governance.addresses"
+            )))?;
         network
             .derive_added_terms()
             .map_err(|error| GenesisError(format!("an added shard is invalid: {error}")))?;

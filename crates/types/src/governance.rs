@@ -62,23 +62,11 @@ impl Network {
     pub fn observe_governance(&self, governance: &Arc<Governance>) -> bool {
         let mut known = self.known_governance.write().unwrap_or_else(PoisonError::into_inner);
         let is_newer = governance.get_version() > known.get_version();
-        if is_newer {
+        // That of genesis.json may have edited addresses.
+        if governance.get_version() >= known.get_version() {
             *known = governance.clone();
         }
         is_newer
-    }
-
-    /// Returns the last address that the validator has announced, as far as this process knows, or else that of genesis.
-    pub fn find_address(&self, id: crate::ValidatorId) -> Option<String> {
-        let info = self.get_validator(id)?;
-        let governance = self.get_known_governance();
-        Some(
-            governance
-                .addresses
-                .get(&info.public_key)
-                .map_or(&info.address, |announced| &announced.address)
-                .clone(),
-        )
     }
 }
 

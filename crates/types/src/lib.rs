@@ -4,6 +4,7 @@
 
 mod account_controls;
 mod added_shards;
+mod addresses;
 pub mod archive;
 mod availability;
 mod block;

@@ -9,6 +9,7 @@ import pytest
 from vectors import NETWORK, VECTORS
 
 import mojave_ledger as mojave
+from mojave_ledger._committees import Addition
 
 HANDOVERS, ENTRY = VECTORS["handovers"], VECTORS["entries"][0]["proven_entry"]
 OLD_PROOF, CURRENT_PROOF = VECTORS["certificate"] + ENTRY, HANDOVERS["current_proof"]
@@ -66,6 +67,16 @@ def test_added_shard_needs_a_quorum_of_a_control_committee_that_is_not_known_to_
         assert ledger.verify_proof(proof).shard == 2
     restored = load_network(tmp_path, added["restored_genesis_json"])
     assert restored.verify_proof(bytes.fromhex(added["restored_proof"])).shard == 2
+
+
+def test_addresses_of_an_added_shard_may_be_edited(tmp_path: Path) -> None:
+    added = VECTORS["added_shard"]
+    document = json.loads(added["restored_genesis_json"])
+    proposal = document["governance"]["additions"][0]["proposal"]
+    digest = Addition.decode(bytes.fromhex(added["addition"])).digest
+    document["governance"]["applied_digests"] = [digest] * (proposal["number"] + 1)
+    proposal["changes"][0]["add_shard"]["members"][0]["address"] = "edited:1"
+    assert load_network(tmp_path, json.dumps(document)).verify_proof(bytes.fromhex(added["restored_proof"])).shard == 2
 
 
 def test_proof_of_a_retired_shard_is_valid_but_superseded(tmp_path: Path) -> None:

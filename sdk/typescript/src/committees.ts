@@ -102,12 +102,21 @@ interface TrustedProposal {
   changes: [{ add_shard: wire.ShardAddition }];
 }
 
-function convertAddition({ network_id, number, expires_at_ms, changes: [change] }: TrustedProposal): Addition {
+interface TrustedAddition {
+  proposal: TrustedProposal;
+  approvals?: readonly unknown[];
+}
+
+function convertAddition({ proposal, approvals }: TrustedAddition, appliedDigests: readonly Digest[] = []): Addition {
+  const { network_id, number, expires_at_ms, changes } = proposal;
+  const [change] = changes;
+  // Its addresses may be edited. In a copy of a network, it has no approvals and another digest than the applied one.
+  const appliedDigest = approvals?.length ? appliedDigests[Number(number)] : undefined;
   const numbers = [number, expires_at_ms].map((value) => encodeValue(u64, value));
   const shard = encodeValue(wire.shardAddition, change.add_shard);
   const data = Buffer.concat([Buffer.from(network_id, "hex"), ...numbers, ADD_SHARD_PREFIX, shard]);
   return {
-    digest: hashTagged("mojave/proposal:", data),
+    digest: appliedDigest ?? hashTagged("mojave/proposal:", data),
     shard: convertJson(wire.shardAddition, change.add_shard),
     approvals: [],
   };
@@ -148,7 +157,8 @@ export interface TrustedDocument {
   restores?: readonly TrustedRestore[];
   handovers?: readonly wire.Handover[];
   governance?: {
-    additions?: readonly { proposal: TrustedProposal }[];
+    additions?: readonly TrustedAddition[];
+    applied_digests?: readonly Digest[];
     retired_shards?: Record<string, unknown>;
   } | null;
 }
@@ -173,7 +183,8 @@ export class Committees {
       firstHeight: 1n,
       handoverTimeMs: 0n,
     });
-    const additions = (document.governance?.additions ?? []).map(({ proposal }) => convertAddition(proposal));
+    const appliedDigests = document.governance?.applied_digests;
+    const additions = (document.governance?.additions ?? []).map((signed) => convertAddition(signed, appliedDigests));
     this.#retiredShards = new Set(Object.keys(document.governance?.retired_shards ?? {}).map(Number));
     this.#networkId = networkId;
     this.#genesisShardCount = genesis.committees.length;

@@ -1,6 +1,7 @@
 // Proofs of committees that have taken over from others, and of retired keys.
 
 import assert from "node:assert/strict";
+import { createHash } from "node:crypto";
 import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
@@ -63,6 +64,18 @@ test("added shard needs a quorum of a control committee that is not known to be 
   }
   assert.equal((await gateway.ledger.verifyProof(added.proof)).shard, 2);
   assert.equal(loadNetwork(context, added.restored_genesis_json).verifyProof(added.restored_proof).shard, 2);
+});
+
+test("addresses of an added shard may be edited", (context) => {
+  const { added_shard: added } = vectors;
+  // Three approvals of 96 bytes and their count follow the proposal.
+  const proposal = Buffer.from(added.addition, "hex").subarray(0, -(3 * 96 + 4));
+  const digest = createHash("sha256").update("mojave/proposal:").update(proposal).digest("hex");
+  const json = added.restored_genesis_json
+    .replace(/("applied_digests":\s*)\[\]/, `$1${JSON.stringify(Array(4).fill(digest))}`)
+    .replace(/("add_shard":\s*\{\s*"members":\s*\[\s*\{\s*"address":\s*)""/, '$1"edited:1"');
+  assert.match(json, /edited:1/);
+  assert.equal(loadNetwork(context, json).verifyProof(added.restored_proof).shard, 2);
 });
 
 test("proof of a retired shard is valid but superseded", (context) => {

@@ -7,8 +7,6 @@ instead.
 from support.host_network import Network, describe_command, settle_transfers
 from support.script import IS_CONTROL, print_step, report_result, wait_until
 
-EXPECTED_FAILURE = r"expected a restore at the new addresses"
-
 OLD_ADDRESS, NEW_ADDRESS = "127.0.0.2", "127.0.0.3"
 
 with Network(1) as network:

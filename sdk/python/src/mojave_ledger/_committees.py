@@ -96,8 +96,13 @@ class Addition:
     approvals: Sequence[_wire.Approval] = ()
 
     @classmethod
-    def from_json(cls, proposal: dict[str, Any]) -> Self:
+    def from_json(cls, signed: dict[str, Any], governance: dict[str, Any]) -> Self:
+        proposal = signed["proposal"]
         shard = convert_json(_wire.ShardAddition, proposal["changes"][0]["add_shard"])
+        applied_digests = governance.get("applied_digests", [])
+        # Its addresses may be edited. In a copied network, it has no approvals and is not the applied proposal.
+        if signed.get("approvals") and proposal["number"] < len(applied_digests):
+            return cls(applied_digests[proposal["number"]], shard)
         numbers = b"".join(proposal[name].to_bytes(8, "little") for name in ("number", "expires_at_ms"))
         data = bytes.fromhex(proposal["network_id"]) + numbers + _ADD_SHARD_PREFIX + encode_value(shard)
         return cls(_hash_tagged(b"mojave/proposal:", data), shard)
@@ -139,7 +144,7 @@ class Committees:
         restores = (document or {}).get("restores", [])
         handovers = [convert_json(_wire.Handover, value) for value in (document or {}).get("handovers", [])]
         governance = (document or {}).get("governance") or {}
-        additions = [Addition.from_json(signed["proposal"]) for signed in governance.get("additions", [])]
+        additions = [Addition.from_json(signed, governance) for signed in governance.get("additions", [])]
         self._source_coins = [convert_json(SourceCoin, value) for value in (document or {}).get("source_coins", [])]
         self._retired_shards = {int(shard) for shard in governance.get("retired_shards", {})}
         self._network_id = network_id

@@ -9,7 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use mojave_client::KeyFile;
 use mojave_crypto::{PublicKey, SecretKey};
-use mojave_types::{AuthenticatedClient, Change, Genesis, Governance, Network, Proposal, SignedProposal};
+use mojave_types::{AuthenticatedClient, Change, Governance, Network, Proposal, SignedProposal};
 use serde_json::json;
 
 use crate::logging::print_notice;
@@ -135,8 +135,8 @@ fn approve_proposal(options: &NetworkArguments, path: PathBuf, key_names: &[Stri
 pub(super) fn install_governance(session: &Session, governance: &Governance) -> Result<PathBuf> {
     let (_, path) = locate_network(&session.options.network);
     let network = session.options.load_network()?;
-    if governance.get_version() > network.governance.get_version() {
-        let genesis = Genesis { governance: Some(governance.clone()), ..network.genesis.clone() };
+    let genesis = network.genesis.with_governance(governance);
+    if governance.get_version() >= network.governance.get_version() && genesis != network.genesis {
         mojave_node::save_genesis(&path, &genesis)?;
     }
     Ok(path)
