@@ -1,13 +1,14 @@
 //! Blocking calls to validators' addresses from any number of threads.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::mpsc::{self, Receiver, Sender, TryRecvError};
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use mojave_types::{Lane, ValidatorId};
 
-use crate::{Endpoint, Event, Peer, Waker};
+use crate::{ConnectionError, Endpoint, Event, Peer, Waker};
 
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -23,11 +24,13 @@ struct Call<Key, Reply> {
 pub struct CallClient<Key, Reply> {
     calls: Sender<Call<Key, Reply>>,
     waker: Waker,
+    foreign_ids: Arc<Mutex<BTreeSet<ValidatorId>>>,
 }
 
 fn run_calls<Key: Ord, Reply>(
     mut endpoint: Endpoint,
     calls: &Receiver<Call<Key, Reply>>,
+    foreign_ids: &Mutex<BTreeSet<ValidatorId>>,
     min_wire_version: u16,
     decode_reply: fn(&[u8]) -> Option<(Key, Reply)>,
 ) -> io::Result<()> {
@@ -44,6 +47,11 @@ fn run_calls<Key: Ord, Reply>(
         pending.retain(|_, (deadline, _)| *deadline > now);
         for call in std::mem::take(&mut unsent).into_iter().filter(|call| call.deadline > now) {
             endpoint.connect(call.to, Lane::Data);
+            let mut foreign_ids = foreign_ids.lock().unwrap_or_else(PoisonError::into_inner);
+            match endpoint.get_last_error(call.to, Lane::Data) {
+                Some(ConnectionError::WrongNetwork(_)) => foreign_ids.insert(call.to),
+                _ => foreign_ids.remove(&call.to),
+            };
             match endpoint.get_wire_version(Peer::Validator(call.to), Lane::Data) {
                 Some(version) if version >= min_wire_version => {
                     endpoint.send(Peer::Validator(call.to), Lane::Data, &call.frame);
@@ -78,12 +86,19 @@ impl<Key: Clone + Ord + Send + 'static, Reply: Send + 'static> CallClient<Key, R
         decode_reply: fn(&[u8]) -> Option<(Key, Reply)>,
     ) -> io::Result<Self> {
         let ((calls, receiver), waker) = (mpsc::channel(), endpoint.get_waker());
+        let foreign_ids = Arc::new(Mutex::default());
+        let shared_ids = foreign_ids.clone();
         let run = move || {
-            let result = run_calls(endpoint, &receiver, min_wire_version, decode_reply);
+            let result = run_calls(endpoint, &receiver, &shared_ids, min_wire_version, decode_reply);
             result.unwrap_or_else(|error| tracing::error!("cannot poll the sockets: {error}"));
         };
         std::thread::Builder::new().name("calls".into()).spawn(run)?;
-        Ok(Self { calls, waker })
+        Ok(Self { calls, waker, foreign_ids })
+    }
+
+    /// Returns the validators at whose addresses the last call has found another network or an incompatible release.
+    pub fn list_foreign_validators(&self) -> BTreeSet<ValidatorId> {
+        self.foreign_ids.lock().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
     /// Sends each request, and passes to `replies` what arrives within `timeout`. A call with the validator and the key of an

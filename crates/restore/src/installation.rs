@@ -136,6 +136,8 @@ impl StagedDirectory {
     fn install(&self, generation: usize) -> Result<()> {
         let Self { data_path, path, .. } = self;
         if !path.starts_with(data_path) {
+            // An empty one needs no backup.
+            _ = std::fs::remove_dir(data_path);
             if data_path.try_exists().with_context(|| format!("cannot read {}", data_path.display()))? {
                 rename_directory(
                     data_path,
@@ -164,6 +166,24 @@ impl StagedDirectory {
             .try_for_each(|name| move_entry(path, data_path, name))?;
         remove_directory(path)
     }
+}
+
+/// Makes `directory` that of a host of the copy `network` with empty disks, and keeps its old directories under other names.
+///
+/// A connection needs equal network ids, so the next plan would not reach a host that has failed under its former one.
+pub fn adopt_copied_network(
+    directory: &HostDirectory,
+    network: &Network,
+    validators: &[ValidatorId],
+) -> Result<()> {
+    for &id in validators {
+        let staged = StagedDirectory::create(directory.get_data_directory(id))?;
+        std::fs::create_dir_all(&staged.path)
+            .with_context(|| format!("cannot create {}", staged.path.display()))?;
+        remove_directory(&directory.get_genesis_store(id.shard))?;
+        staged.install(network.get_generation())?;
+    }
+    mojave_node::save_genesis(directory.get_genesis_path(), &network.genesis)
 }
 
 /// Gives `validators` the state at [`Workspace::get_store_path`], and keeps their old directories under other names.

@@ -25,7 +25,7 @@ use self::disk::SurvivingDisk;
 use self::plan_checks::{require_consistent_cut, require_current_signer};
 use self::replay::HostReplay;
 use self::server::{AcceptedPlan, HostState, Server};
-use crate::installation::{Workspace, install_stores};
+use crate::installation::{Workspace, adopt_copied_network, install_stores};
 use crate::progress::{RestoreProgress, lock};
 use crate::protocol::{HostOutcome, Plan};
 
@@ -121,6 +121,12 @@ fn install_plan(
             "the plan has not reached validator {id}; run it again"
         );
     }
+    // An open database would act on the directory that takes its path.
+    let close_disks = || servers.iter().for_each(|server| *lock(&server.disk) = SurvivingDisk::default());
+    if source.is_some() {
+        close_disks();
+        adopt_copied_network(directory, &network, validators)?;
+    }
     let validators = Vec::from_iter(validators.iter().copied().filter(is_live));
     let generations = Generations::new(&source.map_or(network.clone(), Arc::new));
     let archive = Archive::open(location, network.clone())?.with_retries().without_later_restores();
@@ -152,8 +158,7 @@ fn install_plan(
             .try_for_each(|thread| thread.join().map_err(|_| anyhow!("a replay has panicked"))?)
     })?;
     progress.set_stage("Writing the data directories")?;
-    // An open database would act on the directory that takes its path.
-    servers.iter().for_each(|server| *lock(&server.disk) = SurvivingDisk::default());
+    close_disks();
     install_stores(directory, workspace, &network, &validators)?;
     let generation_id = network.compute_generation_id().to_string();
     Ok(HostReport { generation: network.get_generation(), generation_id, validators })
