@@ -4,7 +4,9 @@ use std::fmt::{Display, Write};
 use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
-use mojave_types::{Change, GovernanceView, Parameters, Proposal, Settings, SignedProposal};
+use mojave_types::{
+    Change, GovernanceView, Parameters, Proposal, Retirement, Settings, SignedProposal, ValidatorId,
+};
 use serde_json::{Value, json};
 
 use crate::session::Session;
@@ -108,6 +110,17 @@ pub fn show_proposal(session: &Session, view: &GovernanceView, signed: &SignedPr
     session.options.print(text, json)
 }
 
+/// Returns whether validators of a retired shard still have blocks that they have not found in the archive.
+fn has_unarchived_blocks(session: &Session, retirement: &Retirement) -> bool {
+    let (size, shard) = (session.client.network().committee_size, retirement.shard);
+    let request_status = |index| session.client.get_validator_status(ValidatorId { shard, index });
+    let calls = Vec::from_iter(size.members().iter().map(request_status));
+    let statuses = Vec::from_iter(calls.into_iter().filter_map(|call| call.wait().ok()));
+    let confirmed_count =
+        statuses.iter().filter(|status| status.archived_height >= retirement.height).count();
+    confirmed_count < statuses.len().min(size.weak_quorum())
+}
+
 pub fn show_governance(session: &Session) -> Result<()> {
     let governance = session.client.require_governance()?.governance;
     let Settings { parameters, operator_keys, operator_threshold, planner_key, registrar, .. } =
@@ -125,12 +138,22 @@ pub fn show_governance(session: &Session) -> Result<()> {
     for addition in governance.additions.iter().filter_map(|signed| signed.proposal.find_addition()) {
         writeln!(text, "added     shard {}", addition.start.shard)?;
     }
+    let mut archiving_shards = Vec::new();
     for shard in &governance.draining_shards {
-        let state = if governance.retired_shards.contains_key(shard) { "retired" } else { "draining" };
+        let state = match governance.retired_shards.get(shard) {
+            None => "draining",
+            Some(retirement) if has_unarchived_blocks(session, retirement) => {
+                archiving_shards.push(shard);
+                "archiving"
+            }
+            Some(_) => "retired",
+        };
         writeln!(text, "{state:<10}shard {shard}")?;
     }
     for (key, announced) in &governance.addresses {
         writeln!(text, "address   {} of validator {key}", announced.address)?;
     }
-    session.options.print(text, governance)
+    let mut json = json!(governance);
+    json["archiving_shards"] = json!(archiving_shards);
+    session.options.print(text, json)
 }
