@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use mojave_crypto::Digest;
 use mojave_storage::{DataDirectory, StorageError, is_present};
 use mojave_types::{Network, ShardId, ValidatorId};
 
@@ -20,7 +21,13 @@ pub fn build_missing_genesis_store(network: &Arc<Network>, shard: ShardId, path:
     if is_present(path)? { Ok(()) } else { repair_genesis_store(network, shard, path) }
 }
 
-/// Reads the whole genesis store, and builds it again if it is missing or damaged.
+fn list_earlier_generation_ids(network: &Network) -> Vec<Digest> {
+    (0..network.get_generation())
+        .map(|generation| network.compute_earlier_generation_id(generation))
+        .collect()
+}
+
+/// Reads the whole genesis store, and builds it again if it is missing, damaged or from before a restore.
 pub fn repair_genesis_store(network: &Arc<Network>, shard: ShardId, path: &Path) -> Result<()> {
     // Validators of one shard may share `path` and start together.
     let lock_path = path.with_added_extension("lock");
@@ -31,7 +38,15 @@ pub fn repair_genesis_store(network: &Arc<Network>, shard: ShardId, path: &Path)
     };
     let _lock = lock_file().with_context(|| format!("cannot lock {}", lock_path.display()))?;
     if is_present(path)? {
+        let is_built_for = |id| {
+            !matches!(
+                mojave_storage::verify_genesis_store(path, id, shard),
+                Err(StorageError::WrongGenesisStore { .. })
+            )
+        };
         match mojave_storage::verify_genesis_store(path, network.compute_generation_id(), shard) {
+            Err(StorageError::WrongGenesisStore { .. })
+                if list_earlier_generation_ids(network).into_iter().any(is_built_for) => {}
             Err(error @ StorageError::UnusableGenesisStore { .. }) => tracing::warn!(%error),
             result => return Ok(result?),
         }
@@ -79,7 +94,14 @@ pub(crate) fn open_data_directory(
         Err(error @ (StorageError::WrongOwner { .. } | StorageError::WrongGenesisStore { .. }))
             if network.get_generation() > 0 =>
         {
-            return Err(error).context("genesis.json has a restore; if this host has missed it, delete its data directories and genesis stores");
+            // A new member may have waited for its handover during the restore.
+            let generation_ids = list_earlier_generation_ids(network);
+            if matches!(error, StorageError::WrongOwner { .. })
+                && !mojave_storage::discard_unused_directory(data_directory, &generation_ids, id)?
+            {
+                return Err(error).context("genesis.json has a restore; if this host has missed it, delete its data directories and genesis stores");
+            }
+            repair_genesis_store(network, id.shard, genesis_store)?
         }
         result => return Ok(result?),
     }

@@ -145,6 +145,11 @@ impl Network {
         compute_generation_id(self.id, &self.genesis.restores)
     }
 
+    /// Returns the result that [`Self::compute_generation_id`] had in `generation`, which is at most the newest one.
+    pub fn compute_earlier_generation_id(&self, generation: usize) -> Digest {
+        compute_generation_id(self.id, &self.genesis.restores[..generation])
+    }
+
     /// Returns the highest height of `shard` that no restore has discarded from `generation`.
     pub fn get_last_kept_height(&self, shard: ShardId, generation: usize) -> Height {
         let later_restores = self.genesis.restores.iter().skip(generation);

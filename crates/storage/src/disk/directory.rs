@@ -119,6 +119,23 @@ pub fn open_with_deletion_check(
     Ok(directory)
 }
 
+/// Makes the directory a lost one if it belongs to `id` in one of `network_ids`, and its log has never had a record. Returns
+/// whether it has.
+pub fn discard_unused_directory(path: &Path, network_ids: &[Digest], id: ValidatorId) -> Result<bool> {
+    let (lock, identity_path) = (lock_directory(path)?, path.join(IDENTITY_NAME));
+    if !files::is_present(&identity_path)? {
+        return Ok(false);
+    }
+    let identity: Identity = files::decode_body(&files::read_sealed(&identity_path)?.1, &identity_path)?;
+    let is_unused = identity.id == id
+        && network_ids.contains(&identity.network_id)
+        && DiskLog::open(&path.join(LOG_NAME), lock.clone(), Box::new(|| {}))?.get_end().0 == 0;
+    if is_unused {
+        damaged_copies::move_aside(path, &[IDENTITY_NAME, LOG_NAME, STATE_NAME])?;
+    }
+    Ok(is_unused)
+}
+
 /// Keeps other processes out of a data directory.
 pub struct DirectoryLock(File);
 

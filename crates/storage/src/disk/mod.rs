@@ -17,7 +17,7 @@ mod volumes;
 
 pub use archive::DiskArchive;
 pub use damaged_copies::{DamagedCopies, DeletionCheck};
-pub use directory::{DataDirectory, initialize, open, open_with_deletion_check};
+pub use directory::{DataDirectory, discard_unused_directory, initialize, open, open_with_deletion_check};
 pub use error::{EXIT_CODE_IO_ERROR, Result, StorageError};
 pub use files::{create_directory, is_present};
 pub use log::DiskLog;
