@@ -132,6 +132,15 @@ impl Message {
         }
     }
 
+    /// Returns the height of the snapshot that it offers, which is not verified.
+    pub fn find_offered_height(&self) -> Option<Height> {
+        match self {
+            Self::Offer { offer, .. } => offer.as_ref().map(|offer| offer.scope.height),
+            Self::CheckpointOffer { checkpoint, .. } => Some(checkpoint.scope.height),
+            _ => None,
+        }
+    }
+
     pub(crate) fn is_well_formed(&self) -> bool {
         match self {
             Self::Offer { offer: Some(offer), .. } => {

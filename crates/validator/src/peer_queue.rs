@@ -75,7 +75,11 @@ impl PeerClass {
             PeerMessage::Certificate(_) | PeerMessage::ValidHeights(_) => MessageKind::Certificate,
             PeerMessage::Bundle { .. } | PeerMessage::BundleSignature(_) => MessageKind::Bundle,
             PeerMessage::ChannelPull(_) => MessageKind::ChannelPull,
-            PeerMessage::Sync(SyncMessage::GetOffer { .. } | SyncMessage::Offer { .. }) => MessageKind::Offer,
+            PeerMessage::Sync(
+                SyncMessage::GetOffer { .. }
+                | SyncMessage::Offer { .. }
+                | SyncMessage::CheckpointOffer { .. },
+            ) => MessageKind::Offer,
             PeerMessage::Sync(_) => MessageKind::Transfer,
             PeerMessage::Volume(_) => MessageKind::Volume,
             PeerMessage::Handovers(_) => MessageKind::Handovers,

@@ -173,8 +173,8 @@ impl Observations {
             PeerMessage::Bundle { bundle, .. } => {
                 push_bounded(&mut self.inbound_bundles, bundle.clone(), MAX_BUNDLES)
             }
-            PeerMessage::Sync(mojave_sync::Message::Offer { offer: Some(offer), .. }) => {
-                self.snapshot_height = offer.scope.height;
+            PeerMessage::Sync(message) => {
+                self.snapshot_height = message.find_offered_height().unwrap_or(self.snapshot_height);
             }
             _ => {}
         }

@@ -3,6 +3,7 @@
 use std::fs;
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
+use std::path::PathBuf;
 use std::process::Command;
 use std::time::Duration;
 
@@ -306,6 +307,46 @@ fn damaged_files_stay_until_the_validator_has_recovered() {
     assert!(!data_directory.join("unreplaced-1").exists());
 }
 
+/// Damages the state of validator 0-3, and makes it larger than the free space by a sparse file. Returns its data directory.
+fn damage_oversized_state(shell: &Shell) -> PathBuf {
+    let data_directory = shell.0.join("mojave-network/validators/0-3/data");
+    fs::remove_file(data_directory.join("state/current")).unwrap();
+    let space = rustix::fs::statvfs(shell.0).unwrap();
+    let file = fs::File::create(data_directory.join("state/sparse")).unwrap();
+    file.set_len(space.f_blocks * space.f_frsize).unwrap();
+    data_directory
+}
+
+#[test]
+fn damaged_files_that_leave_no_space_are_deleted_once_two_peers_offer_a_later_checkpoint() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    create_host_with_settings(&shell, 1, "[parameters]\nsnapshot_interval_ms = 1000\n");
+    expect_success(shell.0, &INITIALIZE);
+    let start_host = || Background::spawn(create_command(shell.0, &INITIALIZE[..3]).env("RUST_LOG", "warn"));
+    let mut host = start_host();
+    wait_for_ready_counts(&shell, &[4]);
+    // Each request is in another snapshot interval, so the next start writes the first blocks no more.
+    for index in 0..5 {
+        shell.run(&format!("account open fan{index}"));
+        std::thread::sleep(Duration::from_millis(1100));
+    }
+    send_signal(host.child.id(), Signal::TERM);
+    host.wait();
+
+    // Validator 3 then asks for block 1, whose certificate no peer has.
+    for index in 0..4 {
+        let archive_directory = shell.0.join(format!("mojave-network/validators/0-{index}/data/archive"));
+        fs::read_dir(archive_directory)
+            .unwrap()
+            .for_each(|entry| fs::remove_file(entry.unwrap().path()).unwrap());
+    }
+    let data_directory = damage_oversized_state(&shell);
+    let _host = start_host();
+    wait_for_ready_counts(&shell, &[4]);
+    wait_until("the damaged files are deleted", || !data_directory.join("damaged-1").exists());
+}
+
 #[test]
 fn damaged_files_that_leave_no_space_are_deleted_once_two_peers_have_their_blocks() {
     let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
@@ -323,12 +364,7 @@ fn damaged_files_that_leave_no_space_are_deleted_once_two_peers_have_their_block
     wait_for_ready_counts(&shell, &[4]);
     stop_host(host);
 
-    let data_directory = shell.0.join("mojave-network/validators/0-3/data");
-    fs::remove_file(data_directory.join("state/current")).unwrap();
-    // A sparse file makes the state larger than the free space.
-    let space = rustix::fs::statvfs(shell.0).unwrap();
-    let file = fs::File::create(data_directory.join("state/sparse")).unwrap();
-    file.set_len(space.f_blocks * space.f_frsize).unwrap();
+    let data_directory = damage_oversized_state(&shell);
     let keys = [0, 1].map(|index| shell.0.join(format!("mojave-network/validators/0-{index}/validator.key")));
     keys.iter().for_each(|key| fs::rename(key, key.with_extension("hidden")).unwrap());
     let (host, copy_path) = (start_host(), data_directory.join("damaged-1"));

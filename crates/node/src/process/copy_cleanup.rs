@@ -21,7 +21,7 @@ const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 fn find_executed_height(message: PeerMessage) -> Option<Height> {
     match message {
         PeerMessage::Certificate(certificate) => Some(certificate.header.height),
-        PeerMessage::Sync(SyncMessage::Offer { offer, .. }) => Some(offer?.certificate.header.height),
+        PeerMessage::Sync(message) => message.find_offered_height(),
         _ => None,
     }
 }
