@@ -10,6 +10,7 @@ use crate::context::Context;
 use crate::strategy::Strategy;
 use crate::{
     corrupt_snapshot, equivocate, forge_items, mutate_messages, omit_links, skip_signatures, withhold,
+    withhold_proofs,
 };
 
 pub struct Adversary {
@@ -29,6 +30,7 @@ impl Adversary {
             Behavior::MutateMessages => Box::new(mutate_messages::MutateMessages),
             Behavior::OmitLinks => Box::new(omit_links::OmitLinks),
             Behavior::SkipSignatures => Box::new(skip_signatures::SkipSignatures),
+            Behavior::WithholdProofs => Box::<withhold_proofs::WithholdProofs>::default(),
             Behavior::ComposeVertices
             | Behavior::ComposeBatches
             | Behavior::SplitCertificates
@@ -36,7 +38,8 @@ impl Adversary {
             | Behavior::PadBundles
             | Behavior::PadCertificates
             | Behavior::Collude
-            | Behavior::VaryDelivery => Box::new(Member::new(behavior, &context)),
+            | Behavior::VaryDelivery
+            | Behavior::FillDisks => Box::new(Member::new(behavior, &context)),
         };
         Self { strategy, context }
     }

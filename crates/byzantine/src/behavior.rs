@@ -28,6 +28,10 @@ pub enum Behavior {
     Collude,
     /// Varies the recipients, delay, repetitions and values of each kind of message, around one victim.
     VaryDelivery,
+    /// Has its peers log batches that never commit, keeps an idle committee running, and renews leases.
+    FillDisks,
+    /// Alone gets the proof of a checkpoint while a correct validator is absent, offers it, and serves none of it.
+    WithholdProofs,
 }
 
 impl Behavior {
@@ -53,4 +57,7 @@ impl Behavior {
         Self::Collude,
         Self::VaryDelivery,
     ];
+
+    /// These need a long run with several checkpoints to have an effect.
+    pub const AGAINST_CHECKPOINTS: [Self; 2] = [Self::FillDisks, Self::WithholdProofs];
 }

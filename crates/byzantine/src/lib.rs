@@ -21,6 +21,7 @@ mod sampling;
 mod skip_signatures;
 mod strategy;
 mod withhold;
+mod withhold_proofs;
 
 pub use adversary::Adversary;
 pub use behavior::Behavior;

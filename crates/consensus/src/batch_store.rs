@@ -165,6 +165,10 @@ impl BatchStore {
         self.reuse_start = self.reuse_start.max(position);
     }
 
+    pub fn get_horizon(&self) -> LogPosition {
+        self.horizon
+    }
+
     /// Returns the new horizon, which never decreases.
     pub fn raise_horizon(&mut self, horizon: LogPosition) -> LogPosition {
         self.horizon = self.horizon.max(horizon);

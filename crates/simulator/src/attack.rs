@@ -22,6 +22,7 @@ use crate::invariants::fairness::FairnessMonitor;
 use crate::invariants::fetches::FetchMonitor;
 use crate::invariants::latency::LatencyMonitor;
 use crate::invariants::log_age::LogAgeMonitor;
+use crate::invariants::log_size::LogSizeMonitor;
 use crate::invariants::progress::ProgressMonitor;
 use crate::invariants::resources::{Exposure, check_validator_usage};
 use crate::read_bursts::send_disk_reads;
@@ -51,6 +52,7 @@ struct Attack<'a> {
     observed_block_counts: Vec<usize>,
     /// Per node.
     log_ages: Vec<LogAgeMonitor>,
+    log_sizes: Vec<LogSizeMonitor>,
     progress: Vec<ProgressMonitor>,
     disturbances: Disturbances,
     /// What the run had consumed when the coalition started.
@@ -74,6 +76,7 @@ pub fn run_attack(world: &mut World) -> Result<(), String> {
         fairness: vec![FairnessMonitor::default(); network.shard_count()],
         observed_block_counts: vec![0; network.shard_count()],
         log_ages: vec![LogAgeMonitor::default(); world.cluster.nodes.len()],
+        log_sizes: vec![LogSizeMonitor::default(); world.cluster.nodes.len()],
         progress: vec![ProgressMonitor::default(); world.cluster.nodes.len()],
         initial_consumption: (0, 0),
         disturbances: Disturbances::new(world),
@@ -242,6 +245,7 @@ impl Attack<'_> {
             world.searches[node.index].check_duration(id, self.disturbances.get_connection_time())?;
             if let Some(status) = node.get_status(&world.cluster.agenda).filter(|_| is_steady) {
                 self.log_ages[node.index].observe_log(id, &node.disk.open().log, status.round)?;
+                self.log_sizes[node.index].observe_node(node, &status)?;
                 self.progress[node.index].observe_position(
                     id,
                     (status.round, status.certified_height),

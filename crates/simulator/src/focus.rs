@@ -8,6 +8,7 @@ use rand::seq::{IndexedRandom, SliceRandom};
 
 use crate::agenda::Event;
 use crate::attack::run_attack;
+use crate::checkpoint_attack::run_checkpoint_attack;
 use crate::fault::Fault;
 use crate::leader_scheduler::LeaderScheduler;
 use crate::random_faults::start_random_faults;
@@ -24,7 +25,9 @@ const MAX_FAULT_PHASE_EVENTS: u64 = 150_000;
 const MAX_ROUNDS_WITHOUT_BLOCK: u64 = 64;
 
 pub fn run_focus(world: &mut World) -> Result<(), String> {
-    world.start_traffic();
+    if world.cluster.scenario.focus != Focus::Checkpoints {
+        world.start_traffic();
+    }
     if world.cluster.scenario.focus.has_random_faults() {
         start_random_faults(&mut world.cluster);
         world.step_faults = Some(StepFaults::default());
@@ -59,6 +62,7 @@ pub fn run_focus(world: &mut World) -> Result<(), String> {
             .map(drop)
         }
         Focus::Coalition => run_attack(world),
+        Focus::Checkpoints => run_checkpoint_attack(world),
         Focus::Laggard => leave_validator_behind(world),
         Focus::DiskReplacement => replace_every_disk(world),
         Focus::ShardOutage => stop_shard(world),

@@ -12,6 +12,8 @@ use crate::scenario::{Disturbance, Focus, Role, Scenario, Timers};
 const ATTACK_SEED_INTERVAL: u64 = 5;
 /// Lower seeds have no clock steps, shadowed batches or read bursts, which would change the runs that tests pin.
 const FIRST_EXTENDED_SEED: u64 = 400;
+/// From `FIRST_EXTENDED_SEED` on, one seed of this many has the focus `Checkpoints` instead of `Coalition`.
+const CHECKPOINT_SEED_INTERVAL: u64 = 25;
 
 fn choose_weighted<T: Copy>(choices: &[(T, u32)], rng: &mut ChaCha20Rng) -> T {
     choices.choose_weighted(rng, |choice| choice.1).expect("the weights are positive").0
@@ -20,6 +22,9 @@ fn choose_weighted<T: Copy>(choices: &[(T, u32)], rng: &mut ChaCha20Rng) -> T {
 impl Scenario {
     pub fn generate(seed: u64) -> Self {
         use Focus::*;
+        if seed >= FIRST_EXTENDED_SEED && seed % CHECKPOINT_SEED_INTERVAL == CHECKPOINT_SEED_INTERVAL - 1 {
+            return Self::generate_checkpoint_attack(seed);
+        }
         if seed % ATTACK_SEED_INTERVAL == ATTACK_SEED_INTERVAL - 1 {
             return Self::generate_attack(seed);
         }
@@ -107,15 +112,7 @@ impl Scenario {
             phase_round_count: choose_weighted(&[(64, 1), (1024, 2)], rng),
             ..Self::create_quiet(shard_count, committee_size)
         };
-        for shard in (0..shard_count).map(ShardId) {
-            let size = CommitteeSize(committee_size.into());
-            let indexes: Vec<_> = size.members().iter().collect();
-            for &index in indexes.sample(rng, size.max_faulty()) {
-                scenario.roles.extend(
-                    behavior.map(|behavior| (ValidatorId { shard, index }, Role::Byzantine(behavior))),
-                );
-            }
-        }
+        scenario.draw_coalition(behavior, rng);
         if behavior == Some(VaryDelivery) {
             let disturbances = [
                 (Disturbance::None, 1),
@@ -145,6 +142,45 @@ impl Scenario {
         scenario.draw_parameters(rng);
         scenario.parameters.snapshot_interval_ms = 8 * scenario.estimate_round_time() / 1000;
         scenario
+    }
+
+    /// Returns a run in which f validators attack the checkpoints of one shard, or the release of its logs.
+    fn generate_checkpoint_attack(seed: u64) -> Self {
+        let rng = &mut ChaCha20Rng::seed_from_u64(seed);
+        let behavior = Behavior::AGAINST_CHECKPOINTS.choose(rng).copied();
+        let mut scenario = Self {
+            seed,
+            focus: Focus::Checkpoints,
+            base_delay: rng.random_range(15_000..30_000),
+            loss_probability: choose_weighted(&[(0.0, 2), (0.01, 1)], rng),
+            phase_round_count: 1024,
+            ..Self::create_quiet(1, choose_weighted(&[(4, 4), (7, 1)], rng))
+        };
+        scenario.draw_coalition(behavior, rng);
+        if behavior == Some(Behavior::FillDisks) {
+            scenario.wallet_count = 50_000;
+            scenario.disk_capacity_bytes = Some(scenario.roles.len() as u64 * (24 << 20));
+            if rng.random() {
+                // A lease otherwise retains more than the disk holds, and hides the size of the rest.
+                scenario.adjust_tuning = |tuning| tuning.sync.max_leased_log_bytes = 32 << 10;
+            }
+        }
+        scenario.draw_parameters(rng);
+        scenario.parameters.snapshot_interval_ms = 4 * scenario.estimate_round_time() / 1000;
+        scenario
+    }
+
+    /// Gives f validators of every committee `behavior`, if there is one.
+    fn draw_coalition(&mut self, behavior: Option<Behavior>, rng: &mut ChaCha20Rng) {
+        let size = CommitteeSize(self.committee_size.into());
+        let indexes: Vec<_> = size.members().iter().collect();
+        for shard in (0..self.shard_count).map(ShardId) {
+            for &index in indexes.sample(rng, size.max_faulty()) {
+                self.roles.extend(
+                    behavior.map(|behavior| (ValidatorId { shard, index }, Role::Byzantine(behavior))),
+                );
+            }
+        }
     }
 
     fn draw_timing(&mut self, rng: &mut ChaCha20Rng) {

@@ -11,6 +11,7 @@ mod agenda;
 mod attack;
 mod batch_shadowing;
 mod chains;
+mod checkpoint_attack;
 mod client_host;
 mod cluster;
 mod control_traffic;

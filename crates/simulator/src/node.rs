@@ -5,7 +5,7 @@ use mojave_crypto::Signature;
 use mojave_storage::memory::{MemoryDisk, MemoryLog};
 use mojave_types::storage::{BlockArchive, Log, LogPosition, forbid_blocking_reads};
 use mojave_types::{Height, Micros, ValidatorId, ValidatorStatus};
-use mojave_validator::{Config, Effect, JobQueue};
+use mojave_validator::{Config, DiskPressure, Effect, JobQueue};
 use rand::RngExt;
 use rand_chacha::ChaCha20Rng;
 
@@ -44,6 +44,7 @@ pub struct Node {
     /// Added to each sync of the log.
     pub sync_delay: Micros,
     pub config: Config,
+    disk_capacity_bytes: Option<u64>,
     coalition: Coalition,
     behavior: Option<Behavior>,
     clock_offset: Micros,
@@ -94,6 +95,7 @@ impl Node {
             cpu_slowdown: None,
             sync_delay: 0,
             config,
+            disk_capacity_bytes: scenario.disk_capacity_bytes,
             clock_offset,
             clock_lag: 0,
             initial_clock_lag: 0,
@@ -144,9 +146,9 @@ impl Node {
         self.wake(agenda);
     }
 
-    /// Removes a composing behavior, and returns the number of faults that its last process has injected.
+    /// Removes the behavior of a coalition, and returns the number of faults that its last process has injected.
     pub fn leave_coalition(&mut self) -> u64 {
-        let behavior = self.behavior.take_if(|behavior| Behavior::COMPOSING.contains(behavior));
+        let behavior = self.behavior.take_if(|behavior| !Behavior::FILTERING.contains(behavior));
         let adversary = behavior.and_then(|_| self.process.as_mut()?.adversary.take());
         adversary.map_or(0, |adversary| adversary.count_faults())
     }
@@ -261,6 +263,9 @@ impl Node {
             return Vec::new();
         }
         let _span = tracing::info_span!("node", id = %self.config.id, ms = agenda.get_elapsed_ms()).entered();
+        self.disk_capacity_bytes
+            .into_iter()
+            .for_each(|capacity_bytes| process.report_disk_space(capacity_bytes));
         let (mut effects, deadline) =
             forbid_blocking_reads(|| process.run_turn(&mut self.usage, agenda.now, local_time));
         process.busy_until = agenda.now + self.cpu_slowdown.unwrap_or(1) * (process.busy_until - agenda.now);
@@ -288,6 +293,10 @@ impl Node {
             }
         }
         effects
+    }
+
+    pub fn get_disk_pressure(&self) -> Option<DiskPressure> {
+        Some(self.process.as_ref()?.validator.get_disk_pressure())
     }
 
     pub fn is_ready(&self, agenda: &Agenda) -> bool {

@@ -8,7 +8,7 @@ use mojave_crypto::Signature;
 use mojave_storage::memory::{MemoryArchive, MemoryDisk, MemoryLog};
 use mojave_types::storage::Log;
 use mojave_types::{ClientId, ClientMessage, Item, Micros, decode};
-use mojave_validator::{Config, Effect, JobQueue, PeerMessage, Storage, Validator};
+use mojave_validator::{Config, DiskSpace, Effect, JobQueue, PeerMessage, Storage, Validator};
 
 use crate::agenda::Input;
 use crate::cluster::CLIENT_COUNT;
@@ -131,6 +131,12 @@ impl Process {
                 }
             }
         }
+    }
+
+    /// Tells the validator the free space of a disk that holds only its log.
+    pub fn report_disk_space(&mut self, capacity_bytes: u64) {
+        let available_bytes = capacity_bytes.saturating_sub(self.log.get_size_bytes());
+        self.validator.set_disk_space(DiskSpace { available_bytes, capacity_bytes });
     }
 
     /// Returns the effects of one turn at the true time `now`, and the true time of the next turn without new input.

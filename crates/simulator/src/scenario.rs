@@ -34,11 +34,17 @@ pub enum Focus {
     StarveLeaders,
     SplitViews,
     Coalition,
+    Checkpoints,
 }
 
 impl Focus {
     pub(crate) fn has_random_faults(self) -> bool {
-        !self.uses_leader_scheduler() && self != Self::Coalition
+        !self.uses_leader_scheduler() && !self.has_only_coalition()
+    }
+
+    /// Returns whether the faulty validators collude at the largest accepted sizes, on a network without random faults.
+    pub(crate) fn has_only_coalition(self) -> bool {
+        matches!(self, Self::Coalition | Self::Checkpoints)
     }
 
     pub(crate) fn uses_leader_scheduler(self) -> bool {
@@ -108,8 +114,10 @@ pub struct Scenario {
     /// A coalition draws new tactics after this many rounds.
     pub phase_round_count: u64,
     pub parameters: Parameters,
-    /// Empty accounts in genesis for a directed test. See `get_wallet_id`.
+    /// Empty accounts in genesis, which lengthen the interval between checkpoints. See `get_wallet_id`.
     pub wallet_count: usize,
+    /// The space for each validator's log. With `None`, a validator is told nothing about its disk.
+    pub disk_capacity_bytes: Option<u64>,
     /// Overrides settings of all validators, for a directed test.
     pub adjust_tuning: fn(&mut mojave_validator::Tuning),
 }
@@ -166,6 +174,7 @@ impl Scenario {
             phase_round_count: 32,
             parameters: Parameters::default(),
             wallet_count: 0,
+            disk_capacity_bytes: None,
             adjust_tuning: |_| {},
         }
     }

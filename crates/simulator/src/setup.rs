@@ -69,13 +69,13 @@ impl Scenario {
     }
 
     pub(crate) fn build_coalition(&self) -> Coalition {
-        let uses_max_sizes = self.focus == Focus::Coalition;
+        let uses_max_sizes = self.focus.has_only_coalition();
         Coalition {
             seed: self.seed,
             members: (0..self.shard_count).map(|shard| self.list_faulty(ShardId(shard))).collect(),
             starts_at: START_TIME + self.coalition_delay,
             phase_round_count: self.phase_round_count,
-            step_interval: self.estimate_round_time() / if uses_max_sizes { 16 } else { 2 },
+            step_interval: self.estimate_round_time() / if self.focus == Focus::Coalition { 16 } else { 2 },
             uses_max_sizes,
         }
     }
@@ -92,7 +92,7 @@ impl Scenario {
 
     pub(crate) fn build_tuning(&self) -> Tuning {
         let mut tuning = Tuning::default();
-        if self.has_small_limits || self.focus == Focus::Coalition {
+        if self.has_small_limits || self.focus.has_only_coalition() {
             tuning.sync.min_retention = 0;
         }
         let (consensus, sync) = (&mut tuning.consensus, &mut tuning.sync);

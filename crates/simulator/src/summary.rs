@@ -92,6 +92,8 @@ define_counters! {
     SyncsAcrossActivation,
     /// Validators that had deleted a part of their log at the end.
     ReleasedLogs,
+    /// Returns of a correct validator to a shard in which only the coalition had the newest certificates.
+    WithheldProofs,
     /// Rounds whose leaders the scheduler learned early and kept from being supported.
     StarvedRounds,
     /// Times that the scheduler showed the support of a leader to at most f validators.

@@ -177,7 +177,12 @@ impl Catalog {
         self.list_recent_heights().chain(self.find_replay_height()).min().unwrap_or_default()
     }
 
-    fn get_replay_position(&self, height: Height) -> u64 {
+    /// Returns the log position from which the log is kept without a lease.
+    pub fn get_retained_position(&self) -> u64 {
+        self.get_replay_position(self.get_retained_height())
+    }
+
+    pub fn get_replay_position(&self, height: Height) -> u64 {
         self.snapshots.get(&height).map_or(0, |snapshot| snapshot.record.replay_from)
     }
 

@@ -39,6 +39,9 @@ pub struct Tuning {
     pub max_served_bytes_per_s: u64,
     /// How much more of the log is kept while a peer has a lease.
     pub max_leased_log_bytes: u64,
+    /// The least amount of releasable log for which a validator orders a checkpoint or snapshots. It must exceed the log of
+    /// the rounds that those take, or the shard would never become idle.
+    pub min_releasable_log_bytes: u64,
     /// How long a reply may take, beyond the measured reply time, before the request is repeated.
     pub request_timeout: Micros,
     /// How long a source that lacks a download's subject is not asked for it again.
@@ -64,6 +67,7 @@ impl Default for Tuning {
             max_bulk_bytes_per_s: 500_000_000,
             max_served_bytes_per_s: 250_000_000,
             max_leased_log_bytes: 1 << 30,
+            min_releasable_log_bytes: 4 << 20,
             request_timeout: 500_000,
             retry_delay: 200_000,
             max_batch_delay: 100_000,

@@ -141,14 +141,18 @@ impl Discovery {
         }
     }
 
+    /// `may_progress` tells whether execution may still end this search. It can if a peer has no checkpoint above `above`,
+    /// and so keeps the log from there.
     pub fn choose_checkpoint(
         &self,
+        may_progress: bool,
         stall_counts: &StallCounts,
         network: &Network,
     ) -> Option<&CheckpointOffer> {
         let replies =
             (self.replies.len() + self.checkpoints.count_peers(), self.request_timer.attempt_count > 1);
-        self.checkpoints.choose_offer(replies, stall_counts, network.committee_size)
+        let awaits_log = may_progress && self.replies.values().any(Option::is_none);
+        self.checkpoints.choose_offer(replies, awaits_log, stall_counts, network.committee_size)
     }
 
     /// Returns the newest snapshot that f+1 peers offer. Its changed sections omit those that f+1 of them omit.

@@ -21,6 +21,7 @@ mod fuzz_chunks;
 mod hasher;
 mod history;
 mod ingestion;
+mod log_limit;
 mod message;
 mod metadata;
 mod output;

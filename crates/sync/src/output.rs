@@ -33,6 +33,9 @@ pub enum Output {
     /// Peers refuse the chosen snapshot. Perhaps only one correct validator has it, and no later one can be certified
     /// without this validator. So if its log continues from the executed state, it must abandon the download.
     SnapshotStalled,
+    /// All but f peers refuse the chosen snapshot, and there is no later one. The validator must abandon the download,
+    /// and return consensus to the executed state even if its log does not continue from there.
+    SnapshotUnavailable,
     /// State sync has finished. The validator must reopen its executor and set the move tasks.
     StateReplaced,
 }

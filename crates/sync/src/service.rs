@@ -7,7 +7,8 @@ use mojave_types::archive::SnapshotChunk;
 use mojave_types::checkpoint::{
     CertifiedCheckpoint, CheckpointStatus, ManifestPage, RootProof, find_certified_root,
 };
-use mojave_types::storage::Job;
+use mojave_types::planted_bugs::{self, PlantedBug};
+use mojave_types::storage::{Job, LogPosition};
 use mojave_types::{Certificate, Height, Micros, MoveTask, ShardEvent, ValidatorId};
 
 use crate::catalog::{Catalog, RootedRows};
@@ -16,6 +17,7 @@ use crate::config::Config;
 use crate::download::{DiskBudget, Downloader};
 use crate::flusher::{FlushRequest, Flusher};
 use crate::ingestion::IngestionResult;
+use crate::log_limit::{LogExcess, compute_log_limit};
 use crate::message::{Message, Subject};
 use crate::output::{Completion, JobResult, Outbox, Output};
 use crate::pacer::Pacer;
@@ -40,8 +42,10 @@ pub struct SyncService {
     has_received_tasks: bool,
     /// When the copies from before the start are released, unless a peer has renewed its lease.
     startup_release_at: Option<Micros>,
-    /// Whether the last `DiskBudget::optional_bytes` was 0.
-    has_disk_pressure: bool,
+    /// The last `DiskBudget::optional_bytes`.
+    spare_disk_bytes: u64,
+    /// Whether disk pressure has begun since the last release.
+    needs_release: bool,
     /// Whether the last release of copies may have kept some for a lease.
     has_leased_copies: bool,
 }
@@ -65,7 +69,8 @@ impl SyncService {
             tasks: Vec::new(),
             has_received_tasks: false,
             startup_release_at: None,
-            has_disk_pressure: false,
+            spare_disk_bytes: u64::MAX,
+            needs_release: false,
             has_leased_copies: false,
             config,
         }
@@ -121,13 +126,39 @@ impl SyncService {
         self.stager.list_ids().filter_map(find_size_bytes).sum()
     }
 
-    /// Limits what downloads write from now until the next call. While `optional_bytes` is 0, a lease keeps no copy.
+    /// Limits what downloads write from now until the next call. While `optional_bytes` is 0, leases retain nothing.
     pub fn set_disk_budget(&mut self, budget: DiskBudget) {
         self.downloader.set_disk_budget(budget, &mut self.outbox);
-        self.has_disk_pressure = budget.optional_bytes == 0;
-        if self.has_disk_pressure && self.has_leased_copies {
+        self.spare_disk_bytes = budget.optional_bytes;
+        let has_pressure =
+            budget.optional_bytes == 0 && !planted_bugs::is_selected(PlantedBug::LeasesIgnoreDiskPressure);
+        if !std::mem::replace(&mut self.server.has_disk_pressure, has_pressure) && has_pressure {
+            self.needs_release = true;
             self.outbox.schedule_poll(0);
         }
+    }
+
+    /// Orders a checkpoint if that would release too much of the log to keep. Returns whether the shard must take snapshots
+    /// for the same reason, even if it is idle. `horizon` is the first log position that the newest decision needs.
+    pub fn limit_log_size(
+        &mut self,
+        horizon: LogPosition,
+        compute_interval_bytes: impl FnOnce() -> u64,
+    ) -> bool {
+        let (excess, min_bytes) =
+            (LogExcess::measure(&self.catalog, horizon), self.config.tuning.min_releasable_log_bytes);
+        if excess.checkpoint_bytes.max(excess.snapshot_bytes) <= min_bytes
+            || planted_bugs::is_selected(PlantedBug::LogSizeIgnored)
+        {
+            return false;
+        }
+        let limit_bytes = compute_log_limit(compute_interval_bytes(), self.spare_disk_bytes).max(min_bytes);
+        if let Some(height) = self.catalog.roots.status.certified_height
+            && excess.checkpoint_bytes > limit_bytes
+        {
+            self.server.request_checkpoint(height, &self.catalog, &mut self.outbox);
+        }
+        excess.snapshot_bytes > limit_bytes
     }
 
     /// Stores the changes atomically with their certificate, and keeps a snapshot.
@@ -304,6 +335,7 @@ impl SyncService {
             Message::GetOffer { .. } | Message::GetManifest { .. } | Message::GetChunk { .. } => {
                 // The peer may need the snapshot that this validator delays as a backup exporter.
                 self.flusher.start_delayed_flush(&mut self.outbox);
+                // An idle shard would otherwise take no checkpoint, and the peer would never pass a batch that it cannot get.
                 if let Message::GetOffer { above, .. } = message
                     && above < self.executed_height
                 {
@@ -380,7 +412,7 @@ impl SyncService {
         self.server.poll_hasher(catalog, downloader.is_ingesting(), now, outbox);
         pacer.poll(now, outbox);
         let is_release_due = self.startup_release_at.take_if(|time| outbox.poll_timer(*time, now)).is_some();
-        if is_release_due || (self.has_leased_copies && !self.may_keep_leased_copies()) {
+        if is_release_due || self.needs_release || (self.has_leased_copies && !self.server.has_leases()) {
             self.release_checkpoints(now);
         }
     }
@@ -412,14 +444,10 @@ impl SyncService {
         }
     }
 
-    fn may_keep_leased_copies(&self) -> bool {
-        self.server.has_leases() && !self.has_disk_pressure
-    }
-
     /// Uses the tasks as last observed, because `stager` lists none between an installation and the next tasks.
     fn release_checkpoints(&mut self, now: Micros) {
-        self.has_leased_copies = self.may_keep_leased_copies();
-        let archiver_leases = Vec::from_iter(self.server.archiver_reads.list_leases(now));
+        (self.has_leased_copies, self.needs_release) = (self.server.has_leases(), false);
+        let archiver_leases = Vec::from_iter(self.server.list_archiver_leases(now));
         self.catalog.release_copies(self.has_leased_copies, &archiver_leases, &self.config.tuning, now);
         self.server.release_unused(&mut self.catalog, now, &mut self.outbox);
     }

@@ -1,8 +1,12 @@
 //! State sync: finds a snapshot, downloads what differs into a copy of the store, and installs that atomically.
+//!
+//! No offer binds this validator to a snapshot that no correct peer serves. A stalled target gives way to a higher snapshot.
+//! If there is none, it is abandoned, and the next search starts from the executed height again.
 
 use std::sync::Arc;
 
 use mojave_types::checkpoint::CertifiedCheckpoint;
+use mojave_types::planted_bugs::{self, PlantedBug};
 use mojave_types::{Height, Micros, ValidatorId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -64,7 +68,7 @@ impl StateSync {
             discovery: None,
             searched_at: 0,
             stall_count: 0,
-            offer_stall_counts: StallCounts::new(),
+            offer_stall_counts: StallCounts::default(),
             target: None,
             has_leases: false,
             next_renewal_at: None,
@@ -99,7 +103,7 @@ impl StateSync {
 
     pub fn finish_catch_up(&mut self, now: Micros, outbox: &mut Outbox) {
         self.stall_count = 0;
-        self.offer_stall_counts.clear();
+        self.offer_stall_counts = StallCounts::default();
         if self.next_renewal_at.take().is_some() {
             outbox.schedule_poll(now);
         }
@@ -137,8 +141,8 @@ impl StateSync {
 
     fn count_stall(&mut self) {
         self.stall_count += 1;
-        for peer in self.target.iter().flat_map(|target| &target.certified).flat_map(|offer| &offer.peers) {
-            *self.offer_stall_counts.entry(*peer).or_default() += 1;
+        if let Some(offer) = self.target.as_ref().and_then(|target| target.certified.as_ref()) {
+            self.offer_stall_counts.count_stall(offer);
         }
     }
 
@@ -173,12 +177,26 @@ impl StateSync {
     fn poll_discovery(&mut self, downloader: &mut Downloader, now: Micros, outbox: &mut Outbox) {
         let Some(mut discovery) = self.discovery.take() else { return };
         let has_progressed = downloader.get_stall_start().is_some_and(|time| time > discovery.started_at);
-        if has_progressed || discovery.is_futile(&self.config.network) {
+        if has_progressed {
+            return;
+        }
+        if discovery.is_futile(&self.config.network) {
+            if self.target.is_some()
+                && !downloader.is_ingesting()
+                && downloader.get_stall_start().is_some()
+                && downloader.may_lack_correct_source()
+                && !planted_bugs::is_selected(PlantedBug::UnavailableTargetKept)
+            {
+                outbox.push(Output::SnapshotUnavailable);
+            }
             return;
         }
         discovery.poll(&self.config, now, outbox);
         let (network, base) = (&self.config.network, discovery.base);
-        let certified = discovery.choose_checkpoint(&self.offer_stall_counts, network).cloned();
+        let log_deadline =
+            compute_deadline(discovery.started_at, self.config.tuning.stall_timeout, self.stall_count);
+        let may_progress = !downloader.has_refusal() && now < log_deadline;
+        let certified = discovery.choose_checkpoint(may_progress, &self.offer_stall_counts, network).cloned();
         let describe_checkpoint = |offer: &CheckpointOffer| {
             let CertifiedCheckpoint { certificate, scope, position, .. } = *offer.checkpoint.clone();
             let changed_sections = SectionSet::from_partitions(&scope.live_partitions);

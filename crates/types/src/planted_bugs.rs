@@ -18,6 +18,12 @@ pub enum PlantedBug {
     AnyRecordAccepted,
     /// A proposal needs one approval less of a committee than its quorum.
     LowApprovalThreshold,
+    /// A state sync keeps a target that no correct peer serves until a higher one is offered.
+    UnavailableTargetKept,
+    /// Only committed inputs cause a checkpoint, whatever the size of the log.
+    LogSizeIgnored,
+    /// Leases retain the log and snapshots under disk pressure.
+    LeasesIgnoreDiskPressure,
 }
 
 #[cfg(feature = "planted-bugs")]

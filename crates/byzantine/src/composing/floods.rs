@@ -99,6 +99,7 @@ fn compose_message(
             let (search_id, base, min_height) = (rng.random_range(0..4), Height(0), above.saturating_add(1));
             return PeerMessage::Sync(mojave_sync::Message::GetOffer { search_id, base, above, min_height });
         }
+        Flood::RenewLease => return PeerMessage::Sync(mojave_sync::Message::RenewLease { height: None }),
         Flood::SyncRequest => {
             let sections =
                 SectionSet::from_partitions(&[Partition(rng.random_range(0..8)), Partition::SHARD]);

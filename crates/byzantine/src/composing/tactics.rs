@@ -73,6 +73,8 @@ pub enum Delivery {
     Unreferenced,
     /// Digests whose batches nobody receives.
     Withheld,
+    /// New batches, followed by a digest whose batch nobody receives. Peers log those, and never vote.
+    Incomplete,
     /// Each digest is that of a new batch, of an earlier one, or of none, in these proportions.
     Mixed { weights: [u8; 3] },
 }
@@ -126,6 +128,7 @@ pub enum Flood {
     ChannelPull,
     GetOffers,
     SyncRequest,
+    RenewLease,
 }
 
 const FLOODS: [Flood; 14] = {
@@ -281,6 +284,25 @@ impl Authoring {
         }
         authoring
     }
+
+    /// Returns two kinds of vertices. Peers log the batches of the first at about the rate of the payload budget, and it
+    /// never commits. The second has no payload, and demands further rounds.
+    fn draw_uncommitted(coalition: &Coalition, size: CommitteeSize, rng: &mut ChaCha8Rng) -> [Self; 2] {
+        let payload = Payload {
+            content: Content::Undecodable,
+            delivery: Delivery::Incomplete,
+            batch_count: rng.random_range(1..=2),
+            item_count: MAX_ITEM_COUNT,
+            has_duplicates: false,
+        };
+        let uncommitted = Self {
+            schedule: Schedule::Periodic { active_count: 1, period: 1 },
+            payload,
+            ..Self::draw(Behavior::FillDisks, coalition, size, rng)
+        };
+        let empty = Payload { delivery: Delivery::Fresh, batch_count: 0, ..payload };
+        [uncommitted, Self { payload: empty, has_pending_payload: true, ..uncommitted }]
+    }
 }
 
 impl Tactics {
@@ -311,6 +333,11 @@ impl Tactics {
                 (0..count).map(|_| Authoring::draw_targeted(coalition, size, rng)).collect();
             tactics.authoring = tactics.alternatives.first().copied();
             tactics.batch_interval = choose_one(&[0, 100_000, 400_000], rng);
+        }
+        if behavior == FillDisks {
+            tactics.alternatives = Authoring::draw_uncommitted(coalition, size, rng).into();
+            tactics.authoring = tactics.alternatives.first().copied();
+            tactics.floods.extend(rng.random_bool(0.7).then_some(Flood::RenewLease));
         }
         if includes(SplitCertificates) {
             tactics.private_vote_step_count = rng.random_bool(0.7).then(|| rng.random_range(0..12));

@@ -176,7 +176,11 @@ impl VertexComposer {
         if !observations.requests.is_empty() {
             self.repeated_digests.clone_from(&digests);
         }
-        if payload.delivery == Delivery::Unreferenced { Vec::new() } else { digests }
+        match payload.delivery {
+            Delivery::Unreferenced => Vec::new(),
+            Delivery::Incomplete => digests.into_iter().chain([Digest(context.rng.random())]).collect(),
+            _ => digests,
+        }
     }
 
     fn propose_vertex(

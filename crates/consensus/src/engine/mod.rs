@@ -210,6 +210,11 @@ impl Consensus {
         log.release_before(before);
     }
 
+    /// Returns the `replay_from` of the newest decision, with or without payload. A snapshot after it needs no earlier record.
+    pub fn get_replay_horizon(&self) -> LogPosition {
+        self.store.batches.get_horizon()
+    }
+
     /// While execution is behind, votes for vertices with payload wait for `Timing::vote_postponement`.
     pub fn set_execution_lag(&mut self, is_behind: bool) {
         if std::mem::replace(&mut self.voter.is_execution_behind, is_behind) && !is_behind {

@@ -191,11 +191,16 @@ impl Executor {
                 == self.checkpoints.staged_buckets.len()
     }
 
+    /// Returns the size of the inputs after which a checkpoint is due.
+    pub fn compute_checkpoint_interval_bytes(&self) -> u64 {
+        (self.estimate_state_bytes() / 2)
+            .clamp(MIN_INTERVAL_ROUNDS * self.get_round_bytes(), MAX_INTERVAL_BYTES)
+    }
+
     /// Makes the snapshot that is being taken a checkpoint once the inputs since the last one have half the size of the
     /// state. Hashing then reads at most two bytes per byte of input.
     pub(super) fn start_checkpoint_if_due(&mut self) {
-        let interval_bytes = (self.estimate_state_bytes() / 2)
-            .clamp(MIN_INTERVAL_ROUNDS * self.get_round_bytes(), MAX_INTERVAL_BYTES);
+        let interval_bytes = self.compute_checkpoint_interval_bytes();
         let Checkpoints { newest, uncertified_count, input_bytes, .. } = &self.checkpoints;
         let is_due = (newest.is_some() || self.find_certified_height().is_some())
             && input_bytes.unbounded_shr(*uncertified_count) >= interval_bytes;

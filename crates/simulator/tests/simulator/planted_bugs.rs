@@ -95,6 +95,28 @@ fn log_pruned_behind_an_uncertified_snapshot_reproduces_no_signed_block() {
     expect_violation_in_matching_seeds(Types(LogPrunedBehindSnapshot), is_match, "durable replay:");
 }
 
+fn has_behavior(scenario: &Scenario, behavior: Behavior) -> bool {
+    scenario.roles.iter().any(|(_, role)| *role == Role::Byzantine(behavior))
+}
+
+#[test]
+fn state_sync_that_keeps_an_unavailable_target_stops_the_shard() {
+    let is_match = |scenario: &Scenario| has_behavior(scenario, Behavior::WithholdProofs);
+    expect_violation_in_matching_seeds(Types(UnavailableTargetKept), is_match, "commit gap:");
+}
+
+#[test]
+fn checkpoints_by_committed_inputs_alone_let_the_log_grow() {
+    let is_match = |scenario: &Scenario| has_behavior(scenario, Behavior::FillDisks);
+    expect_violation_in_matching_seeds(Types(LogSizeIgnored), is_match, "log size:");
+}
+
+#[test]
+fn lease_that_ignores_disk_pressure_fills_the_disks() {
+    let is_match = |scenario: &Scenario| has_behavior(scenario, Behavior::FillDisks);
+    expect_violation_in_matching_seeds(Types(LeasesIgnoreDiskPressure), is_match, "disk space:");
+}
+
 #[test]
 fn late_offer_that_is_not_returned_loses_its_seats() {
     expect_violation(Types(LateOfferDropped), Focus::Moves, 4, "LostReceipt");

@@ -1,6 +1,6 @@
 //! The fixed subset of seeds that CI runs.
 
-use mojave_simulator::{Counter, Disturbance, RunSummary, Scenario, simulate_seed};
+use mojave_simulator::{Counter, Disturbance, Focus, RunSummary, Scenario, simulate_seed};
 use rayon::prelude::*;
 
 const SEED_COUNT: u64 = 400;
@@ -25,7 +25,7 @@ fn first_seeds_pass_and_reach_every_counted_state() {
             &RESTORE_COUNTERS,
             &HANDOVER_COUNTERS,
             &PROPOSAL_COUNTERS,
-            &[Counter::RetiredShards],
+            &[Counter::RetiredShards, Counter::WithheldProofs],
         ]
         .concat()
         .contains(counter)
@@ -88,6 +88,12 @@ fn first_seeds_with_shadowed_batches_or_read_bursts_pass() {
     for disturbance in [Disturbance::ShadowedBatches, Disturbance::ReadBursts] {
         run_matching_seeds(12, |scenario| scenario.disturbance == disturbance);
     }
+}
+
+#[test]
+fn first_seeds_with_attacks_on_checkpoints_pass() {
+    let summary = run_matching_seeds(24, |scenario| scenario.focus == Focus::Checkpoints);
+    assert!(summary.get_count(Counter::WithheldProofs) > 4, "too few withheld proofs:\n{summary}");
 }
 
 #[test]

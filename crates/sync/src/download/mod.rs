@@ -99,8 +99,9 @@ impl Downloader {
     pub fn start(&mut self, download: Download, now: Micros) {
         self.next_serial += 1;
         let backups_start_at = now.saturating_add(self.config.get_backup_export_delay());
+        let (subject, size) = (download.subject, self.config.network.committee_size);
         self.transfers
-            .insert(download.subject, Transfer::new(download, self.next_serial, backups_start_at, now));
+            .insert(subject, Transfer::new(download, size, self.next_serial, backups_start_at, now));
     }
 
     /// Adds sources that are asked if the first ones fail or the subject is large, and at once if `is_urgent`.
@@ -140,11 +141,11 @@ impl Downloader {
         }
     }
 
-    /// Returns when an incomplete urgent download last made progress.
+    /// Returns when an incomplete urgent download last made progress. See `Transfer::stall_start`.
     pub fn get_stall_start(&self) -> Option<Micros> {
         let waiting =
             self.transfers.values().filter(|transfer| transfer.is_urgent && !transfer.is_received());
-        waiting.map(|transfer| transfer.progressed_at).max()
+        waiting.map(|transfer| transfer.stall_start).max()
     }
 
     pub fn observe_partial_frames(&mut self, get_read_time: impl Fn(ValidatorId) -> Option<Micros>) {
@@ -162,7 +163,12 @@ impl Downloader {
     pub fn has_refusal(&self) -> bool {
         self.transfers
             .values()
-            .any(|transfer| transfer.is_urgent && transfer.refused_at >= transfer.progressed_at)
+            .any(|transfer| transfer.is_urgent && transfer.refused_at >= transfer.stall_start)
+    }
+
+    /// Returns whether all correct sources may have refused an urgent download.
+    pub fn may_lack_correct_source(&self) -> bool {
+        self.transfers.values().any(|transfer| transfer.is_urgent && transfer.may_lack_correct_source())
     }
 
     /// Returns whether 2f peers refuse a required bucket. 2f+1 members have attested to it, so one of those has deleted it.
@@ -297,7 +303,7 @@ impl Downloader {
                 let held_count =
                     are_held.iter().filter(|is_held| **is_held && subject.get_move_id().is_some()).count();
                 self.staged_bytes += (held_count * self.config.tuning.chunk_bytes) as u64;
-                transfer.progressed_at = now;
+                (transfer.progressed_at, transfer.stall_start) = (now, now);
                 transfer.chunks.apply_comparison(are_held);
                 completed.extend(is_complete.then_some(subject));
             }

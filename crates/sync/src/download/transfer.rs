@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use mojave_types::checkpoint::ManifestPage;
-use mojave_types::{Micros, ShardId, ValidatorId};
+use mojave_types::{CommitteeSize, Micros, ShardId, ValidatorId};
 
 use super::chunks::ChunkTable;
 use super::manifest::ManifestAssembler;
@@ -20,6 +20,8 @@ use crate::sections::{SectionSet, get_section};
 pub const MAX_SMALL_BUCKET_BYTES: u64 = 4 << 20;
 /// The first sources keep the backups from scanning as long as the manifest grows at this rate, which is 20 MB/s.
 const MIN_SCANNED_BYTES_PER_MICROSECOND: u64 = 20;
+/// Sources that may all be faulty must deliver at this rate, which is 1 MB/s and a quarter of the pacer's lowest.
+const MIN_UNTRUSTED_BYTES_PER_MICROSECOND: u64 = 1;
 
 /// The parameters of a new download.
 pub struct Download {
@@ -50,6 +52,7 @@ pub struct Transfer {
     selection: Selection,
     may_hold_rows: bool,
     sources: BTreeMap<ValidatorId, Source>,
+    committee_size: CommitteeSize,
     /// They are not asked once execution waits for the download.
     relays: Option<Relays>,
     /// When the backup sources are asked too.
@@ -63,6 +66,9 @@ pub struct Transfer {
     /// Whether execution waits for it.
     pub is_urgent: bool,
     pub progressed_at: Micros,
+    /// The time from which it counts as stalled. That is `progressed_at`, except that sources that may all be faulty
+    /// advance it only in proportion to their bytes. They could otherwise send one chunk per timeout.
+    pub stall_start: Micros,
     /// When an awaited source last delivered part of a frame, which is its reply or precedes that.
     pub partial_frame_at: Micros,
     /// When a source last refused a request or sent a corrupt chunk.
@@ -70,7 +76,13 @@ pub struct Transfer {
 }
 
 impl Transfer {
-    pub fn new(download: Download, serial: u64, backups_start_at: Micros, now: Micros) -> Self {
+    pub fn new(
+        download: Download,
+        committee_size: CommitteeSize,
+        serial: u64,
+        backups_start_at: Micros,
+        now: Micros,
+    ) -> Self {
         let Download { subject, selection, manifest, may_hold_rows, first_sources, relays, is_urgent } =
             download;
         let mut transfer = Self {
@@ -79,6 +91,7 @@ impl Transfer {
             selection,
             may_hold_rows,
             sources: first_sources.into_iter().map(|id| (id, Source::default())).collect(),
+            committee_size,
             relays,
             backups_start_at,
             manifest: ManifestAssembler::new(manifest),
@@ -87,6 +100,7 @@ impl Transfer {
             chunks: ChunkTable::default(),
             is_urgent,
             progressed_at: now,
+            stall_start: now,
             partial_frame_at: 0,
             refused_at: 0,
         };
@@ -165,7 +179,7 @@ impl Transfer {
             self.size_bytes += size_bytes;
             self.backups_start_at =
                 self.backups_start_at.saturating_add(size_bytes / MIN_SCANNED_BYTES_PER_MICROSECOND);
-            self.progressed_at = now;
+            (self.progressed_at, self.stall_start) = (now, now);
             self.relays.iter_mut().for_each(|relays| _ = relays.started_at.get_or_insert(now));
         }
         if !self.may_hold_rows {
@@ -191,6 +205,14 @@ impl Transfer {
 
     pub fn count_refusing_sources(&self, shard: ShardId) -> usize {
         self.sources.iter().filter(|(id, source)| id.shard == shard && source.is_refusing).count()
+    }
+
+    /// Returns whether at most f sources of each shard are left that neither refuse it nor are corrupt.
+    pub fn may_lack_correct_source(&self) -> bool {
+        let usable = self.sources.iter().filter(|(_, source)| !source.is_corrupt && !source.is_refusing);
+        let shards = usable.map(|(id, _)| id.shard);
+        let count_sources = |shard| shards.clone().filter(|other| *other == shard).count();
+        shards.clone().all(|shard| count_sources(shard) <= self.committee_size.max_faulty())
     }
 
     /// Returns the sources that are expected to send a chunk or the next entry of the manifest.
@@ -237,6 +259,11 @@ impl Transfer {
         let relayed_copy = (self.relays.is_some() && index < MAX_RELAYED_CHUNK_COUNT).then(|| bytes.clone());
         self.chunks.insert_verified(index, bytes);
         self.progressed_at = now;
+        let credit = u64::from(expected.size_bytes) / MIN_UNTRUSTED_BYTES_PER_MICROSECOND;
+        self.stall_start = match self.may_lack_correct_source() {
+            true => self.stall_start.saturating_add(credit).min(now),
+            false => now,
+        };
         ChunkVerdict::Accepted { relayed_copy }
     }
 

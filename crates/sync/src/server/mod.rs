@@ -28,7 +28,7 @@ use crate::chunk::Selection;
 use crate::config::Config;
 use crate::download::MAX_RELAYED_CHUNK_COUNT;
 use crate::hasher::Hasher;
-use crate::message::{Message, Offer, Subject};
+use crate::message::{Message, Offer, SnapshotId, Subject};
 use crate::output::{Outbox, Output, ScanStep, SnapshotRead};
 use crate::pacer::Pacer;
 use crate::sections::SectionSet;
@@ -45,6 +45,8 @@ pub struct Server {
     exports: Exports,
     leases: Leases,
     pub archiver_reads: ArchiverReads,
+    /// While it is set, no lease of a peer or an archiver retains anything.
+    pub has_disk_pressure: bool,
     pub hasher: Hasher,
     /// The newest request of each peer that waits for `hasher`.
     page_requests: BTreeMap<ValidatorId, PageRequest>,
@@ -62,6 +64,7 @@ impl Server {
             exports: Exports::default(),
             leases: Leases::new(config.tuning.lease_timeout),
             archiver_reads: ArchiverReads::default(),
+            has_disk_pressure: false,
             hasher: Hasher::new(config.clone()),
             page_requests: BTreeMap::new(),
             checkpoint_request_height: None,
@@ -88,8 +91,14 @@ impl Server {
         self.relay.insert_chunk(id, index, bytes, &mut self.uploader);
     }
 
+    /// Returns whether the log and staged copies are kept for a peer.
     pub fn has_leases(&self) -> bool {
-        !self.leases.is_empty()
+        !self.leases.is_empty() && !self.has_disk_pressure
+    }
+
+    /// Returns the checkpoints and staged buckets that are kept for archivers.
+    pub fn list_archiver_leases(&self, now: Micros) -> impl Iterator<Item = RootedRows> {
+        self.archiver_reads.list_leases(now).filter(|_| !self.has_disk_pressure)
     }
 
     pub fn forget_attestations(&mut self) {
@@ -98,26 +107,25 @@ impl Server {
 
     /// Deletes the snapshots and releases the log that neither the catalog, an export nor a lease needs.
     pub fn release_unused(&mut self, catalog: &mut Catalog, now: Micros, outbox: &mut Outbox) {
-        catalog.release_snapshots(
-            self.exports
-                .list_heights()
-                .chain(self.leases.list_heights(catalog))
-                .chain(self.archiver_reads.list_leased_heights(now))
-                .collect(),
-        );
+        let leased_heights = (self.leases.list_heights(catalog))
+            .chain(self.archiver_reads.list_leased_heights(now))
+            .filter(|_| !self.has_disk_pressure);
+        catalog.release_snapshots(self.exports.list_heights().chain(leased_heights).collect());
         self.exports.remove_ended(catalog);
         let is_served = |id| self.exports.get_destination(id).is_some() || catalog.copies.contains_key(&id);
-        self.scanner.retain_scans(|peer, id| self.leases.is_downloading(peer, id.height), is_served);
+        let is_leased = |peer, id: SnapshotId| {
+            self.leases.is_downloading(peer, id.height) && catalog.snapshots.contains_key(&id.height)
+        };
+        self.scanner.retain_scans(is_leased, is_served);
         self.uploader.cache.retain_moves(is_served);
         catalog.delete_unused_checkpoints(outbox);
         self.uploader.retain_checkpoints(|id| catalog.has_checkpoint(id), outbox);
         let tuning = &self.config.tuning;
-        let leased_bytes = if self.leases.is_empty() { 0 } else { tuning.max_leased_log_bytes };
+        let leased_bytes = if self.has_leases() { tuning.max_leased_log_bytes } else { 0 };
         catalog.release_log(leased_bytes, tuning, now, outbox);
     }
 
-    /// Orders a checkpoint for a peer that is stalled at `above`, unless a later one is certified or pending. It does so once
-    /// per snapshot. An idle shard would otherwise take none, and the peer would never pass a batch that it cannot get.
+    /// Orders a checkpoint, unless one above `above` is certified or pending. It does so once per snapshot.
     pub fn request_checkpoint(&mut self, above: Height, catalog: &Catalog, outbox: &mut Outbox) {
         let (status, flushed_height) = (&catalog.roots.status, catalog.get_flushed_height());
         if status.pending_height.is_none()
@@ -207,7 +215,7 @@ impl Server {
         }
         let lease_checkpoint = |newest: Height| {
             let leased = self.leases.lease_checkpoint(from, search_id, newest, now);
-            catalog.describe_checkpoint(leased)
+            catalog.describe_checkpoint(leased).or_else(|| catalog.describe_checkpoint(newest))
         };
         match catalog.find_checkpoint_height().filter(|height| *height > above).and_then(lease_checkpoint) {
             Some(checkpoint) => Message::CheckpointOffer { search_id, checkpoint: Box::new(checkpoint) },

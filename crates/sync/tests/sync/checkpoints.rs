@@ -12,16 +12,16 @@ use crate::cluster::{Cluster, DESTINATION, SECOND, SOURCE, create_tuning, get_id
 use crate::moves::Exports;
 use crate::rows::{Flush, read_partition};
 
-const PARTITIONS: [Partition; 2] = [Partition(0), Partition(2)];
+pub const PARTITIONS: [Partition; 2] = [Partition(0), Partition(2)];
 
-fn set_status(cluster: &mut Cluster, ids: &[ValidatorId], status: CheckpointStatus) {
+pub fn set_status(cluster: &mut Cluster, ids: &[ValidatorId], status: CheckpointStatus) {
     for id in ids {
         cluster.call(*id, |service, now| service.set_checkpoint_status(status.clone(), now));
     }
 }
 
 /// Flushes a checkpoint on `ids`, waits for their equal attestations, and certifies the root in the next block.
-fn certify_checkpoint(cluster: &mut Cluster, ids: &[ValidatorId], flush: &Flush) -> CheckpointRoot {
+pub fn certify_checkpoint(cluster: &mut Cluster, ids: &[ValidatorId], flush: &Flush) -> CheckpointRoot {
     let height = Some(flush.height);
     set_status(
         cluster,
@@ -51,7 +51,7 @@ fn certify_checkpoint(cluster: &mut Cluster, ids: &[ValidatorId], flush: &Flush)
     root
 }
 
-fn flush_snapshots(cluster: &mut Cluster, ids: &[ValidatorId], heights: std::ops::Range<u64>) {
+pub fn flush_snapshots(cluster: &mut Cluster, ids: &[ValidatorId], heights: std::ops::Range<u64>) {
     for height in heights {
         cluster.flush_all(ids, &Flush::new(Height(height), &PARTITIONS, 5));
         cluster.run_for(20 * SECOND);

@@ -44,8 +44,21 @@ impl Validator {
         }
     }
 
+    /// Abandons the chosen snapshot, and sets consensus to where a restart would. It then fetches the peers' log, or asks
+    /// for another snapshot.
+    pub(super) fn return_to_executed_state(&mut self, now: Micros) {
+        let Self { pipeline, consensus, log, .. } = self;
+        // The position of a refuted executor was never decided. Its rollback sets another.
+        let is_refuted = pipeline.speculation.is_rolling_back() && !pipeline.speculation.is_replaying();
+        if pipeline.is_in_term() && !is_refuted || pipeline.has_skipped_blocks() {
+            let position = pipeline.get_position().filter(|_| pipeline.is_in_term());
+            allow_blocking_reads(|| consensus.set_position(position, &mut **log, now));
+        }
+        self.abandon_snapshot(now);
+    }
+
     /// Consensus must continue from the executed state.
-    pub(super) fn abandon_snapshot(&mut self, now: Micros) {
+    fn abandon_snapshot(&mut self, now: Micros) {
         self.sync.abandon_snapshot();
         self.pipeline.discard_commit(now);
         self.pipeline.certification.prefetcher.stop();
@@ -121,7 +134,7 @@ impl Validator {
     }
 
     fn roll_back_if_refuted(&mut self, now: Micros) {
-        let Self { pipeline, consensus, .. } = self;
+        let Self { pipeline, consensus, log, .. } = self;
         if pipeline.has_skipped_blocks() {
             return;
         }
@@ -140,8 +153,14 @@ impl Validator {
             self.sync.expedite_flushes();
         }
         if pipeline.start_rollback(&self.sync, is_stalled, &mut self.outbox, now) {
-            let is_logged = consensus.rewind_position(pipeline.get_position());
-            assert!(is_logged, "the log is retained from the newest snapshot on");
+            let position = pipeline.get_position();
+            if !consensus.rewind_position(position) {
+                // An abandoned snapshot has restarted the log. Peers have the missing part, or a later checkpoint.
+                tracing::warn!(
+                    "the log lacks the commits after the newest snapshot; fetching them for a rollback"
+                );
+                allow_blocking_reads(|| consensus.set_position(position, &mut **log, now));
+            }
         }
     }
 

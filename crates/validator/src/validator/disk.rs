@@ -1,4 +1,4 @@
-//! Applies the pressure on the disk to requests, repairs, downloads and ledger time.
+//! Applies the pressure on the disk to requests, repairs, downloads, the log and ledger time.
 
 use mojave_execution::StoreReads;
 use mojave_types::{ClientId, ClientMessage, Micros, OverloadCause};
@@ -15,7 +15,17 @@ impl Validator {
         self.sync
             .set_disk_budget(space.compute_download_budget(state_bytes, self.sync.estimate_incoming_bytes()));
         self.sealed.volumes.may_repair = self.disk.pressure < DiskPressure::Refusing;
-        self.mempool.needs_periodic_blocks = self.disk.pressure == DiskPressure::Refusing;
+    }
+
+    /// Orders the checkpoints and blocks that free the disk. History expires only as ledger time advances, and the log is
+    /// released only at snapshots.
+    pub(super) fn limit_disk_use(&mut self) {
+        let executor = self.pipeline.executor();
+        let needs_snapshots = self.readiness.is_ready
+            && (self.sync).limit_log_size(self.consensus.get_replay_horizon(), || {
+                executor.compute_checkpoint_interval_bytes()
+            });
+        self.mempool.needs_periodic_blocks = needs_snapshots || self.disk.pressure == DiskPressure::Refusing;
     }
 
     pub fn get_disk_pressure(&self) -> DiskPressure {

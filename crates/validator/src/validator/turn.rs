@@ -57,6 +57,7 @@ impl Validator {
         let has_deferred_batches =
             !is_postponed && self.pipeline.verify_deferred_batches(status.has_waiting_proposals, now);
         self.update_readiness(now);
+        self.limit_disk_use();
         self.process_consensus_outputs(now);
         self.process_sync_outputs(now);
         self.inspect_decoded_batches();
@@ -289,6 +290,10 @@ impl Validator {
                 }
             }
             mojave_sync::Output::SnapshotStalled => self.resume_from_log(now),
+            mojave_sync::Output::SnapshotUnavailable => {
+                tracing::warn!("peers refuse the chosen snapshot and have no later one; abandoning it");
+                self.return_to_executed_state(now)
+            }
             mojave_sync::Output::StateReplaced => allow_blocking_reads(|| self.handle_state_replaced(now)),
         }
     }

@@ -62,10 +62,7 @@ impl Validator {
             self.get_round_trip().saturating_mul(DOWNLOAD_TIMEOUT_ROUND_TRIPS).max(MIN_DOWNLOAD_TIMEOUT);
         if !self.pipeline.executor().is_before_restore() && self.sync.poll_snapshot_stall(timeout, now) {
             tracing::info!("the download of the snapshot has stalled; executing the log instead");
-            allow_blocking_reads(|| {
-                self.consensus.set_position(self.pipeline.get_position(), &mut *self.log, now)
-            });
-            self.abandon_snapshot(now);
+            self.return_to_executed_state(now);
         }
     }
 
