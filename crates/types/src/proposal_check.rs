@@ -175,6 +175,14 @@ impl GovernanceView {
         has_member(&self.committees, key)
     }
 
+    /// Returns whether `key` has lost the rights of a validator with the retirement of its shard.
+    fn is_retired_key(&self, key: &PublicKey) -> bool {
+        let mut committees =
+            self.governance.retired_shards.keys().filter_map(|shard| self.committees.get(shard.index()));
+        self.next_shard.protocol_version.find_config().is_some_and(|protocol| protocol.refuses_retired_keys)
+            && committees.any(|committee| has_member(std::slice::from_ref(committee), key))
+    }
+
     /// See [`Governance::list_requirements`].
     pub fn list_requirements(&self, network: &Network, proposal: &Proposal) -> Vec<Requirement> {
         self.governance.list_requirements(network, &self.committees, proposal)
@@ -345,6 +353,9 @@ impl GovernanceView {
                 })?;
                 require(self.is_validator_key(validator_key), || {
                     format!("key {validator_key} belongs to no validator")
+                })?;
+                require(!self.is_retired_key(validator_key), || {
+                    format!("key {validator_key} belongs to a retired shard")
                 })?;
                 require(is_valid_address(address), || {
                     format!(

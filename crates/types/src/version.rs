@@ -192,6 +192,10 @@ pub struct ProtocolConfig {
     pub limits_failing_carts: bool,
     /// Whether a commit ends with no credit for sending a move's backlog. Otherwise that of a cart's timeout carries over.
     pub ends_backlog_credit_with_commit: bool,
+    /// Whether the keys of a retired shard can no longer announce an address.
+    pub refuses_retired_keys: bool,
+    /// Whether an order rate is divided among the shards that own a bucket. Otherwise every shard counts, even a retired one.
+    pub shares_rates_among_owners: bool,
 }
 
 /// Indexed by version, from 1. The entry of a released version never changes.
@@ -256,6 +260,8 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     has_draws: false,
     limits_failing_carts: false,
     ends_backlog_credit_with_commit: false,
+    refuses_retired_keys: false,
+    shares_rates_among_owners: false,
 };
 
 const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
@@ -316,6 +322,8 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     has_draws: false,
     limits_failing_carts: false,
     ends_backlog_credit_with_commit: false,
+    refuses_retired_keys: false,
+    shares_rates_among_owners: false,
 };
 
 const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
@@ -380,6 +388,8 @@ const PROTOCOL_6: ProtocolConfig = ProtocolConfig {
     version: ProtocolVersion::V6,
     limits_failing_carts: true,
     ends_backlog_credit_with_commit: true,
+    refuses_retired_keys: true,
+    shares_rates_among_owners: true,
     ..PROTOCOL_5
 };
 

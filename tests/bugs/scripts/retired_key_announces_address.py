@@ -9,8 +9,6 @@ import shutil
 from support.real_network import FAST_DRAIN_PARAMETERS, Network
 from support.script import IS_CONTROL, print_step, require, run_script
 
-EXPECTED_FAILURE = r"[1-3] of 3 announcements were applied"
-
 
 def main() -> tuple[bool, str]:
     with Network(shard_count=2, host_count=8, parameters=FAST_DRAIN_PARAMETERS) as network:

@@ -97,8 +97,19 @@ impl HopExecutor<'_> {
         self.ledger.block.events.extend(lead_ms.map(|lead_ms| ShardEvent::TimerLeadChanged { lead_ms }));
     }
 
-    fn compute_rate(&mut self, event: EventId) -> Option<OrderRate> {
+    /// Returns the number of shards that share a rate. One without a bucket has no buyer, be it new, draining or retired.
+    fn count_rate_shares(&self) -> usize {
         let shard_count = self.ledger.channels.as_slice().len();
+        if !self.environment.protocol.shares_rates_among_owners {
+            return shard_count;
+        }
+        let mut is_owner = vec![false; shard_count];
+        self.ledger.ownership.owners.iter().for_each(|owner| is_owner[owner.index()] = true);
+        is_owner.into_iter().filter(|is_owner| *is_owner).count()
+    }
+
+    fn compute_rate(&mut self, event: EventId) -> Option<OrderRate> {
+        let shard_count = self.count_rate_shares();
         compute_order_rate(&mut self.ledger, &self.environment, event, shard_count)
     }
 
@@ -126,7 +137,7 @@ impl HopExecutor<'_> {
         if age_ms.is_none() && orders_per_s <= MIN_AUTOMATIC_ORDERS_PER_S {
             return None;
         }
-        let shard_count = self.ledger.channels.as_slice().len() as u64;
+        let shard_count = self.count_rate_shares() as u64;
         self.compute_rate(event).filter(|rate| match age_ms {
             None => orders_per_s > u64::from(rate.shard_orders_per_s) * shard_count,
             // The rate hides the demand, and all of it may be on one shard.

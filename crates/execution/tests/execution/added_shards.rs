@@ -30,7 +30,7 @@ impl TestNetwork {
     }
 
     /// Makes shard 2 of three drain, and starts the moves of all its buckets to shard 0.
-    fn start_drain(&mut self) {
+    pub fn start_drain(&mut self) {
         self.propose_change(Change::RetireShard(ShardId(2)), &["operator"], 3).unwrap();
         let route =
             |bucket| BucketMove { bucket: BucketId(bucket), source: ShardId(2), destination: ShardId(0) };
@@ -251,4 +251,33 @@ fn keys_of_a_retired_shard_change_no_record_and_delay_no_restore() {
     test.decide_proposal(&addition).unwrap();
     let replacement = Change::ReplaceCommittee { shard: ShardId(2), members };
     assert_refused(test.propose_change(replacement, &["operator"], 3), "shard 2: it has retired");
+}
+
+#[test]
+fn key_of_a_retired_shard_announces_no_address_from_protocol_6() {
+    for protocol_version in [ProtocolVersion::V5, ProtocolVersion::V6] {
+        let parameters = Parameters { max_concurrent_moves: 4096, ..Parameters::default() };
+        let mut test =
+            TestNetwork::from_genesis(Genesis { protocol_version, parameters, ..build_test_genesis(3, 24) });
+        let announce_address = |test: &mut TestNetwork, name: &str| {
+            let change = Change::SetAddress {
+                validator_key: derive_key(name).public_key(),
+                address: "a:1".to_owned(),
+            };
+            test.propose_change(change, &[name], 0)
+        };
+        test.start_drain();
+        assert_eq!(
+            announce_address(&mut test, "validator 2-0"),
+            Ok(()),
+            "a draining shard needs its address"
+        );
+        test.drain();
+        assert!(test.get_executor(0).get_network().is_retired(ShardId(2)));
+        assert_eq!(announce_address(&mut test, "validator 1-0"), Ok(()));
+        match announce_address(&mut test, "validator 2-0") {
+            result if protocol_version == ProtocolVersion::V5 => assert_eq!(result, Ok(())),
+            result => assert_refused(result, "belongs to a retired shard"),
+        }
+    }
 }

@@ -355,3 +355,30 @@ fn invalid_limits_are_rejected() {
     let signed = test.sign(test.get_genesis_event().issuer, operation);
     assert_eq!(test.submit(&signed), Err(Refusal::Malformed));
 }
+
+#[test]
+fn shards_without_a_bucket_get_no_share_of_a_rate_from_protocol_6() {
+    // Two of four shards have buckets, and each has credit for half a second.
+    for (protocol_version, expected_count) in [(ProtocolVersion::V5, 5), (ProtocolVersion::V6, 10)] {
+        let parameters = Parameters { max_concurrent_moves: 4096, ..Parameters::default() };
+        let mut test = TestNetwork::from_genesis(Genesis {
+            protocol_version,
+            parameters,
+            ..build_test_genesis(3, 4000)
+        });
+        test.start_drain();
+        test.drain();
+        let added = test.add_shard();
+        test.drain_shards(&[0, 1, added]);
+        let event = test.get_genesis_event();
+        let limits = OrderLimits { orders_per_s: Some(40), max_holds_per_account: None };
+        let request = test.sign(event.issuer, Operation::SetOrderLimits { event_number: 0, limits });
+        test.submit(&request).unwrap();
+        test.drain_shards(&[0, 1, added]);
+        let mut sale = LimitedSale { test, event };
+        let buyers = Vec::from_iter((0..300).filter(|index| {
+            sale.test.find_active_shard(sale.test.get_wallet(2 * index).bucket()) == Some(0)
+        }));
+        assert_eq!(count_status(&sale.commit_purchases(buyers.into_iter()), Saved), expected_count);
+    }
+}
