@@ -9,8 +9,6 @@ from typing import Any
 from support.real_network import Network
 from support.script import IS_CONTROL, SETUP_TIMEOUT_S, require, run_script, wait_or_raise
 
-EXPECTED_FAILURE = r"`member status` reports is_complete"
-
 
 def main() -> tuple[bool, str]:
     with Network(shard_count=1) as network:

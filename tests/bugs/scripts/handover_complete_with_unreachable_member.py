@@ -9,8 +9,6 @@ import re
 from support.real_network import Network
 from support.script import IS_CONTROL, require, run_script, wait_or_raise
 
-EXPECTED_FAILURE = r"may be stopped"
-
 
 def main() -> tuple[bool, str]:
     with Network(shard_count=1) as network:

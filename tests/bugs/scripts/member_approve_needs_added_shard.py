@@ -6,8 +6,6 @@ The control gives each host the operator's current genesis.json.
 from support.real_network import Network
 from support.script import IS_CONTROL, SetupError, require, run_script
 
-EXPECTED_FAILURE = r"invalid handover|unknown shard"
-
 
 def main() -> tuple[bool, str]:
     with Network(shard_count=1) as network:

@@ -94,12 +94,17 @@ pub fn create_candidate(directory: &HostDirectory, candidacy: Candidacy) -> Resu
     Ok(file.get_secret_key().public_key())
 }
 
-/// Prepares the first start of a new member. It has signed nothing unless it has started, which creates that directory.
+/// Prepares the first start of a new member, which records that it has signed nothing.
+///
+/// It cannot start without a coin share. Once it has one, its data directory may be in use or lost, and is left alone.
 pub fn initialize_candidate(
     network: &Arc<Network>,
     directory: &HostDirectory,
     id: ValidatorId,
 ) -> Result<()> {
+    if KeyFile::load(&directory.get_key_path(id))?.coin_secret.is_some() {
+        return Ok(());
+    }
     let genesis_store = directory.get_genesis_store(id.shard);
     repair_genesis_store(network, id.shard, &genesis_store)?;
     initialize_missing_data_directory(network, id, &directory.get_data_directory(id), &genesis_store)

@@ -13,7 +13,7 @@ use mojave_node::deployment::{
     CeremonyProgress, HostDirectory, PlannedMember, Replacement, ReplacementPlan, create_candidate,
     initialize_candidate, parse_validator_id,
 };
-use mojave_node::{Candidacy, load_handovers, load_network, save_genesis};
+use mojave_node::{Candidacy, load_governance, load_handovers, load_network, save_genesis};
 use mojave_types::{GovernanceView, Network, ShardId, ValidatorId, is_valid_address};
 use serde_json::json;
 
@@ -212,10 +212,12 @@ fn approve_replacement(
     host: HostArguments,
 ) -> Result<()> {
     let directory = HostDirectory(host.directory);
-    let network = load_network(directory.get_genesis_path())?;
-    for id in directory.list_validators()? {
-        load_handovers(&network, &directory.get_data_directory(id));
-    }
+    let data_directories =
+        Vec::from_iter(directory.list_validators()?.into_iter().map(|id| directory.get_data_directory(id)));
+    // The validators may know of shards that were added after this host's genesis.json.
+    let network = (data_directories.iter())
+        .fold(load_network(directory.get_genesis_path())?, |network, path| load_governance(network, path));
+    data_directories.iter().for_each(|path| load_handovers(&network, path));
     let replacement = wait_for_plan(options, &host.exchange, network.clone())?;
     options.print_progress(describe_plan(&replacement.plan, &network));
     let expected = digest
@@ -332,16 +334,23 @@ fn replace_members(
         format!("the proposal is in {}; `mojave proposal approve` adds operator keys, and `mojave proposal submit` submits it", path.display())
     })?;
     options.print_progress(format!("applied   {}", signed.proposal.compute_digest()));
-    status::show_status(session, true)
+    status::show_status(session, |shard| replacement.plan.committees.contains_key(&shard))
+}
+
+/// Returns a session whose network has the shards that were added after genesis.json. It needs the control shard.
+fn connect_to_all_shards(options: NetworkArguments) -> Result<Session> {
+    let session = options.connect()?;
+    session.client.require_governance()?;
+    Ok(Session { client: session.client.with_known_governance(), ..session })
 }
 
 pub fn run(Arguments { command, network }: Arguments) -> Result<()> {
     match command {
         Command::Join { validators, host } => join_committees(&network, validators, host),
         Command::Replace { candidates, exchange, key } => {
-            replace_members(&network.connect()?, &candidates, &exchange, &key)
+            replace_members(&connect_to_all_shards(network)?, &candidates, &exchange, &key)
         }
         Command::Approve { plan, host } => approve_replacement(&network, plan, host),
-        Command::Status { wait } => status::show_status(&network.connect()?, wait),
+        Command::Status { wait } => status::show_status(&connect_to_all_shards(network)?, |_| wait),
     }
 }

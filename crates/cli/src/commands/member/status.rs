@@ -78,15 +78,9 @@ fn build_report(session: &Session, shard: ShardId, approved: &Committee) -> Shar
     };
     let members: Vec<_> = ids.iter().zip(&statuses).map(build_member).collect();
     let is_pending = mojave_types::encode(approved) != mojave_types::encode(&term.committee);
-    let ready_count = members.iter().filter(|member| member.state == MemberState::Ready).count();
-    // A member that lags may still need one that has left.
-    let is_complete = !is_pending
-        && (term.index == 0
-            || ready_count >= network.committee_size.quorum()
-                && members.iter().all(|member| {
-                    member.state == MemberState::Ready
-                        || member.state == MemberState::Unreachable && !member.is_new
-                }));
+    // A member that lags or is unreachable may lack the last block, and need one that has left.
+    let is_complete =
+        !is_pending && (term.index == 0 || members.iter().all(|member| member.state == MemberState::Ready));
     ShardReport {
         shard,
         handover_count: term.index,
@@ -132,7 +126,14 @@ fn describe_state(state: MemberState) -> &'static str {
 
 fn collect_reports(session: &Session) -> Result<Vec<ShardReport>> {
     let view = session.client.require_governance()?;
-    let committees = session.client.network().shards().zip(&view.committees);
+    let network = session.client.network();
+    ensure!(
+        view.committees.len() <= network.shard_count(),
+        "the network now has {} shards instead of {}; run this command again",
+        view.committees.len(),
+        network.shard_count()
+    );
+    let committees = network.shards().zip(&view.committees);
     let committees = committees.filter(|(shard, _)| !view.governance.retired_shards.contains_key(shard));
     Ok(committees.map(|(shard, approved)| build_report(session, shard, approved)).collect())
 }
@@ -181,15 +182,16 @@ fn install_handovers(session: &Session) -> Result<()> {
     Ok(())
 }
 
-pub fn show_status(session: &Session, should_wait: bool) -> Result<()> {
+/// First waits until the handover is complete on each shard for which `is_awaited` returns true.
+pub fn show_status(session: &Session, is_awaited: impl Fn(ShardId) -> bool) -> Result<()> {
     let mut reported_lines = Vec::new();
     let reports = loop {
         let reports = collect_reports(session)?;
-        if !should_wait || reports.iter().all(|report| report.is_complete) {
+        let awaited = reports.iter().filter(|report| is_awaited(report.shard) && !report.is_complete);
+        let lines: Vec<_> = awaited.map(describe_progress).collect();
+        if lines.is_empty() {
             break reports;
         }
-        let lines: Vec<_> =
-            reports.iter().filter(|report| !report.is_complete).map(describe_progress).collect();
         lines
             .iter()
             .filter(|line| !reported_lines.contains(*line))
@@ -225,6 +227,8 @@ pub fn show_status(session: &Session, should_wait: bool) -> Result<()> {
         if reports.iter().any(|report| report.handover_count > 0 && !report.has_archive) {
             text += "\nWithout an archive the new members lack the earlier blocks, as `mojave status` reports. Keep the former members' data directories.";
         }
+    } else if !is_complete {
+        text += "Keep the former members of each shard running until its handover is complete.";
     }
     session.options.print(text, json!({ "is_complete": is_complete, "shards": reports }))
 }
