@@ -24,9 +24,13 @@ const MAX_LOG_BURST: u64 = 10;
 /// The longest wait for an expiry, since the wall clock may be set in the meantime.
 const MAX_EXPIRY_WAIT: Duration = Duration::from_secs(600);
 
+/// Returns whether a client is revoked, by a source other than the validator's own state.
+pub type RevocationCheck = Box<dyn Fn(&AuthenticatedClient) -> bool + Send>;
+
 pub(crate) struct Admission {
     network: Arc<Network>,
     revocations: BTreeMap<PublicKey, u64>,
+    is_revoked: RevocationCheck,
     /// That of the governance with which the connected clients were last checked.
     governance_version: u64,
     clients: HashMap<Token, AuthenticatedClient>,
@@ -47,6 +51,7 @@ impl Admission {
         Self {
             network,
             revocations,
+            is_revoked: Box::new(|_| false),
             governance_version: 0,
             clients,
             expiries_ms,
@@ -82,7 +87,8 @@ impl Admission {
         signed: Option<&SignedCredential>,
     ) -> Result<AuthenticatedClient, CredentialError> {
         let result = AuthenticatedClient::authenticate(&self.network, key, signed).and_then(|client| {
-            client.check_validity(&self.revocations, read_wall_time_ms()).map(|()| client)
+            client.check_validity(&self.revocations, read_wall_time_ms())?;
+            if (self.is_revoked)(&client) { Err(CredentialError::Revoked) } else { Ok(client) }
         });
         match result {
             Ok(client) => {
@@ -122,6 +128,15 @@ impl Admission {
         self.get_next_expiry_ms().filter(|expiry_ms| *expiry_ms <= read_wall_time_ms())?;
         self.refused_count += 1;
         self.expiries_ms.pop_first().map(|(_, token)| token)
+    }
+
+    /// Returns the clients that must be disconnected.
+    pub fn set_revocation_check(&mut self, check: RevocationCheck) -> Vec<(Token, CredentialError)> {
+        let revoked = self.clients.iter().filter(|(_, client)| check(client));
+        let clients: Vec<_> = revoked.map(|(token, _)| (*token, CredentialError::Revoked)).collect();
+        self.is_revoked = check;
+        self.refused_count += clients.len() as u64;
+        clients
     }
 
     /// Returns the clients that must be disconnected.

@@ -31,11 +31,12 @@ mod sessions;
 mod sockets;
 mod tls;
 
+pub use admission::RevocationCheck;
 pub use call_client::CallClient;
 pub use clock::{Clock, ClockOffset, read_wall_clock};
 pub use config::{EndpointConfig, Identity, Limits};
 pub use emulation::{EmulatedSite, LinkEmulation, MAX_SITE_COUNT};
-pub use endpoint::Endpoint;
+pub use endpoint::{Endpoint, UnknownPeer};
 pub use error::ConnectionError;
 pub use event::{Event, LinkStatistics, Peer, Statistics};
 pub use sockets::{Waker, bind_all_interfaces};

@@ -48,6 +48,8 @@ pub(crate) struct Protocol {
 pub(crate) enum RemoteIdentity {
     Validator(LinkKey),
     Client(Option<PublicKey>),
+    /// It is on the `data` lane, with a key of no validator.
+    UnknownPeer(PublicKey),
 }
 
 pub(crate) struct TlsContext {
@@ -156,9 +158,16 @@ impl TlsContext {
         if let (None, Connection::Server(_)) = (lane, connection) {
             return Ok(RemoteIdentity::Client(key));
         }
-        let validator =
-            key.and_then(|key| self.verifier.validators.get(&key)).ok_or(ConnectionError::WrongKey)?;
-        Ok(RemoteIdentity::Validator((*validator, lane.unwrap_or(Lane::Data))))
+        let key = key.ok_or(ConnectionError::WrongKey)?;
+        match self.verifier.validators.get(&key) {
+            Some(validator) => Ok(RemoteIdentity::Validator((*validator, lane.unwrap_or(Lane::Data)))),
+            None if lane == Some(Lane::Data) => Ok(RemoteIdentity::UnknownPeer(key)),
+            None => Err(ConnectionError::WrongKey),
+        }
+    }
+
+    pub fn is_validator_key(&self, key: &PublicKey) -> bool {
+        self.verifier.validators.contains_key(key)
     }
 
     /// Replaces the TLS errors that a misconfiguration causes with ones that name it.

@@ -9,9 +9,9 @@ use mojave_types::checkpoint::find_certified_root;
 use mojave_types::testing::{derive_key, derive_successor_key};
 use mojave_types::{
     CONTROL_SHARD, Change, ClientMessage, Height, Member, Network, Proposal, ShardEvent, ShardId,
-    SignedProposal, ValidatorId,
+    SignedProposal, ValidatorId, decode,
 };
-use mojave_validator::{Config, choose_term};
+use mojave_validator::{Config, PeerMessage, choose_term};
 use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
@@ -85,6 +85,15 @@ impl Cluster {
     pub fn deliver_peer_frame(&mut self, (sender, recipient): (NodeIndex, NodeIndex), frame: Frame) {
         let (from, node) = (&self.nodes[sender], &self.nodes[recipient]);
         if node.find_peer_key(from.id()) != Some(from.get_key()) {
+            // This stands for the exchange that a process has with an unknown key, which the frame would start.
+            let counts = node.config.network.count_handovers();
+            if node.is_running() && !node.is_paused && matches!(decode(&frame), Ok(PeerMessage::Handovers(_)))
+            {
+                copy_handovers(&from.config.network, &node.config.network, usize::MAX);
+            }
+            if node.config.network.count_handovers() != counts {
+                self.nodes[recipient].wake(&mut self.agenda);
+            }
             return self.count(Counter::RefusedPeerFrames);
         }
         let input = Input::Peer(from.id(), frame);

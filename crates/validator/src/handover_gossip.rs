@@ -6,7 +6,7 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_flow::{Backoff, RateLimiters, RetryTimer};
 use mojave_types::{
-    ClientId, Handover, MAX_HANDOVERS_PER_MESSAGE, Micros, Network, ServerMessage, ValidatorId,
+    ClientId, Handover, MAX_HANDOVERS_PER_MESSAGE, Micros, Network, ProofError, ServerMessage, ValidatorId,
 };
 
 use crate::cost::{self, Cost};
@@ -42,9 +42,26 @@ impl HandoverExchange {
 
     /// Adds the valid handovers to `network`, and returns the reply if one is due.
     pub fn apply(&self, network: &Network) -> Option<Self> {
+        self.add_handovers(network).ok();
+        self.build_reply(network)
+    }
+
+    /// Adds the handovers to `network`, up to the first invalid one.
+    pub fn add_handovers(&self, network: &Network) -> Result<(), ProofError> {
         let mut handovers = self.handovers.iter().take(MAX_HANDOVERS_PER_MESSAGE);
-        handovers.try_for_each(|handover| network.add_handover(handover).map(drop)).ok();
-        let reply = Self::new(network, &self.counts, self.reply_count.min(MAX_REPLY_COUNT).checked_sub(1)?);
+        handovers.try_for_each(|handover| network.add_handover(handover).map(drop))
+    }
+
+    pub fn build_reply(&self, network: &Network) -> Option<Self> {
+        self.build_reply_for_counts(network, &self.counts)
+    }
+
+    pub fn build_reply_without_handovers(&self, network: &Network) -> Option<Self> {
+        self.build_reply_for_counts(network, &network.count_handovers())
+    }
+
+    fn build_reply_for_counts(&self, network: &Network, peer_counts: &[u32]) -> Option<Self> {
+        let reply = Self::new(network, peer_counts, self.reply_count.min(MAX_REPLY_COUNT).checked_sub(1)?);
         let is_needed = reply.reply_count > 0 || !reply.handovers.is_empty() || !self.handovers.is_empty();
         is_needed.then_some(reply)
     }

@@ -9,9 +9,7 @@ import shutil
 import time
 
 from support.real_network import FAST_DRAIN_PARAMETERS, Network
-from support.script import IS_CONTROL, SETUP_TIMEOUT_S, require, run_script, wait_or_raise
-
-EXPECTED_FAILURE = r"gets the height \d+"
+from support.script import IS_CONTROL, SETUP_TIMEOUT_S, require, run_script, wait_or_raise, wait_until
 
 
 def main() -> tuple[bool, str]:
@@ -33,7 +31,6 @@ def main() -> tuple[bool, str]:
         time.sleep(3)
         if not IS_CONTROL:
             revoke_credential()
-        time.sleep(5)
         # Shard 0 would refuse the credential and so end the command. The client gets unused ports for it.
         with open(f"{network.root}/partner/genesis.json") as file:
             genesis = json.load(file)
@@ -50,6 +47,8 @@ def main() -> tuple[bool, str]:
             height = report["shards"][1].get("height")
             return f"the height {height}" if height else None
 
+        # A revocation reaches every shard only after the command has ended.
+        wait_until(lambda: read_result() == "a refusal", 90)
         result = wait_or_raise(read_result, "an answer of shard 1")
         return result == "a refusal", f"with the revoked credential, `status` gets {result} from shard 1"
 

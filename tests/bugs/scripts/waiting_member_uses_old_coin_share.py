@@ -1,6 +1,6 @@
 """A replacement must be planned twice, because another proposal has taken its number. The new member already runs and
-waits. `member join` refuses a directory in use, so it takes part in the second ceremony with `member approve`. After
-the handover, the shard must tolerate one stopped validator.
+waits, and takes part in the second ceremony with `member approve`. After the handover, the shard must tolerate one
+stopped validator.
 
 Control: the new member restarts between the second ceremony and the handover.
 """
@@ -11,8 +11,6 @@ import mojave_ledger as mojave
 
 from support.real_network import Network
 from support.script import IS_CONTROL, SETUP_TIMEOUT_S, print_step, require, run_script, wait_or_raise
-
-EXPECTED_FAILURE = r"of 60 payments settle"
 
 
 def main() -> tuple[bool, str]:

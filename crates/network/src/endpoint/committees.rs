@@ -33,6 +33,7 @@ impl Endpoint {
                 self.links.reset_link((validator, lane), &mut self.sessions);
             }
         }
+        self.close_known_peers();
         self.release_closed_sessions();
     }
 }

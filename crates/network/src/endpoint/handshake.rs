@@ -41,7 +41,14 @@ impl Endpoint {
                 RemoteIdentity::Validator(key) if Some(key.0) != self.local_id => {
                     self.attach_validator(token, key)
                 }
-                RemoteIdentity::Validator(_) => return Err(ConnectionError::WrongKey),
+                RemoteIdentity::UnknownPeer(key) if self.unknown_peer_frames.is_some() => {
+                    let role = Role::UnknownPeer { key, bytes_to_skip: 0 };
+                    self.sessions.establish_session(token, role, &mut *self.sockets, self.turn_start);
+                    self.read_unknown_peer(token);
+                }
+                RemoteIdentity::Validator(_) | RemoteIdentity::UnknownPeer(_) => {
+                    return Err(ConnectionError::WrongKey);
+                }
                 RemoteIdentity::Client(key) => self.admit_client(token, key)?,
             },
             Role::AwaitingVerdict(key) => match take_greeting::<Option<CredentialError>>(received)? {
@@ -63,6 +70,7 @@ impl Endpoint {
                 }
                 session.role = Role::Refused { discarded_bytes };
             }
+            Role::UnknownPeer { .. } => self.read_unknown_peer(token),
             Role::Validator(_) | Role::Client { .. } => {}
         }
         Ok(())
@@ -117,7 +125,7 @@ impl Endpoint {
                         tracing::info!(%address, %error, "closed an inbound connection");
                     }
                 }
-                Role::Refused { .. } => {}
+                Role::Refused { .. } | Role::UnknownPeer { .. } => {}
             }
         }
     }

@@ -4,6 +4,7 @@ mod committees;
 mod datagrams;
 mod handshake;
 mod turn;
+mod unknown_peers;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,11 +14,12 @@ use std::time::Instant;
 use mio::Token;
 use mojave_crypto::PublicKey;
 use mojave_types::{
-    ClientId, Lane, MAX_CLIENT_FRAME_BYTES, MAX_PEER_FRAME_BYTES, MAX_REPLY_FRAME_BYTES, Network,
-    ValidatorId, encode,
+    ClientId, CredentialError, Lane, MAX_CLIENT_FRAME_BYTES, MAX_PEER_FRAME_BYTES, MAX_REPLY_FRAME_BYTES,
+    Network, ValidatorId, encode,
 };
 
-use crate::admission::Admission;
+pub use self::unknown_peers::UnknownPeer;
+use crate::admission::{Admission, RevocationCheck};
 use crate::config::{EndpointConfig, Identity};
 use crate::datagram::Routes;
 use crate::emulation::wrap_sockets;
@@ -50,6 +52,8 @@ pub struct Endpoint {
     client_bind_time: Option<Instant>,
     /// The clients whose departure the caller has yet to see.
     closed_clients: Vec<Peer>,
+    /// `None` while unknown peers are refused.
+    unknown_peer_frames: Option<Vec<(UnknownPeer, Vec<u8>)>>,
     ready_streams: Vec<Readiness>,
     turn_start: Instant,
     /// Only the counters of turns and frames are kept here.
@@ -102,6 +106,7 @@ impl Endpoint {
             admission: Admission::new(network.clone()),
             routes: None,
             closed_clients: Vec::new(),
+            unknown_peer_frames: None,
             ready_streams: Vec::new(),
             turn_start: Instant::now(),
             statistics: Statistics::default(),
@@ -234,7 +239,18 @@ impl Endpoint {
 
     /// Replaces the revoked keys with `SystemConfig::revoked_credentials`, and disconnects their clients.
     pub fn set_revoked_credentials(&mut self, revocations: &BTreeMap<PublicKey, u64>) {
-        for (token, cause) in self.admission.set_revocations(revocations) {
+        let clients = self.admission.set_revocations(revocations);
+        self.close_refused_clients(clients);
+    }
+
+    /// Also refuses the clients for which `check` returns true, and disconnects those that are connected.
+    pub fn set_revocation_check(&mut self, check: RevocationCheck) {
+        let clients = self.admission.set_revocation_check(check);
+        self.close_refused_clients(clients);
+    }
+
+    fn close_refused_clients(&mut self, clients: Vec<(Token, CredentialError)>) {
+        for (token, cause) in clients {
             self.sessions.close_session(token, ConnectionError::CredentialRefused(cause));
         }
         self.release_closed_sessions();

@@ -37,7 +37,11 @@ impl Endpoint {
             self.statistics.turn_count += 1;
             self.statistics.received_frame_count += frame_count;
             self.statistics.received_bytes += byte_count;
-            if has_events || is_woken || deadline.is_some_and(|deadline| deadline <= Instant::now()) {
+            if has_events
+                || is_woken
+                || self.has_unknown_peer_frames()
+                || deadline.is_some_and(|deadline| deadline <= Instant::now())
+            {
                 return Ok(());
             }
             self.flush();

@@ -41,7 +41,9 @@ impl ReadQueue {
             match session.role.get_class() {
                 Class::Validator | Class::Dial => self.validators.push_back(token),
                 Class::Client => self.clients.push_back((token, MIN_READ_COST_BYTES)),
-                Class::Handshake => self.clients.push_back((token, HANDSHAKE_COST_BYTES)),
+                Class::Handshake | Class::UnknownPeer => {
+                    self.clients.push_back((token, HANDSHAKE_COST_BYTES))
+                }
             }
         }
     }

@@ -26,6 +26,11 @@ pub(crate) enum Role {
         key: Option<PublicKey>,
         id: ClientId,
     },
+    UnknownPeer {
+        key: PublicKey,
+        /// The rest of a frame that is taken already, or too large.
+        bytes_to_skip: usize,
+    },
 }
 
 /// The sessions that share a limit.
@@ -35,6 +40,7 @@ pub(crate) enum Class {
     Handshake,
     Validator,
     Client,
+    UnknownPeer,
 }
 
 impl Role {
@@ -44,6 +50,7 @@ impl Role {
             Self::Accepting | Self::Refused { .. } => Class::Handshake,
             Self::AwaitingVerdict(_) | Self::Validator(_) => Class::Validator,
             Self::Client { .. } => Class::Client,
+            Self::UnknownPeer { .. } => Class::UnknownPeer,
         }
     }
 }
@@ -103,7 +110,11 @@ impl Session {
         match self.role {
             Role::Validator((validator, _)) => Some(Peer::Validator(validator)),
             Role::Client { id, .. } => Some(Peer::Client(id)),
-            Role::Dialing(_) | Role::Accepting | Role::Refused { .. } | Role::AwaitingVerdict(_) => None,
+            Role::Dialing(_)
+            | Role::Accepting
+            | Role::Refused { .. }
+            | Role::AwaitingVerdict(_)
+            | Role::UnknownPeer { .. } => None,
         }
     }
 }

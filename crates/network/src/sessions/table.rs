@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use mio::Token;
+use mojave_crypto::PublicKey;
 
 use super::connection::Connection;
 use super::session::{Class, Role, Session};
@@ -20,6 +21,9 @@ use crate::sockets::Sockets;
 const DEAD_PEER_ROUND_TRIPS: u32 = 8;
 /// If a connection lasted this many of its timeouts, the expiry of one shows an outage and not a slow path.
 const STABLE_TIMEOUT_COUNT: u32 = 4;
+/// The limits on all connections of unknown peers together.
+const MAX_UNKNOWN_PEER_COUNT: usize = 256;
+const MAX_UNKNOWN_PEER_BUFFER_BYTES: usize = 8 << 20;
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Usage {
@@ -37,7 +41,7 @@ pub(crate) struct Sessions {
     limits: Limits,
     sessions: HashMap<Token, Session>,
     /// Indexed by `Class`.
-    usage: [Usage; 4],
+    usage: [Usage; 5],
     /// Sessions with frames to flush.
     dirty_tokens: VecDeque<Token>,
     /// When to examine each inbound handshake.
@@ -72,6 +76,14 @@ impl Sessions {
 
     pub fn get_mut(&mut self, token: Token) -> Option<&mut Session> {
         self.sessions.get_mut(&token)
+    }
+
+    pub fn list_unknown_peers(&self) -> Vec<(Token, PublicKey)> {
+        let find_key = |(token, session): (&Token, &Session)| match session.role {
+            Role::UnknownPeer { key, .. } => Some((*token, key)),
+            _ => None,
+        };
+        self.sessions.iter().filter_map(find_key).collect()
     }
 
     pub fn get_limits(&self) -> &Limits {
@@ -112,6 +124,7 @@ impl Sessions {
         match class {
             Class::Handshake => self.evict_excess(class, "handshake_count", self.limits.max_handshakes),
             Class::Client => self.evict_excess(class, "client_connection_count", self.limits.max_clients),
+            Class::UnknownPeer => self.evict_excess(class, "unknown_peer_count", MAX_UNKNOWN_PEER_COUNT),
             Class::Dial | Class::Validator => {}
         }
     }
@@ -172,7 +185,7 @@ impl Sessions {
         match session.role {
             _ if !error.is_timeout() => {}
             Role::Accepting => self.handshake_timeouts.raise_timeout(address, session.timeout, now),
-            Role::Dialing(_) | Role::Refused { .. } => {}
+            Role::Dialing(_) | Role::Refused { .. } | Role::UnknownPeer { .. } => {}
             Role::AwaitingVerdict(_) | Role::Validator(_) | Role::Client { .. } => {
                 if now
                     < session.opened_at + session.handshake_duration + STABLE_TIMEOUT_COUNT * session.timeout
@@ -253,6 +266,7 @@ impl Sessions {
         let (name, limit) = match class {
             Class::Client => ("client_buffer_bytes", self.limits.max_client_buffer_bytes),
             Class::Validator => ("validator_buffer_bytes", self.limits.max_validator_buffer_bytes),
+            Class::UnknownPeer => ("unknown_peer_buffer_bytes", MAX_UNKNOWN_PEER_BUFFER_BYTES),
             Class::Dial | Class::Handshake => return,
         };
         let total = &mut self.usage[class as usize].buffered_bytes;

@@ -3,7 +3,7 @@
 use std::io::Write;
 use std::net::TcpStream;
 
-use mojave_network::{ConnectionError, Endpoint, Identity, LinkEmulation};
+use mojave_network::{ConnectionError, Endpoint, Identity, Limits, LinkEmulation};
 use mojave_types::Lane;
 use mojave_types::testing::derive_key;
 
@@ -81,4 +81,50 @@ fn real_network_refuses_emulation() {
     fixture.genesis.is_test_network = false;
     let error = Endpoint::new(fixture.make_config(None)).err().unwrap();
     assert!(error.to_string().contains("is_test_network"), "{error}");
+}
+
+fn start_open_listener(fixture: &Fixture) -> Recorder {
+    let mut listener = fixture.start_validator(1);
+    listener.endpoint.accept_unknown_peers();
+    listener
+}
+
+#[test]
+fn unknown_peer_exchanges_small_frames_apart_from_validators_until_its_key_is_listed() {
+    let fixture = Fixture { limits: Limits::default(), ..Fixture::new() };
+    let (mut dialer, mut listener) = (start_impostor(&fixture, 0), start_open_listener(&fixture));
+    for frame in [&b"first"[..], &vec![0; 3 << 20], b"", b"last"] {
+        dialer.endpoint.send(make_peer(1), Lane::Data, frame);
+    }
+    let mut frames = Vec::new();
+    poll_until([&mut dialer, &mut listener], |[_, listener]| {
+        frames.extend(listener.endpoint.take_unknown_peer_frames());
+        frames.len() == 3
+    });
+    assert_eq!(Vec::from_iter(frames.iter().map(|(_, frame)| &frame[..])), [&b"first"[..], b"", b"last"]);
+    let (peer, key) = (frames[0].0, derive_key("impostor").public_key());
+    assert_eq!((peer.key, listener.frames.len(), listener.connected.len()), (key, 0, 0));
+    listener.endpoint.send_to_unknown_peer(peer, b"reply");
+    poll_until([&mut dialer, &mut listener], |[dialer, _]| {
+        dialer.frames == [(make_peer(1), b"reply".to_vec())]
+    });
+
+    let network = fixture.make_config(None).network;
+    let mut term = network.get_newest_term(make_id(0).shard).clone();
+    term.committee.validators[0].public_key = key;
+    listener.endpoint.set_network(network.pin_term(make_id(0).shard, &term).into());
+    poll_until([&mut dialer, &mut listener], |[dialer, _]| dialer.disconnected == [make_peer(1)]);
+    dialer.endpoint.send(make_peer(1), Lane::Data, b"vote");
+    poll_until([&mut dialer, &mut listener], |[_, listener]| {
+        listener.frames == [(make_peer(0), b"vote".to_vec())]
+    });
+}
+
+#[test]
+fn unknown_peer_gets_no_other_lane() {
+    let fixture = Fixture::new();
+    let (mut dialer, mut listener) = (start_impostor(&fixture, 0), start_open_listener(&fixture));
+    dialer.endpoint.send(make_peer(1), Lane::Control, b"frame");
+    poll_until([&mut dialer, &mut listener], |[dialer, _]| dialer.disconnected == [make_peer(1)]);
+    assert_eq!((listener.frames.len(), listener.endpoint.take_unknown_peer_frames().len()), (0, 0));
 }

@@ -14,6 +14,7 @@ use mojave_types::{
 };
 use mojave_validator::{Effect, HaltCause, MAX_POLL_INTERVAL};
 
+use super::access_reports::AccessReports;
 use super::channel_watch::ChannelWatch;
 use super::copy_cleanup::CopyCleanup;
 use super::disk_watch::DiskWatch;
@@ -27,6 +28,7 @@ use super::protocol::Protocol;
 use super::quorum_watch::QuorumWatch;
 use super::start_gate::StartGate;
 use super::turn_pacer::TurnPacer;
+use super::unknown_peers::UnknownPeerServer;
 
 /// The capacity that the encoding buffer keeps between messages.
 const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
@@ -56,6 +58,7 @@ pub(super) struct EventLoop {
     quorum_watch: QuorumWatch,
     peer_watch: PeerWatch,
     start_gate: StartGate,
+    unknown_peers: UnknownPeerServer,
     buffer: Vec<u8>,
 }
 
@@ -83,6 +86,7 @@ impl EventLoop {
             disk_watch,
             channel_watch: ChannelWatch::default(),
             start_gate,
+            unknown_peers: UnknownPeerServer::default(),
             buffer: Vec::new(),
         }
     }
@@ -93,8 +97,10 @@ impl EventLoop {
         mut cleanup: CopyCleanup,
         mut turn_pacer: Option<TurnPacer>,
         (mut handovers, mut governance): (HandoverWatch, super::governance::GovernanceWatch),
+        mut access_reports: AccessReports,
         sync_durations: &Arc<SyncDurations>,
     ) -> Result<StopReason> {
+        self.endpoint.accept_unknown_peers();
         loop {
             let now = self.clock.now();
             self.follow_wall_clock(now);
@@ -124,6 +130,7 @@ impl EventLoop {
                 self.start_gate.open();
             }
             self.apply_revocations();
+            access_reports.poll(self.protocol.get_validator(), &mut self.endpoint, now)?;
             self.quorum_watch.poll(self.protocol.get_validator(), &mut self.endpoint, now);
             self.peer_watch.poll(|| self.protocol.get_validator().get_round(), now);
             self.endpoint.flush();
@@ -147,7 +154,8 @@ impl EventLoop {
                     wall_time_ms: read_wall_clock() / 1000,
                 });
             }
-            self.receive_frames()?;
+            self.receive_frames(&mut access_reports)?;
+            self.unknown_peers.poll(self.protocol.get_validator(), &mut self.endpoint, self.clock.now());
         }
     }
 
@@ -180,7 +188,7 @@ impl EventLoop {
         }
     }
 
-    fn receive_frames(&mut self) -> Result<()> {
+    fn receive_frames(&mut self, access_reports: &mut AccessReports) -> Result<()> {
         let Self { endpoint, protocol, clock, start_gate, peer_watch, .. } = self;
         let delay =
             protocol.get_deadline().map_or(Micros::MAX, |deadline| deadline.saturating_sub(clock.now()));
@@ -199,7 +207,9 @@ impl EventLoop {
                     if let Some(traffic) = peer_watch.get_traffic_mut(Peer::Validator(from)) {
                         traffic.received_bytes += bytes.len() as u64;
                     }
-                    if let Some(message) = protocol.get_validator().decode_peer_frame(from, bytes, now) {
+                    if !access_reports.handle_frame(from, bytes)
+                        && let Some(message) = protocol.get_validator().decode_peer_frame(from, bytes, now)
+                    {
                         protocol.handle_peer_message(from, message, now);
                     }
                 }

@@ -1,5 +1,6 @@
 //! The validator process: its start-up, threads and shutdown.
 
+mod access_reports;
 mod channel_watch;
 mod copy_cleanup;
 mod disk_watch;
@@ -18,6 +19,7 @@ mod resources;
 mod sockets;
 mod start_gate;
 mod turn_pacer;
+mod unknown_peers;
 
 use std::net::SocketAddr;
 use std::path::PathBuf;
@@ -31,6 +33,7 @@ use mojave_types::Network;
 use mojave_types::storage::{DiskCondition, Log};
 use mojave_validator::{Config, Storage, Tuning, Validator};
 
+use self::access_reports::AccessReports;
 use self::copy_cleanup::{CopyCleanup, EarlyCleanup};
 use self::disk_watch::DiskWatch;
 pub use self::disk_watch::measure_disk_space;
@@ -104,8 +107,7 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
         network.genesis.name
     );
     load_handovers(&network, &options.data_directory);
-    let (id, ValidatorKeys { secret_key, coin_secret, later_coin_secrets }) =
-        ValidatorKeys::load_for_network(&options.key_path, &network)?;
+    let (id, mut keys) = ValidatorKeys::load_for_network(&options.key_path, &network)?;
     let _span = tracing::error_span!("validator", %id).entered();
     let archive = options
         .archive
@@ -115,13 +117,13 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     let resources = Resources::detect(&network, id);
     let min_turn_interval = options.min_turn_interval.unwrap_or_default();
     let paces_turns = options.min_turn_interval.is_none() && resources.shares_cpus();
-    let key = secret_key.public_key();
+    let key = keys.secret_key.public_key();
     let candidacy = ValidatorKeys::load_candidacy(&options.key_path)?;
     let own_view =
         pin_own_committee(&network, id, key, candidacy.as_ref().map_or("", |candidacy| &candidacy.address));
     let mut endpoint = Endpoint::new(EndpointConfig {
         network: own_view.clone(),
-        identity: Identity::Validator(id, secret_key.clone()),
+        identity: Identity::Validator(id, keys.secret_key.clone()),
         listener: None,
         emulation: options.emulation,
         limits: fit_limits_to_descriptors(Limits { min_turn_interval, ..options.limits }, &network),
@@ -191,9 +193,19 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
     };
     let is_candidate = mojave_validator::choose_term(&network, id, key, Default::default()).is_none();
     let early_address = is_candidate.then(|| start_listening(&mut endpoint)).transpose()?;
-    if is_candidate && !wait_for_handover(&network, (id, key), &mut endpoint, &input_receiver)? {
-        return Ok(StopReason::Requested);
+    if is_candidate {
+        if !wait_for_handover(&network, (id, key), &mut endpoint, &input_receiver)? {
+            return Ok(StopReason::Requested);
+        }
+        // The handover may be that of a later ceremony, which has added its share to the file during the wait.
+        keys = ValidatorKeys::load_for_network(&options.key_path, &network)?.1;
+        ensure!(
+            keys.secret_key.public_key() == key,
+            "{} no longer holds key {key}",
+            options.key_path.display()
+        );
     }
+    let ValidatorKeys { secret_key, coin_secret, later_coin_secrets } = keys;
     let config =
         Config { network, id, secret_key, coin_secret, later_coin_secrets, tuning, seed: rand::random() };
     let clock = Clock::new();
@@ -228,6 +240,7 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
         CopyCleanup(disk.damaged_copies),
         paces_turns.then(TurnPacer::open),
         (handover_watch, governance_watch),
+        AccessReports::open(data_directory),
         &sync_durations,
     )?;
     // The job threads finish a running flush.

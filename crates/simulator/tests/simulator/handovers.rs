@@ -113,6 +113,41 @@ fn member_that_has_missed_the_last_block_gets_it_with_the_help_of_the_leaving_on
     script.finish()
 }
 
+/// Replaces the first `count` members of shard 0 in turn, and stops each former one.
+fn replace_members_in_turn(script: &mut Script, count: u8) -> TestResult {
+    (0..count).try_for_each(|index| {
+        script.start_replacement(&[get_validator_id(0, index)]);
+        complete_replacement(script)
+    })
+}
+
+#[test]
+fn member_that_was_down_while_all_its_peers_were_replaced_rejoins() -> TestResult {
+    let mut script = Script::start_quiet(1)?;
+    script.transfer(0, 1, 1)?;
+    script.inject_fault(Fault::SetStopped(3, true))?;
+    replace_members_in_turn(&mut script, 3)?;
+    script.inject_fault(Fault::SetStopped(3, false))?;
+    script.run_until("the member's return", |world| world.is_ready(3))?;
+    // The quorum now needs it.
+    let node = script.get_node_index(get_validator_id(0, 0));
+    script.inject_fault(Fault::SetStopped(node, true))?;
+    script.transfer(0, 1, 1)?;
+    script.finish()
+}
+
+#[test]
+fn shard_that_was_down_while_all_members_of_another_were_replaced_rejoins() -> TestResult {
+    let mut script = Script::start_quiet(2)?;
+    script.transfer(0, 1, 1)?;
+    let stopped_nodes = script.list_nodes(ShardId(1));
+    stopped_nodes.iter().try_for_each(|node| script.inject_fault(Fault::SetStopped(*node, true)))?;
+    replace_members_in_turn(&mut script, 4)?;
+    stopped_nodes.iter().try_for_each(|node| script.inject_fault(Fault::SetStopped(*node, false)))?;
+    script.transfer(0, 1, 1)?;
+    script.finish()
+}
+
 /// The steps from the proposal to the new member's first block take about 1.5 s of simulated time.
 #[test]
 fn handover_survives_the_crash_of_every_validator_at_any_time() -> TestResult {
