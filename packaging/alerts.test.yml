@@ -243,6 +243,20 @@ tests:
         eval_time: 2m
         exp_samples: [{ labels: '{alertname="MojaveFramesDropped"}', value: 1 }]
 
+  - name: a backup that is a minute behind since its validators have forked, and one of a shard at light load
+    interval: 5s
+    input_series:
+      - { series: 'mojave_archiver_recovery_lag_seconds{shard="0"}', values: 0+5x24 }
+      - { series: 'mojave_archiver_recovery_lag_seconds{shard="1"}', values: 8x24 }
+      - { series: 'mojave_archiver_fork_height{shard="0"}', values: 0x6 11x18 }
+      - { series: 'mojave_archiver_fork_height{shard="1"}', values: 0x24 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples:
+          - { labels: '{alertname="MojaveBackupBehind"}', value: 1 }
+          - { labels: '{alertname="MojaveArchiveContradicted"}', value: 1 }
+
   - name: a store that has lost blocks, of which validators lack some
     interval: 5s
     input_series:

@@ -55,6 +55,16 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: The archiver or its store has failed, so the disk grows.
+      - alert: MojaveBackupBehind
+        expr: mojave_archiver_recovery_lag_seconds > 60
+        labels: { severity: critical }
+        annotations:
+          summary: A restore from the archive alone would lose over a minute of this shard, and of every shard that depends on it.
+      - alert: MojaveArchiveContradicted
+        expr: mojave_archiver_fork_height > 0
+        labels: { severity: critical }
+        annotations:
+          summary: The validators have another chain than the archive, as after a start from old disks. Stop them, and use `mojave restore`.
       - alert: MojaveArchiveRepaired
         expr: increase(mojave_archiver_repaired_blocks_total[5m]) > 0
         labels: { severity: warning }

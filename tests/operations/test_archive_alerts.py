@@ -32,6 +32,9 @@ def test_full_store(deployment: Deployment) -> None:
     with deployment.send_transfers():
         (path / "filler").write_bytes(bytes(shutil.disk_usage(path).free - 4096))
         deployment.expect_alerts("ArchiveBehind", "ServiceNotReady")
+        query = "mojave_archiver_recovery_lag_seconds > 60"
+        wait_until("the backup is a minute behind", lambda: deployment.query_series(query), 180)
+        deployment.expect_alerts("BackupBehind")
 
 
 def test_store_that_refuses_every_request(deployment: Deployment) -> None:

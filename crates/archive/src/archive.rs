@@ -23,11 +23,14 @@ const MARKER_NAME: &str = "format-2";
 const OLD_MARKER_NAME: &str = "format-1";
 /// The archiver writes and lists it to test the store. Its directory has no other object.
 const PROBE_NAME: (&str, &str) = ("probe", "empty");
+/// A full store may still accept an empty object.
+const CAPACITY_PROBE_NAME: &str = "capacity-probe";
+const CAPACITY_PROBE_BYTES: usize = 256 << 10;
 const MIN_PROBE_DELAY: Duration = Duration::from_secs(2);
 const MAX_PROBE_DELAY: Duration = Duration::from_secs(600);
 const MAX_LOG_LINES_PER_S: u64 = 1;
 /// With their delays, the retries of one operation span 7.5 s.
-const MAX_RETRY_COUNT: u32 = 4;
+pub(crate) const MAX_RETRY_COUNT: u32 = 4;
 
 pub struct Archive {
     pub(crate) objects: Objects,
@@ -217,6 +220,38 @@ impl Archive {
         probe().with_context(|| format!("the archive {} is not usable", self.location))
     }
 
+    /// Like [`Self::probe_writing`], but it also needs some free space.
+    pub(crate) fn probe_capacity(&self) -> Result<()> {
+        self.probe_writing()?;
+        let result = self.objects.write(CAPACITY_PROBE_NAME, vec![0; CAPACITY_PROBE_BYTES].into());
+        // A store may refuse deletions.
+        _ = self.objects.delete(CAPACITY_PROBE_NAME);
+        result.with_context(|| format!("the archive {} is not usable", self.location))
+    }
+
+    pub(crate) fn is_pair(&self) -> bool {
+        !self.pair_stores.is_empty()
+    }
+
+    /// Probes each store. Returns the index and the error of one of two that fails, and an error if none works.
+    pub(crate) fn find_failed_store(&self) -> Result<Option<(usize, anyhow::Error)>> {
+        let [first, second] = &self.pair_stores[..] else { return self.probe_writing().map(|()| None) };
+        match (first.probe_capacity(), second.probe_capacity()) {
+            (Err(error), Err(_)) => Err(error),
+            (Err(error), Ok(())) => Ok(Some((0, error))),
+            (Ok(()), result) => Ok(result.err().map(|error| (1, error))),
+        }
+    }
+
+    /// Returns each store of a pair by itself.
+    pub(crate) fn into_stores(self) -> Vec<Self> {
+        self.pair_stores
+    }
+
+    pub(crate) fn has_marker(&self) -> Result<bool> {
+        Ok(self.has_object(MARKER_NAME)? || self.has_object(OLD_MARKER_NAME)?)
+    }
+
     /// Writes the marker of this format unless it exists, and returns whether the location had no marker at all.
     pub(crate) fn create_marker(&self) -> Result<bool> {
         if self.has_object(MARKER_NAME)? {
@@ -237,9 +272,8 @@ impl Archive {
     }
 
     fn require_marker(&self) -> Result<()> {
-        let has_marker = self.has_object(MARKER_NAME)? || self.has_object(OLD_MARKER_NAME)?;
         ensure!(
-            has_marker,
+            self.has_marker()?,
             "no archiver of network {} has written to it, or it is not mounted",
             self.objects.network.id
         );
@@ -259,7 +293,7 @@ impl Archive {
         Ok(value)
     }
 
-    fn list_stores(&self) -> &[Self] {
+    pub(crate) fn list_stores(&self) -> &[Self] {
         if self.pair_stores.is_empty() { std::slice::from_ref(self) } else { &self.pair_stores }
     }
 

@@ -56,7 +56,7 @@ impl Archive {
     }
 
     /// Returns consecutive headers from `height`, or none if that block is missing or damaged. They are not verified.
-    fn read_headers(&self, shard: ShardId, height: Height) -> Result<Vec<BlockHeader>> {
+    pub(crate) fn read_headers(&self, shard: ShardId, height: Height) -> Result<Vec<BlockHeader>> {
         if let Some(block) = self.uncertified_blocks.get(&(shard, height)) {
             return Ok(vec![block.certificate.header.clone()]);
         }

@@ -12,9 +12,10 @@ use mojave_crypto::{Digest, hash_bulk};
 use mojave_recovery::{ArchivedCommit, InputSource, RowPart, Sources, download_rows};
 use mojave_types::archive::ArchiveError;
 use mojave_types::checkpoint::{CertifiedCheckpoint, ManifestPage};
-use mojave_types::{Height, MAX_REPLY_FRAME_BYTES, ShardId, decode, encode};
+use mojave_types::{BlockHeader, Height, MAX_REPLY_FRAME_BYTES, ShardId, decode, encode};
 
-use crate::archive::Archive;
+use crate::archive::{Archive, MAX_RETRY_COUNT};
+use crate::header_hashes::HeaderHashes;
 use crate::objects::{DamagedObject, ignore_damage};
 
 /// An object takes no further commit from this size on.
@@ -138,7 +139,7 @@ impl<'a> ArchivedInputs<'a> {
     ) -> Result<()> {
         let bytes = borsh::to_vec(value)?;
         let name = self.get_name(kind, generation, ObjectId { start, end, digest: hash_bulk(&bytes) });
-        self.archive.objects.write(&name, bytes.into())
+        self.archive.objects.write_and_read_back(&name, bytes.into())
     }
 
     /// `commits` must be consecutive and of one generation.
@@ -162,6 +163,27 @@ impl<'a> ArchivedInputs<'a> {
         Ok(())
     }
 
+    /// Records that the block at `height` of `generation` needs the rows with the manifest `root`. It must precede them.
+    pub(crate) fn record_row_use(&self, (generation, height): (usize, Height), root: Digest) -> Result<()> {
+        let id = ObjectId { start: height, end: height, digest: root };
+        self.archive.objects.write(&self.get_name(Kind::Roots, generation, id), Default::default())
+    }
+
+    pub(crate) fn store_page(&self, root: Digest, index: usize, page: &ManifestPage) -> Result<()> {
+        self.archive.objects.write_and_read_back(
+            &format!("{}/page-{index:06}", self.get_rows_directory(root)),
+            encode(page).into(),
+        )
+    }
+
+    /// One failed write must not discard a download of thousands.
+    pub(crate) fn store_chunk_with_retries(&self, root: Digest, index: usize, chunk: &[u8]) -> Result<()> {
+        let mut objects = self.archive.objects.clone();
+        objects.max_retry_count = MAX_RETRY_COUNT;
+        let name = format!("{}/{index:08}", self.get_rows_directory(root));
+        objects.write_and_read_back(&name, lz4_flex::block::compress_prepend_size(chunk).into())
+    }
+
     /// Copies the rows with the manifest `root`, which the block at `height` of `generation` needs. Returns their size, or
     /// `None` if `sources` lack a part.
     pub fn store_rows(
@@ -170,20 +192,14 @@ impl<'a> ArchivedInputs<'a> {
         root: Digest,
         sources: Sources<'_>,
     ) -> Result<Option<usize>> {
-        let (objects, directory, mut size_bytes) = (&self.archive.objects, self.get_rows_directory(root), 0);
-        let id = ObjectId { start: height, end: height, digest: root };
-        objects.write(&self.get_name(Kind::Roots, generation, id), Default::default())?;
+        self.record_row_use((generation, height), root)?;
+        let mut size_bytes = 0;
         let is_complete = download_rows(sources, root, |part| match part {
-            RowPart::Page { index, page } => {
-                objects.write(&format!("{directory}/page-{index:06}"), encode(&page).into())
-            }
+            RowPart::Page { index, page } => self.store_page(root, index, &page),
             RowPart::Chunks { first_index, chunks } => std::thread::scope(|scope| {
                 size_bytes += chunks.iter().map(Vec::len).sum::<usize>();
                 let start_write = |(index, chunk): (usize, Vec<u8>)| {
-                    let name = format!("{directory}/{index:08}");
-                    scope.spawn(move || {
-                        objects.write(&name, lz4_flex::block::compress_prepend_size(&chunk).into())
-                    })
+                    scope.spawn(move || self.store_chunk_with_retries(root, index, &chunk))
                 };
                 let writes: Vec<_> = (first_index..).zip(chunks).map(start_write).collect();
                 writes.into_iter().try_for_each(|write| write.join().expect("a write does not panic"))
@@ -204,13 +220,34 @@ impl<'a> ArchivedInputs<'a> {
 
     /// Returns the height of the last commit of the newest generation whose certificate is valid.
     pub fn find_last_height(&self) -> Result<Option<Height>> {
+        self.search_last_commits(Height::MAX, |_| Ok(true))
+    }
+
+    /// Like [`Self::find_last_height`], but only for a commit that the archived blocks include and do not contradict. An
+    /// archiver of 0.2.0 stored the commits of forks.
+    pub(crate) fn find_resume_height(&self) -> Result<Option<Height>> {
+        let max_height = self.archive.get_segments(self.shard).find_last_named_height()?;
+        let mut hashes = HeaderHashes::new(self.archive, self.shard);
+        self.search_last_commits(max_height, |header| Ok(!hashes.is_contradicted(header)?))
+    }
+
+    /// Returns the last certified commit up to `max_height` that `is_accepted`. It tries one of each object, newest first.
+    fn search_last_commits(
+        &self,
+        max_height: Height,
+        mut is_accepted: impl FnMut(&BlockHeader) -> Result<bool>,
+    ) -> Result<Option<Height>> {
         let (network, mut height) = (&self.archive.objects.network, None);
         self.visit_ids(Kind::Commits, network.get_generation(), |id| {
-            let last = self
-                .read_value::<Vec<ArchivedCommit>>(Kind::Commits, network.get_generation(), id)?
-                .and_then(|mut run| run.pop());
-            let is_valid = |last: &ArchivedCommit| last.certificate.verify(network, &mut rand::rng()).is_ok();
-            height = last.filter(is_valid).map(|last| last.get_height());
+            if id.start < max_height
+                && let Some(run) =
+                    self.read_value::<Vec<ArchivedCommit>>(Kind::Commits, network.get_generation(), id)?
+                && let Some(last) = run.iter().rfind(|archived| archived.get_height() <= max_height)
+                && last.certificate.verify(network, &mut rand::rng()).is_ok()
+                && is_accepted(&last.certificate.header)?
+            {
+                height = Some(last.get_height());
+            }
             Ok(height.is_none())
         })?;
         Ok(height)
@@ -261,46 +298,48 @@ impl<'a> ArchivedInputs<'a> {
         self.archive.report_error(self.archive.confirm_absence(result, Option::is_none))
     }
 
-    /// Reads back the checkpoint at `height` of the newest generation, and the commits and buckets from there to
-    /// `last_height`. Returns the first block whose state a missing or damaged object makes unreachable.
-    pub(crate) fn find_unreachable_height(
+    /// Returns those of the newest generation.
+    pub(crate) fn read_checkpoints_at(&self, height: Height) -> Result<Vec<CertifiedCheckpoint>> {
+        let generation = self.archive.objects.network.get_generation();
+        let ids = self.list_group(Kind::Checkpoints, generation, height.0 / GROUP_HEIGHTS)?.into_iter();
+        let read_checkpoint = |id| self.read_value(Kind::Checkpoints, generation, id).transpose();
+        ids.filter(|id| id.start == height).filter_map(read_checkpoint).collect()
+    }
+
+    /// Lists the checkpoint at `height` of the newest generation, unless that is genesis, and the commits from there to
+    /// `last_height`. Returns the first block whose state a missing one makes unreachable.
+    pub(crate) fn find_unlisted_height(
         &self,
         mut height: Height,
         last_height: Height,
     ) -> Result<Option<Height>> {
-        let (generation, mut intact_roots) = (self.archive.objects.network.get_generation(), BTreeSet::new());
-        let mut has_rows = |root| {
-            anyhow::Ok(
-                !intact_roots.insert(root) || download_rows::<ArchiveError>(&[self], root, |_| Ok(()))?,
-            )
-        };
-        let mut root = None;
-        for id in self.list_group(Kind::Checkpoints, generation, height.0 / GROUP_HEIGHTS)? {
-            if id.start == height {
-                let checkpoint = self.read_value::<CertifiedCheckpoint>(Kind::Checkpoints, generation, id)?;
-                root = root.or(checkpoint.and_then(|checkpoint| checkpoint.find_root()));
-            }
-        }
-        if !root.map_or(Ok(false), |root| has_rows(root.manifest_root))? {
+        let (generation, group) = (self.archive.objects.network.get_generation(), height.0 / GROUP_HEIGHTS);
+        if height > Height(0)
+            && self.list_group(Kind::Checkpoints, generation, group)?.iter().all(|id| id.start != height)
+        {
             return Ok(Some(height));
         }
-        while height < last_height {
-            let runs = self.read_commits(generation, height)?.into_iter().filter(|run| !run.is_empty());
-            let Some(run) = runs.max_by_key(Vec::len) else { return Ok(Some(height + 1)) };
-            for archived in &run {
-                height = archived.get_height().max(height + 1);
-                for root in &archived.bucket_roots {
-                    if height <= last_height && !has_rows(*root)? {
-                        return Ok(Some(height));
-                    }
-                }
+        let mut ids = Vec::new();
+        // The previous group is needed only if an object that starts there is the first.
+        for group in (group.saturating_sub(1)..=last_height.0 / GROUP_HEIGHTS).rev() {
+            if height < last_height && ids.iter().all(|id: &ObjectId| !(id.start..id.end).contains(&height)) {
+                ids.extend(self.list_group(Kind::Commits, generation, group)?);
             }
         }
-        Ok(None)
+        ids.sort_unstable();
+        for id in ids {
+            height = if id.start <= height { height.max(id.end) } else { height };
+        }
+        Ok((height < last_height).then_some(height + 1))
     }
 
-    /// Deletes what only a replay from before the checkpoint at `height` of the newest generation needs.
-    pub(crate) fn delete_inputs_before(&self, height: Height) -> Result<()> {
+    /// Deletes what only a replay from before the checkpoint at `height` of the newest generation needs. It keeps the rows
+    /// for whose root `start_deletion` returns false.
+    pub(crate) fn delete_inputs_before(
+        &self,
+        height: Height,
+        mut start_deletion: impl FnMut(Digest) -> bool,
+    ) -> Result<()> {
         let (objects, newest) = (&self.archive.objects, self.archive.objects.network.get_generation());
         let next_commits =
             self.read_runs(newest, height)?.into_iter().filter_map(|run| run.into_iter().next());
@@ -313,7 +352,7 @@ impl<'a> ArchivedInputs<'a> {
                         kept_roots.extend((kind == Kind::Roots).then_some(id.digest));
                     } else if kind != Kind::Roots {
                         objects.delete(&self.get_name(kind, generation, id))?;
-                    } else if !kept_roots.contains(&id.digest) {
+                    } else if !kept_roots.contains(&id.digest) && start_deletion(id.digest) {
                         objects.delete_directory(&self.get_rows_directory(id.digest))?;
                         objects.delete(&self.get_name(kind, generation, id))?;
                     }

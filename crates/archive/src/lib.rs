@@ -6,7 +6,9 @@ mod archiver;
 mod confirmation;
 mod directory_listing;
 mod handovers;
+mod header_hashes;
 mod header_trees;
+mod input_check;
 mod inputs;
 mod location;
 mod objects;
@@ -27,7 +29,7 @@ mod verification;
 mod volumes;
 
 pub use archive::Archive;
-pub use archiver::run_archiver;
+pub use archiver::{ArchiverExit, run_archiver};
 pub use inputs::ArchivedInputs;
 pub use location::ArchiveLocation;
 pub use snapshots::{Snapshot, SnapshotReader, SnapshotWriter};

@@ -5,9 +5,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use mojave_types::Network;
 use object_store::PutPayload;
@@ -18,6 +19,7 @@ pub(crate) use crate::store::{DamagedObject, OfflineObject};
 
 /// It doubles with each further attempt.
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(500);
+const MAX_WRITE_COUNT: usize = 8;
 /// With this prefix, the `AWS_*` variables apply to the second store.
 const SECOND_VARIABLE_PREFIX: &str = "MOJAVE_SECOND_";
 
@@ -44,6 +46,12 @@ fn select_second_variables(variables: &BTreeMap<String, String>) -> BTreeMap<Str
     if own_variables.is_empty() { variables.clone() } else { own_variables }
 }
 
+#[derive(Default)]
+struct Activity {
+    failure_count: AtomicU64,
+    active_write_count: AtomicU64,
+}
+
 #[derive(Clone)]
 pub(crate) struct Objects {
     pub network: Arc<Network>,
@@ -51,6 +59,8 @@ pub(crate) struct Objects {
     pub max_retry_count: u32,
     /// See `Archive::without_later_restores`.
     pub ignores_later_restores: bool,
+    /// All clones share it.
+    activity: Arc<Activity>,
     /// It is never empty.
     stores: Vec<(ArchiveLocation, Arc<Store>)>,
 }
@@ -67,7 +77,13 @@ impl Objects {
             Ok((location.clone(), Arc::new(Store::open(location, network.id, variables)?)))
         });
         let stores = stores.collect::<Result<_>>()?;
-        Ok(Self { network, max_retry_count: 0, ignores_later_restores: false, stores })
+        Ok(Self {
+            network,
+            max_retry_count: 0,
+            ignores_later_restores: false,
+            activity: Arc::default(),
+            stores,
+        })
     }
 
     /// Returns the objects of each store by itself, or nothing if there is only one.
@@ -76,10 +92,19 @@ impl Objects {
         stores.map(|store| (store.0.clone(), Self { stores: vec![store.clone()], ..self.clone() })).collect()
     }
 
+    /// Returns how many operations a store has failed.
+    pub fn count_failures(&self) -> u64 {
+        self.activity.failure_count.load(Ordering::Relaxed)
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.activity.active_write_count.load(Ordering::Relaxed) > 0
+    }
+
     fn run_with_retries<T>(&self, run_attempt: impl Fn() -> Result<T>) -> Result<T> {
         for retry_index in 0..self.max_retry_count {
             match run_attempt() {
-                Err(error) if !error.is::<DamagedObject>() => {
+                Err(error) if !error.is::<DamagedObject>() && !error.is::<OfflineObject>() => {
                     std::thread::sleep(FIRST_RETRY_DELAY * (1 << retry_index));
                 }
                 result => return result,
@@ -92,6 +117,12 @@ impl Objects {
     fn run_on_stores<T>(&self, run: impl Fn(&Store) -> Result<T>) -> Result<Vec<T>> {
         let run_on_store = |(location, store): &(ArchiveLocation, Arc<Store>)| {
             let result = self.run_with_retries(|| run(store));
+            if result
+                .as_ref()
+                .is_err_and(|error| !error.is::<DamagedObject>() && !error.is::<OfflineObject>())
+            {
+                self.activity.failure_count.fetch_add(1, Ordering::Relaxed);
+            }
             if self.stores.len() == 1 { result } else { result.with_context(|| format!("in {location}")) }
         };
         self.stores.iter().map(run_on_store).collect()
@@ -109,7 +140,21 @@ impl Objects {
     /// Stores the object atomically and durably. `name` must determine `payload`, because a write that has failed may
     /// still be applied at any later time.
     pub fn write(&self, name: &str, payload: PutPayload) -> Result<()> {
-        self.run_on_stores(|store| store.write(name, payload.clone())).map(drop)
+        self.activity.active_write_count.fetch_add(1, Ordering::Relaxed);
+        let result = self.run_on_stores(|store| store.write(name, payload.clone()));
+        self.activity.active_write_count.fetch_sub(1, Ordering::Relaxed);
+        result.map(drop)
+    }
+
+    /// Like [`Self::write`], for an object that nobody else reads back: it repeats a write that the store has accepted and lost.
+    pub fn write_and_read_back(&self, name: &str, bytes: Bytes) -> Result<()> {
+        for _ in 0..MAX_WRITE_COUNT {
+            self.write(name, bytes.clone().into())?;
+            if ignore_damage(self.read(name, bytes.len() as u64))?.is_some_and(|stored| stored == bytes) {
+                return Ok(());
+            }
+        }
+        bail!("the store has accepted {name} {MAX_WRITE_COUNT} times, but does not return it")
     }
 
     /// Succeeds if one store does. The other may have Object Lock, and then only grows.

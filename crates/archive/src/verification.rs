@@ -1,4 +1,5 @@
-//! Checks that the archive has every certified block and every live volume of a shard, and all of its newest snapshot.
+//! Checks that the archive has every certified block and every live volume of a shard, the inputs that a restore needs to
+//! reach its last block, and all of its newest snapshot.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
@@ -8,25 +9,46 @@ use anyhow::{Context, Result, ensure};
 use mojave_client::Client;
 use mojave_crypto::Digest;
 use mojave_types::archive::ArchiveRequest;
-use mojave_types::{ClientCredential, Height, Query, ShardId};
+use mojave_types::{ClientCredential, Height, Query, Retirement, ShardId};
 use serde::Serialize;
 
 use crate::archive::Archive;
 use crate::archiver::committee::Committee;
+use crate::archiver::recovery_point::uses_checkpoints;
+use crate::input_check::InputCheck;
 use crate::objects::DamagedObject;
 use crate::segments::Certificates;
 use crate::snapshots::Snapshot;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(500);
-const VOLUME_LIST_TIMEOUT: Duration = Duration::from_secs(10);
+const INPUT_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(10);
 const MISSING: &str = "missing";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(tag = "kind", rename_all = "snake_case")]
 pub enum Gap {
-    Blocks { first_height: Height, last_height: Height, cause: String },
-    Volume { root: Digest, cause: String },
-    Snapshot { cause: String },
+    Blocks {
+        first_height: Height,
+        last_height: Height,
+        cause: String,
+    },
+    Volume {
+        root: Digest,
+        cause: String,
+    },
+    Snapshot {
+        cause: String,
+    },
+    /// A restore from the archive alone cannot reach these blocks.
+    Inputs {
+        first_height: Height,
+        last_height: Height,
+    },
+    /// From this block on, some inputs are of another chain than the archived blocks.
+    Fork {
+        height: Height,
+    },
 }
 
 impl fmt::Display for Gap {
@@ -37,6 +59,14 @@ impl fmt::Display for Gap {
             }
             Self::Volume { root, cause } => write!(formatter, "volume {root}: {cause}"),
             Self::Snapshot { cause } => write!(formatter, "snapshot of all shards: {cause}"),
+            Self::Inputs { first_height, last_height } => write!(
+                formatter,
+                "inputs of blocks {first_height} to {last_height}: a checkpoint, commit or bucket is missing or damaged, so a restore would lose them"
+            ),
+            Self::Fork { height } => write!(
+                formatter,
+                "inputs from block {height} on: some are of another chain, as after a start from old disks"
+            ),
         }
     }
 }
@@ -45,6 +75,10 @@ impl fmt::Display for Gap {
 pub struct ShardReport {
     pub shard: ShardId,
     pub certified_height: Height,
+    /// The last block that a restore from the archive alone reaches. It is `None` for a shard that needs no inputs: one that
+    /// has retired, or has not activated protocol 5.
+    pub recovery_height: Option<Height>,
+    pub is_retired: bool,
     pub volume_count: usize,
     pub gaps: Vec<Gap>,
 }
@@ -58,15 +92,15 @@ fn classify_result<T>(result: Result<Option<T>>) -> Result<Result<T, String>> {
 }
 
 /// Reads blocks `first_height` to `last_height`, and returns those that it cannot read. `tip_hash` is the hash of the
-/// last. It waits for missing ones at the end while `deadline` has not passed.
+/// last, if known. It waits for missing ones at the end while `deadline` has not passed.
 pub(crate) fn find_block_gaps(
     archive: &Archive,
     shard: ShardId,
     (first_height, last_height): (Height, Height),
-    tip_hash: Digest,
+    tip_hash: impl Into<Option<Digest>>,
     deadline: Instant,
 ) -> Result<Vec<Gap>> {
-    let segments = archive.get_segments(shard);
+    let (segments, tip_hash) = (archive.get_segments(shard), tip_hash.into());
     let (mut height, mut gaps) = (first_height.max(Height(1)), Vec::new());
     let mut parent = (height == Height(1)).then_some(archive.objects.network.id);
     while height <= last_height {
@@ -76,7 +110,10 @@ pub(crate) fn find_block_gaps(
                 for header in blocks.iter().map(|block| &block.certificate.header) {
                     let hash = header.compute_hash();
                     let is_linked = parent.replace(hash).is_none_or(|parent| parent == header.parent);
-                    if height <= last_height && (!is_linked || height == last_height && hash != tip_hash) {
+                    if height <= last_height
+                        && (!is_linked
+                            || height == last_height && tip_hash.is_some_and(|tip_hash| hash != tip_hash))
+                    {
                         let cause = "of another chain".to_owned();
                         gaps.push(Gap::Blocks { first_height: height, last_height: height, cause });
                     }
@@ -112,13 +149,14 @@ fn fetch_live_roots(
     archive: &Archive,
     shard: ShardId,
     credential: Option<ClientCredential>,
+    timeout: Duration,
 ) -> Result<BTreeSet<Digest>> {
     let (network, started_at) = (archive.objects.network.clone(), Instant::now());
     let quorum = network.committee_size.quorum();
     let mut committee = Committee::connect(network, shard, credential, None)?;
     while committee.count_volume_lists() < quorum {
         ensure!(
-            started_at.elapsed() < VOLUME_LIST_TIMEOUT,
+            started_at.elapsed() < timeout,
             "{} validators of shard {shard} have listed its volumes, but {quorum} are needed; \
              those of earlier releases cannot",
             committee.count_volume_lists()
@@ -129,7 +167,63 @@ fn fetch_live_roots(
     Ok(committee.list_authentic_roots(&BTreeMap::new()))
 }
 
-/// Verifies the volumes of `shard`, and its blocks from `first_height`. What was certified before the call has
+/// Returns whether a restore of `shard` executes inputs, as f+1 of its validators say.
+fn fetch_uses_checkpoints(client: &Client, shard: ShardId) -> Result<bool> {
+    let network = client.network();
+    if network.genesis.protocol_version.get_config().has_checkpoints {
+        return Ok(true);
+    }
+    let members = network.validators().filter(|id| id.shard == shard);
+    let (mut calls, mut answers) =
+        (Vec::from_iter(members.map(|id| client.get_validator_status(id))), Vec::new());
+    while !calls.is_empty() {
+        std::thread::sleep(STATUS_POLL_INTERVAL);
+        calls.retain_mut(|call| {
+            call.try_take().map(|result| answers.extend(result.iter().map(uses_checkpoints))).is_none()
+        });
+        let is_confirmed = |value: &bool| {
+            answers.iter().filter(|answer| *answer == value).count() >= network.committee_size.weak_quorum()
+        };
+        if let Some(value) = [true, false].into_iter().find(is_confirmed) {
+            return Ok(value);
+        }
+    }
+    anyhow::bail!("too few validators of shard {shard} have reported its protocol version")
+}
+
+/// Returns the last block up to `tip_height` that a restore reaches, and adds the gaps of the inputs to `gaps`. It waits for
+/// further inputs while `deadline` has not passed.
+pub(crate) fn find_recovery_height(
+    archive: &Archive,
+    shard: ShardId,
+    (tip_height, deadline): (Height, Instant),
+    gaps: &mut Vec<Gap>,
+) -> Result<Height> {
+    let mut check = InputCheck::new(archive, shard);
+    let mut height = check.find_checkpoint_height(Height(0))?;
+    let has_genesis_rows = archive.objects.network.genesis.protocol_version.get_config().has_checkpoints;
+    height = height.or(has_genesis_rows.then_some(Height(0)));
+    loop {
+        height = height.map(|height| check.follow_commits(height, tip_height)).transpose()?;
+        if height >= Some(tip_height) {
+            break;
+        }
+        // The archiver may have stored a later checkpoint, and deleted what precedes it.
+        match check.find_checkpoint_height(height.map_or(Height(0), |height| height + 1))? {
+            Some(checkpoint_height) => height = Some(checkpoint_height),
+            None if Instant::now() < deadline => std::thread::sleep(INPUT_POLL_INTERVAL),
+            None => break,
+        }
+    }
+    let height = height.unwrap_or_default().min(tip_height);
+    gaps.extend(check.fork_height.map(|height| Gap::Fork { height }));
+    gaps.extend(
+        (height < tip_height).then(|| Gap::Inputs { first_height: height + 1, last_height: tip_height }),
+    );
+    Ok(height)
+}
+
+/// Verifies the volumes and the inputs of `shard`, and its blocks from `first_height`. What was certified before the call has
 /// `archiver_timeout` to appear in the archive.
 pub fn verify_shard(
     archive: &Archive,
@@ -140,12 +234,27 @@ pub fn verify_shard(
     archiver_timeout: Duration,
 ) -> Result<ShardReport> {
     let deadline = Instant::now() + archiver_timeout;
+    // The archive has the only copy of its blocks, and its volumes have expired.
+    if let Some(&Retirement { height, .. }) = archive.objects.network.find_retirement(shard) {
+        let gaps = find_block_gaps(archive, shard, (first_height, height), None, deadline);
+        let gaps = archive.confirm_absence(gaps, |gaps| !gaps.is_empty())?;
+        return Ok(ShardReport {
+            shard,
+            certified_height: height,
+            recovery_height: None,
+            is_retired: true,
+            volume_count: 0,
+            gaps,
+        });
+    }
     let answer = client.read_shard(shard, Query::Header).wait().map(|read| read.answer);
     let mojave_types::Answer::Header(tip) = answer.with_context(|| format!("cannot read shard {shard}"))?
     else {
         anyhow::bail!("shard {shard} has not answered with a header")
     };
-    let roots = fetch_live_roots(archive, shard, credential.clone())?;
+    let (timeout, uses_checkpoints) =
+        (Duration::from_micros(client.get_timeout()), fetch_uses_checkpoints(client, shard)?);
+    let roots = fetch_live_roots(archive, shard, credential.clone(), timeout)?;
     let mut volume_gaps = BTreeMap::new();
     for root in &roots {
         let mut result = classify_result(archive.get_volume(*root).check())?;
@@ -157,11 +266,21 @@ pub fn verify_shard(
     }
     if !volume_gaps.is_empty() {
         // A volume may have expired during a long check.
-        let live_roots = fetch_live_roots(archive, shard, credential)?;
+        let live_roots = fetch_live_roots(archive, shard, credential, timeout)?;
         volume_gaps.retain(|root, _| live_roots.contains(root));
     }
     let mut gaps = find_block_gaps(archive, shard, (first_height, tip.height), tip.compute_hash(), deadline)?;
     gaps.extend(volume_gaps.into_iter().map(|(root, cause)| Gap::Volume { root, cause }));
+    let recovery_height = uses_checkpoints
+        .then(|| find_recovery_height(archive, shard, (tip.height, deadline), &mut gaps))
+        .transpose()?;
     let gaps = archive.confirm_absence(Ok(gaps), |gaps| !gaps.is_empty())?;
-    Ok(ShardReport { shard, certified_height: tip.height, volume_count: roots.len(), gaps })
+    Ok(ShardReport {
+        shard,
+        certified_height: tip.height,
+        recovery_height,
+        is_retired: false,
+        volume_count: roots.len(),
+        gaps,
+    })
 }

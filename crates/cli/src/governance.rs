@@ -52,10 +52,15 @@ impl ServiceNetwork {
         if !self.has_other_shards() {
             return Ok(());
         }
-        tracing::info!("starting again, since the ledger has added or retired a shard");
+        self.restart_process("the ledger has added or retired a shard")
+    }
+
+    /// Replaces the process with a new run of its command, which knows the same shards.
+    pub fn restart_process(&self, cause: &str) -> Result<()> {
+        tracing::info!("starting again, since {cause}");
         let state: InheritedState =
             (self.network.compute_generation_id(), (*self.network.get_known_governance()).clone());
         let Err(error) = mojave_node::restart_with_state(&encode(&state));
-        Err(error).context("cannot start again with the new shards")
+        Err(error).with_context(|| format!("cannot start again, although {cause}"))
     }
 }

@@ -17,6 +17,8 @@ const MAX_QUEUED_ANNOUNCEMENTS: usize = 1 << 16;
 pub struct Announcer {
     sender: mpsc::SyncSender<(ValidatorId, Announcement)>,
     waker: Waker,
+    /// Validators read both stores of a pair, so nothing counts as stored while the archiver writes only one.
+    pub is_enabled: bool,
 }
 
 impl Announcer {
@@ -37,11 +39,11 @@ impl Announcer {
                 endpoint.flush();
             }
         })?;
-        Ok(Self { sender, waker })
+        Ok(Self { sender, waker, is_enabled: true })
     }
 
     pub fn send(&self, validator: ValidatorId, announcement: Announcement) {
-        if self.sender.try_send((validator, announcement)).is_ok() {
+        if self.is_enabled && self.sender.try_send((validator, announcement)).is_ok() {
             self.waker.wake();
         }
     }

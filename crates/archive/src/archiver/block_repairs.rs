@@ -164,6 +164,7 @@ pub fn repair_blocks(
         require_archived_chain(context, height, &segment)?;
         context.publish_segment(height, &segment)?;
         context.has_repaired.store(true, Ordering::Relaxed);
+        context.has_lost_blocks.store(true, Ordering::Relaxed);
         context.count_repaired_blocks(segment.len() as u64);
         height += segment.len() as u64;
     }

@@ -16,8 +16,6 @@ use mojave_types::{Height, ValidatorId, decode};
 use super::input_client::{CallGroup, InputClient, RESEND_INTERVAL, SourceRanking};
 
 const POLL_TIMEOUT: Duration = Duration::from_millis(20);
-/// After 2f+1 lists, the others have this long to confirm a commit that fewer than f+1 have listed.
-const LATE_LIST_TIMEOUT: Duration = Duration::from_millis(250);
 
 pub struct FetchedCommits {
     /// It is empty if there is no further commit, or if validators no longer have the next one.
@@ -117,11 +115,7 @@ impl CommitFetcher {
         };
         let Some(requested_at) = attempt.request_times.get(&source).copied() else {
             attempt.lists.insert(source, digests);
-            let timeout = match attempt.lists.len() >= size.quorum() {
-                true => LATE_LIST_TIMEOUT,
-                false => RESEND_INTERVAL + attempt.calls.started_at.elapsed(),
-            };
-            attempt.list_deadline = Some(Instant::now() + timeout);
+            attempt.list_deadline = Some(attempt.calls.compute_deadline(attempt.lists.len()));
             return None;
         };
         let commits = self.verify_contents(attempt, source, &contents);

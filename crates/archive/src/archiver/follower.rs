@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::thread::{Scope, ScopedJoinHandle};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use mojave_client::{CallId, ClientConfig, ClientError, ClientEvent, Driver, LinkEmulation};
 use mojave_crypto::Digest;
 use mojave_monitor::Task;
@@ -122,6 +122,7 @@ impl BlockFollower {
         tracing::error!(height = %gap_height, "no validator has the next block");
         self.task.record_result(false);
         self.context.count_gaps(1);
+        self.context.lock_chain().is_at_gap = true;
         self.read_snapshot_header();
         if self.get_snapshot_height() >= gap_height {
             // A restore reads uncertified blocks only after an archived one, so the snapshot's last block is tried first.
@@ -224,7 +225,8 @@ impl BlockFollower {
                 (first_height + blocks.len() as u64, blocks.is_empty() && upload.is_none());
             self.context.next_height.store(next_height.0, Ordering::Relaxed);
             let page = self.receive_page(next_height, if is_idle { IDLE_WAIT } else { POLL_INTERVAL });
-            let append = |page: Vec<_>| Ok((append_page(&mut blocks, &mut parent, &page)?, page));
+            let append =
+                |page: Vec<_>| Ok((append_page(&self.context, &mut blocks, &mut parent, &page)?, page));
             let (page_bytes, page) = match page.and_then(|page| page.map(append).transpose()) {
                 Ok(Some(appended)) => appended,
                 result => {
@@ -254,17 +256,32 @@ impl BlockFollower {
 
 /// Appends the encodings of `page` if it continues the chain after `parent`, and returns their size.
 fn append_page(
+    context: &ShardContext,
     blocks: &mut Vec<Vec<u8>>,
     parent: &mut Option<Digest>,
     page: &[CertifiedBlock],
 ) -> Result<usize> {
+    let mut hashes = Vec::new();
     for header in page.iter().map(|block| &block.certificate.header) {
-        ensure!(
-            parent.replace(header.compute_hash()).is_none_or(|hash| hash == header.parent),
-            "block {} does not continue the archived chain; only `mojave restore` can take a ledger back",
-            header.height
-        );
+        let hash = header.compute_hash();
+        if parent.replace(hash).is_some_and(|parent| parent != header.parent) {
+            context.record_contradiction(header.height);
+            bail!(
+                "block {} does not continue the archived chain; only `mojave restore` can take a ledger back",
+                header.height
+            );
+        }
+        hashes.push((header.height, hash));
     }
+    for BlockHeader { height, ledger_time_ms, .. } in
+        [page.first(), page.last()].into_iter().flatten().map(|block| &block.certificate.header)
+    {
+        context.lock_waiting_blocks().observe_block(*height, Some(*ledger_time_ms), Instant::now());
+    }
+    let mut chain = context.lock_chain();
+    chain.is_at_gap &= page.is_empty();
+    hashes.into_iter().for_each(|(height, hash)| chain.insert_hash(height, hash));
+    drop(chain);
     blocks.extend(page.iter().map(encode));
     Ok(blocks.iter().rev().take(page.len()).map(Vec::len).sum())
 }

@@ -5,24 +5,21 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use mojave_crypto::Digest;
 use mojave_network::{CallClient, LinkEmulation};
-use mojave_recovery::InputSource;
-use mojave_types::archive::{ArchiveError, ArchiveReply, ArchiveRequest};
-use mojave_types::checkpoint::{CertifiedCheckpoint, CheckpointRoot, ManifestPage};
+use mojave_types::archive::{ArchiveReply, ArchiveRequest};
+use mojave_types::checkpoint::{CertifiedCheckpoint, CheckpointRoot};
 use mojave_types::inputs::{InputReply, InputRequest, MIN_INPUTS_WIRE_VERSION};
 use mojave_types::{ClientMessage, Height, Network, ServerMessage, ValidatorId, decode, encode};
 
 use super::committee::create_endpoint;
 use super::shard::ShardContext;
 
-const SEARCH_TIMEOUT: Duration = Duration::from_secs(3);
-const ROWS_TIMEOUT: Duration = Duration::from_secs(30);
-const ROWS_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// A small request is repeated this often until it has a reply.
 pub const RESEND_INTERVAL: Duration = Duration::from_secs(2);
 /// A reply counts for this long after the last repetition of its request.
-const REPLY_TIMEOUT: Duration = Duration::from_secs(120);
+pub const REPLY_TIMEOUT: Duration = Duration::from_secs(120);
+/// After 2f+1 replies to a small request, the other members have this long.
+const LATE_REPLY_TIMEOUT: Duration = Duration::from_millis(250);
 /// The limits of the time after which a large request also goes to another member.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(250);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(30);
@@ -49,48 +46,36 @@ impl InputClient {
         }))
     }
 
-    pub fn call_all(
-        &self,
-        requests: impl IntoIterator<Item = (ValidatorId, InputRequest)>,
-        timeout: Duration,
-    ) -> impl Iterator<Item = (ValidatorId, InputReply)> {
-        let encode_request =
-            |(to, request)| (to, request, encode(&ClientMessage::Archive(ArchiveRequest::Input(request))));
-        self.calls.call_all(requests.into_iter().map(encode_request), timeout)
-    }
-
-    /// Returns members that have the staged bucket `root`. It waits for no single one, since the others release it soon.
-    pub fn find_bucket_holders(&self, root: Digest) -> Vec<ValidatorId> {
-        let (request, deadline) = (InputRequest::GetPage { root, index: 0 }, Instant::now() + SEARCH_TIMEOUT);
-        while let Some(timeout) = deadline.checked_duration_since(Instant::now()) {
-            let replies = self.call_all(self.members.iter().map(|id| (*id, request)), timeout);
-            let holders = Vec::from_iter(
-                (replies.take(self.network.committee_size.quorum()))
-                    .filter_map(|(from, reply)| matches!(reply, InputReply::Page(_)).then_some(from)),
-            );
-            if !holders.is_empty() {
-                return holders;
-            }
-            std::thread::sleep(ROWS_RETRY_DELAY);
-        }
-        Vec::new()
-    }
-
-    /// Returns the newest verified checkpoint of the current generation that a member offers, and those members.
+    /// Returns the newest verified checkpoint of the current generation above `above` that a member offers, and those
+    /// members. It prefers one that f+1 offer, since a single member may withhold its rows.
     pub fn find_checkpoint(
-        &self,
+        self: &Arc<Self>,
         above: Option<Height>,
     ) -> Option<(CheckpointRoot, CertifiedCheckpoint, Vec<ValidatorId>)> {
-        let (request, mut offers) = (InputRequest::GetCheckpoint { above }, BTreeMap::new());
-        for (from, reply) in self.call_all(self.members.iter().map(|id| (*id, request)), SEARCH_TIMEOUT) {
+        let (calls, size) = (CallGroup::new(self.clone()), self.network.committee_size);
+        let (mut offers, mut awaited) = (BTreeMap::new(), self.members.clone());
+        let (mut deadline, mut resend_at) = (calls.started_at + REPLY_TIMEOUT, calls.started_at);
+        while !awaited.is_empty() && Instant::now() < deadline {
+            if resend_at <= Instant::now() {
+                calls.send_request(awaited.iter().copied(), InputRequest::GetCheckpoint { above });
+                resend_at = Instant::now() + RESEND_INTERVAL;
+            }
+            let timeout = deadline.min(resend_at).saturating_duration_since(Instant::now());
+            let Some((from, reply)) = calls.receive_reply(timeout).filter(|(from, _)| awaited.contains(from))
+            else {
+                continue;
+            };
+            awaited.retain(|id| *id != from);
+            deadline = calls.compute_deadline(size.0 - awaited.len());
             if let InputReply::Checkpoint(checkpoint) = reply
                 && checkpoint.certificate.header.epoch.get_generation() == self.network.get_generation()
                 && let Ok(root) = checkpoint.verify(&self.network, from.shard, &mut rand::rng())
+                && Some(root.height) > above
             {
                 offers.entry(root).or_insert((root, *checkpoint, Vec::new())).2.push(from);
             }
         }
-        offers.into_values().next_back().filter(|(root, ..)| Some(root.height) > above)
+        offers.into_values().max_by_key(|(root, _, holders)| (holders.len() >= size.weak_quorum(), *root))
     }
 }
 
@@ -112,6 +97,13 @@ impl CallGroup {
         let frame = encode(&ClientMessage::Archive(ArchiveRequest::Input(request)));
         let calls = members.into_iter().map(|id| (id, request, frame.clone()));
         self.client.calls.send_calls(calls, REPLY_TIMEOUT, &self.sender);
+    }
+
+    /// Returns how long to wait for further members, after the reply that made `reply_count`.
+    pub fn compute_deadline(&self, reply_count: usize) -> Instant {
+        let has_quorum = reply_count >= self.client.network.committee_size.quorum();
+        Instant::now()
+            + if has_quorum { LATE_REPLY_TIMEOUT } else { RESEND_INTERVAL + self.started_at.elapsed() }
     }
 
     pub fn receive_reply(&self, timeout: Duration) -> Option<(ValidatorId, InputReply)> {
@@ -153,41 +145,5 @@ impl SourceRanking {
     pub fn record_success(&mut self, id: ValidatorId, latency: Duration, reply_count: u32) {
         self.0
             .insert(id, SourceRecord { unanswered_count: 0, latency, total_latency: latency * reply_count });
-    }
-}
-
-/// The rows of one running validator.
-pub struct LiveRows<'a>(pub &'a InputClient, pub ValidatorId);
-
-impl LiveRows<'_> {
-    /// Repeats `request` while the validator may be computing a manifest, or is busy.
-    fn request_rows(&self, request: InputRequest) -> Option<InputReply> {
-        let deadline = Instant::now() + ROWS_TIMEOUT;
-        loop {
-            match self
-                .0
-                .call_all([(self.1, request)], deadline.checked_duration_since(Instant::now())?)
-                .next()?
-            {
-                (_, InputReply::Unavailable) => std::thread::sleep(ROWS_RETRY_DELAY),
-                (_, reply) => return Some(reply),
-            }
-        }
-    }
-}
-
-impl InputSource for LiveRows<'_> {
-    fn list_checkpoints(&self) -> Result<Vec<CertifiedCheckpoint>, ArchiveError> {
-        Ok(Vec::new())
-    }
-
-    fn read_manifest_page(&self, root: Digest, index: usize) -> Result<Option<ManifestPage>, ArchiveError> {
-        let reply = self.request_rows(InputRequest::GetPage { root, index: index as u32 });
-        Ok(if let Some(InputReply::Page(page)) = reply { Some(page) } else { None })
-    }
-
-    fn read_chunk(&self, root: Digest, index: usize) -> Result<Option<Vec<u8>>, ArchiveError> {
-        let reply = self.request_rows(InputRequest::GetChunk { root, index: index as u32 });
-        Ok(if let Some(InputReply::Chunk(bytes)) = reply { Some(bytes) } else { None })
     }
 }

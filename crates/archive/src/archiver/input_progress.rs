@@ -1,7 +1,9 @@
-//! What the threads of all shards know of the archived inputs, and the rule for deleting old ones.
+//! What the threads of all shards know of the archived inputs: each shard's recovery point, and the rule for deleting old
+//! inputs.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::ops::RangeInclusive;
+use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
 use mojave_crypto::Digest;
@@ -17,65 +19,138 @@ const CONTINUATION: Duration = Duration::from_secs(120);
 pub struct ShardInputs {
     /// No restore of another shard depends on a retired one.
     pub is_retired: bool,
-    /// The last block whose commit is stored. It is `None` while no f+1 validators serve the next commit.
-    pub stored_height: Option<Height>,
+    /// The last block whose commit an earlier process has stored. It is `None` until the archive has been listed.
+    pub start_height: Option<Height>,
+    /// The last block whose commit is stored.
+    pub stored_height: Height,
+    /// The last block whose commit is fetched and checked.
+    pub accepted_height: Height,
+    /// Whether validators serve the commits after that. Otherwise no segment waits for them.
+    pub is_following: bool,
     /// A segment up to this block waits for its commits.
     pub awaited_height: Height,
-    /// When the newest commit that f+1 validators had was last asked for, if that is stored.
-    pub reached_at: Option<Instant>,
     /// The size of the commits since the last checkpoint was chosen.
     pub commit_bytes: usize,
     /// A restore cannot pass this block without a later checkpoint.
     pub gap_height: Option<Height>,
-    /// The staged buckets to store, each with the first block that needs it.
-    pub pending_buckets: BTreeMap<Digest, Height>,
+    /// The newest checkpoint since the last gap that is stored with its volumes, or genesis. The stored commits continue it.
+    pub base_height: Option<Height>,
+    /// The staged buckets to store, each with the first and the last block that began to need it.
+    pub pending_buckets: BTreeMap<Digest, RangeInclusive<Height>>,
+    /// The stored buckets, each with the height of the object that keeps it from being deleted.
+    pub stored_buckets: BTreeMap<Digest, Height>,
+    /// The rows that are being deleted, which must not be stored meanwhile.
+    pub deleted_root: Option<Digest>,
     /// The complete checkpoints since the last gap, each with the time at which it was stored.
     pub checkpoints: VecDeque<(Instant, Height)>,
+    /// Every block that was certified by this time is restorable.
+    pub covered_at: Option<Instant>,
+    /// The recovery height at the last gap.
+    min_recovery_height: Height,
 }
 
 impl ShardInputs {
+    /// Returns the last block that a restore reaches with this shard's stored inputs: a complete checkpoint, every commit
+    /// after it, and each bucket that those need.
+    pub fn get_recovery_height(&self) -> Height {
+        let bucket_height = self.pending_buckets.values().map(|heights| *heights.start() - 1).min();
+        let height = self
+            .base_height
+            .map(|height| height.max(self.stored_height).min(bucket_height.unwrap_or(Height::MAX)));
+        height.unwrap_or_default().max(self.min_recovery_height)
+    }
+
+    /// `height` is the last block whose commit the archive has, and `cut_height` that of the newest restore.
+    pub fn record_start(&mut self, height: Option<Height>, cut_height: Height, network: &Network) {
+        (self.start_height, self.stored_height) =
+            (Some(height.unwrap_or(cut_height)), height.unwrap_or(cut_height));
+        self.is_following = height.is_some() || network.genesis.protocol_version.get_config().has_checkpoints;
+        self.min_recovery_height = cut_height;
+        match height {
+            // The previous process may have ended between a commit and the bucket that it needs.
+            Some(height) => self.record_gap(height - 1),
+            None => self.base_height = network.is_genesis_checkpoint().then_some(Height(0)),
+        }
+    }
+
+    /// A restore then needs a checkpoint above `height` for any block that is not restorable already.
     pub fn record_gap(&mut self, height: Height) {
+        self.min_recovery_height = self.get_recovery_height();
         self.gap_height = self.gap_height.max(Some(height));
+        self.base_height = None;
         self.checkpoints.clear();
+    }
+
+    /// The store has lost or damaged an input of block `height`.
+    pub fn record_loss(&mut self, height: Height) {
+        // The loss may include later inputs.
+        self.record_gap(self.stored_height.max(height) - 1);
+        self.min_recovery_height = self.min_recovery_height.min(height - 1);
+        self.stored_buckets.clear();
+    }
+
+    /// The commit that ends with block `height` needs the bucket `root`.
+    pub fn require_bucket(&mut self, root: Digest, height: Height, is_new_use: bool) {
+        match self.pending_buckets.get_mut(&root) {
+            Some(heights) if is_new_use => *heights = *heights.start()..=height,
+            None if is_new_use || !self.stored_buckets.contains_key(&root) => {
+                self.pending_buckets.insert(root, height..=height);
+            }
+            _ => {}
+        }
+    }
+
+    /// The bucket `root` is stored for the blocks up to `height`.
+    pub fn record_stored_bucket(&mut self, root: Digest, height: Height) {
+        self.stored_buckets.insert(root, height);
+        if let Some(heights) = self.pending_buckets.remove(&root).filter(|heights| *heights.end() > height) {
+            self.pending_buckets.insert(root, height + 1..=*heights.end());
+        }
+    }
+
+    /// Returns whether the rows `root` may be deleted now. They are not stored again until the next call.
+    pub fn start_deletion(&mut self, root: Digest) -> bool {
+        let is_used = self.pending_buckets.contains_key(&root) || self.stored_buckets.contains_key(&root);
+        self.deleted_root = (!is_used).then_some(root);
+        !is_used
     }
 
     /// Returns the newest checkpoint that was stored by `time`, if commits have continued it for long enough.
     fn find_continued_checkpoint(&self, time: Instant) -> Option<Height> {
         let (_, height) = self.checkpoints.iter().rfind(|(stored_at, _)| *stored_at <= time)?;
-        let is_continued = self.reached_at? >= time + CONTINUATION && self.pending_buckets.is_empty();
-        is_continued.then_some(*height)
+        (self.covered_at? >= time + CONTINUATION).then_some(*height)
     }
 }
 
-pub struct InputProgress(Vec<Mutex<ShardInputs>>);
+pub struct InputProgress {
+    shards: Vec<Mutex<ShardInputs>>,
+    /// The first block at which validators have contradicted the archive. Any shard may have received value from that
+    /// fork, so no shard stores a checkpoint or deletes an input afterwards.
+    pub contradiction: OnceLock<(ShardId, Height)>,
+}
 
 impl InputProgress {
     pub fn new(network: &Network) -> Self {
-        Self(
-            network
-                .shards()
-                .map(|shard| {
-                    Mutex::new(ShardInputs {
-                        is_retired: network.is_retired(shard),
-                        ..ShardInputs::default()
-                    })
-                })
-                .collect(),
-        )
+        let create_shard =
+            |shard| ShardInputs { is_retired: network.is_retired(shard), ..ShardInputs::default() };
+        Self {
+            shards: network.shards().map(create_shard).map(Mutex::new).collect(),
+            contradiction: OnceLock::new(),
+        }
     }
 
     pub fn lock_shard(&self, shard: ShardId) -> MutexGuard<'_, ShardInputs> {
-        self.0[shard.index()].lock().unwrap_or_else(PoisonError::into_inner)
+        self.shards[shard.index()].lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     /// Returns the checkpoint of `shard` before which no restore needs an input.
     pub fn find_deletion_height(&self, shard: ShardId, now: Instant) -> Option<Height> {
-        let time = now.checked_sub(RETENTION)?;
+        let time = now.checked_sub(RETENTION).filter(|_| self.contradiction.get().is_none())?;
         let find_height = |index| {
             let inputs = self.lock_shard(ShardId(index as u16));
             if inputs.is_retired { Some(Height(0)) } else { inputs.find_continued_checkpoint(time) }
         };
-        let height = (0..self.0.len()).map(find_height).collect::<Option<Vec<_>>>()?[shard.index()];
+        let height = (0..self.shards.len()).map(find_height).collect::<Option<Vec<_>>>()?[shard.index()];
         self.lock_shard(shard).checkpoints.retain(|(_, other)| *other >= height);
         Some(height)
     }
@@ -87,14 +162,17 @@ mod tests {
 
     #[test]
     fn inputs_are_deleted_only_behind_an_old_and_continued_checkpoint_of_every_shard() {
-        let (progress, started_at) =
-            (InputProgress(vec![Mutex::default(), Mutex::default()]), Instant::now());
+        let progress = InputProgress {
+            shards: vec![Mutex::default(), Mutex::default()],
+            contradiction: OnceLock::new(),
+        };
+        let started_at = Instant::now();
         let now = started_at + RETENTION;
         let reset_shards = || {
             for shard in [ShardId(0), ShardId(1)] {
                 let checkpoints = [(started_at, Height(5)), (started_at + CONTINUATION, Height(9))].into();
                 *progress.lock_shard(shard) =
-                    ShardInputs { checkpoints, reached_at: Some(now), ..Default::default() };
+                    ShardInputs { checkpoints, covered_at: Some(now), ..Default::default() };
             }
         };
         reset_shards();
@@ -102,14 +180,37 @@ mod tests {
         assert_eq!(progress.find_deletion_height(ShardId(0), now), Some(Height(5)));
         let faults: [&dyn Fn(&mut ShardInputs); 4] = [
             &|peer| peer.record_gap(Height(7)),
-            &|peer| peer.reached_at = Some(started_at),
-            &|peer| _ = peer.pending_buckets.insert(Digest::default(), Height(6)),
+            &|peer| peer.covered_at = Some(started_at),
             &|peer| _ = peer.checkpoints.pop_front(),
+            &|_| _ = progress.contradiction.set((ShardId(1), Height(7))),
         ];
         for inject_fault in faults {
             reset_shards();
             inject_fault(&mut progress.lock_shard(ShardId(1)));
             assert_eq!(progress.find_deletion_height(ShardId(0), now), None);
         }
+    }
+
+    #[test]
+    fn recovery_height_ends_before_a_pending_bucket_a_gap_and_a_loss() {
+        let root = Digest::default();
+        let mut inputs =
+            ShardInputs { base_height: Some(Height(2)), stored_height: Height(9), ..Default::default() };
+        inputs.require_bucket(root, Height(5), true);
+        inputs.require_bucket(root, Height(6), false);
+        inputs.require_bucket(root, Height(8), true);
+        assert_eq!(inputs.get_recovery_height(), Height(4));
+        assert!(!inputs.start_deletion(root));
+        inputs.record_stored_bucket(root, Height(5));
+        assert_eq!(inputs.get_recovery_height(), Height(5));
+        inputs.record_stored_bucket(root, Height(8));
+        assert_eq!(inputs.get_recovery_height(), Height(9));
+        assert!(!inputs.start_deletion(root));
+
+        inputs.record_gap(Height(19));
+        inputs.stored_height = Height(25);
+        assert_eq!(inputs.get_recovery_height(), Height(9));
+        inputs.record_loss(Height(7));
+        assert_eq!((inputs.get_recovery_height(), inputs.gap_height), (Height(6), Some(Height(24))));
     }
 }

@@ -1,10 +1,12 @@
 //! The archiver. Per shard, one thread follows the blocks, another stores whatever validators report as unarchived, a third
 //! scrubs the stored blocks, a fourth fills gaps, a fifth stores uncertified blocks, and a sixth the trees of headers. It
 //! keeps no state outside the archive.
-//! Two more threads per shard store the inputs of execution.
+//! Three more threads per shard store the inputs of execution, and one reports the recovery point.
 
 mod announcer;
 mod block_repairs;
+mod bucket_copies;
+mod chain;
 mod commit_fetcher;
 mod commit_follower;
 pub(crate) mod committee;
@@ -12,8 +14,12 @@ mod follower;
 mod gap_repairs;
 mod input_client;
 mod input_progress;
+pub(crate) mod recovery_point;
 mod row_copies;
+mod row_download;
 mod shard;
+mod shutdown;
+mod store_monitor;
 mod uncertified_blocks;
 mod volume_copies;
 
@@ -21,7 +27,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
+use mojave_client::{Client, ClientConfig};
 use mojave_monitor::{ServiceStatus, Task};
 use mojave_network::{LinkEmulation, read_wall_clock};
 use mojave_types::archive::Announcement;
@@ -29,30 +36,32 @@ use mojave_types::{ClientCredential, CredentialError, Height, ShardId};
 
 use self::announcer::Announcer;
 use self::block_repairs::BlockRepairs;
+use self::bucket_copies::BucketCopies;
 use self::commit_follower::CommitFollower;
 use self::committee::RECEIVING_LOG_INTERVAL;
 use self::follower::BlockFollower;
 use self::gap_repairs::GapRepairs;
 use self::input_client::InputClient;
 use self::input_progress::InputProgress;
+use self::recovery_point::RecoveryMonitor;
 use self::row_copies::RowCopies;
 use self::shard::ShardContext;
+use self::shutdown::store_fetched_data;
+use self::store_monitor::{StoreMonitor, choose_stores};
 use self::uncertified_blocks::UncertifiedBlocks;
 use self::volume_copies::VolumeCopies;
 use crate::archive::Archive;
 use crate::confirmation::authenticate_archiver;
 use crate::header_trees::HeaderTreeWriter;
+use crate::inputs::ArchivedInputs;
 use crate::restores::OutdatedGenesis;
 use crate::scrubbing::{SCRUB_INTERVAL, Scrubber};
 
 const RETRY_DELAY: Duration = Duration::from_secs(2);
 const BACKLOG_INTERVAL: Duration = Duration::from_secs(2);
-const MARKER_CHECK_INTERVAL: Duration = Duration::from_secs(10);
 /// The archiver is not ready once a shard's blocks or the check of the store have had no success for this long.
 const TASK_TIMEOUT: Duration = Duration::from_secs(30);
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// The longest wait for the last segments at a stop.
-const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// Repeats `run_step` after any error but a refused credential or an outdated genesis.
 fn retry_until_success(task: &Task, mut run_step: impl FnMut() -> Result<()>) -> Result<()> {
@@ -109,10 +118,12 @@ fn prepare_backlog_round(
         let unarchived_height = heights.iter().nth_back(weak_quorum - 1).map_or(0, |height| height.0);
         context.unarchived_height.store(unarchived_height, Ordering::Relaxed);
         *context.lock_reachable_validators() = backlogs.keys().copied().collect();
-        committee.confirm_start(|| context.archive.record_start())?;
+        if context.announcer.is_enabled {
+            committee.confirm_start(|| context.archive.record_start())?;
+        }
         // One failure must not block the other work.
         volumes.run_round(&mut committee, &backlogs).and(repairs.run_round(&mut committee, &backlogs))?;
-        task.record_result(backlogs.len() >= weak_quorum);
+        task.record_result(backlogs.len() >= weak_quorum || context.get_network().is_retired(context.shard));
         Ok(())
     })
 }
@@ -192,71 +203,126 @@ fn prepare_gap_round(
 }
 
 /// If the location is empty, validators must offer again whatever they still have.
-fn check_marker(archive: &Archive, announcer: &Announcer, has_recorded_restores: &AtomicBool) -> Result<()> {
+fn create_marker(archive: &Archive, announcer: &Announcer) -> Result<()> {
     if archive.create_marker()? {
         tracing::warn!(
             location = %archive.location,
             "starting a new archive; if this network had one before, copy its objects here"
         );
-        has_recorded_restores.store(false, Ordering::Relaxed);
         archive.objects.network.validators().for_each(|id| announcer.send(id, Announcement::NewArchive));
     }
     Ok(())
 }
 
-/// Makes the followers store the blocks that they have received, and waits for that.
-fn store_received_blocks(contexts: &[Arc<ShardContext>]) -> Result<()> {
-    let deadline = Instant::now() + STOP_TIMEOUT;
-    contexts.iter().for_each(|context| context.is_stopping.store(true, Ordering::Relaxed));
-    for context in contexts {
-        let end_height = context.next_height.load(Ordering::Relaxed);
-        while let height = context.repair_end_height.load(Ordering::Relaxed)
-            && height < end_height
-        {
-            ensure!(
-                Instant::now() < deadline,
-                "stopped before block {height} of shard {} was stored",
-                context.shard
-            );
-            std::thread::sleep(STOP_POLL_INTERVAL);
-        }
+/// Starts the threads of one shard. A retired shard is followed only while the archive lacks its end, and is scrubbed for good.
+fn start_shard(
+    context: &Arc<ShardContext>,
+    client: &Client,
+    emulation: Option<LinkEmulation>,
+    status: &ServiceStatus,
+    fatal_errors: &mpsc::Sender<anyhow::Error>,
+) -> Result<()> {
+    let ShardContext { archive, shard, .. } = &**context;
+    let add_task = |name: &str, timeout| status.add_task(format!("{name}_{shard}"), timeout);
+    let start_worker = |name, task: Task, run_step: Box<dyn FnMut() -> Result<()> + Send>| {
+        spawn_worker(name, *shard, task, fatal_errors.clone(), run_step)
+    };
+    let retirement_height = context.get_network().find_retirement(*shard).map(|retirement| retirement.height);
+    if let Some(height) = retirement_height
+        && archive.find_last_height(*shard)? >= height
+    {
+        context.next_height.store(height.0 + 1, Ordering::Relaxed);
+        context.repair_end_height.store(height.0 + 1, Ordering::Relaxed);
+        context.lock_chain().is_at_gap = true;
+        context.add_unchecked_range(Height(1)..height + 1);
+    } else {
+        let task = add_task("store_blocks", TASK_TIMEOUT);
+        let mut follower = BlockFollower::connect(context.clone(), emulation, task.clone())?;
+        start_worker("blocks", task, Box::new(move || follower.follow_blocks()))?;
+        let task = add_task("store_uncertified_blocks", Duration::MAX);
+        start_worker(
+            "uncertified",
+            task.clone(),
+            Box::new(prepare_uncertified_round(context.clone(), emulation, task)?),
+        )?;
     }
-    Ok(())
+    let task = add_task("scrub_blocks", Duration::MAX);
+    start_worker("scrub", task.clone(), Box::new(prepare_scrub_round(context.clone(), status, task)))?;
+    let task = add_task("repair_gaps", Duration::MAX);
+    start_worker("gaps", task.clone(), Box::new(prepare_gap_round(context.clone(), emulation, task)?))?;
+    let task = add_task("store_header_trees", Duration::MAX);
+    start_worker("headers", task.clone(), Box::new(prepare_tree_step(context.clone(), task)))?;
+    // A round lasts as long as the copy of a volume does.
+    let task = add_task("store_backlog", Duration::MAX);
+    start_worker(
+        "backlog",
+        task.clone(),
+        Box::new(prepare_backlog_round(context.clone(), emulation, task)?),
+    )?;
+    let task = add_task("advance_recovery_point", TASK_TIMEOUT);
+    let mut monitor = RecoveryMonitor::new(context.clone(), client.clone(), status.clone(), task.clone());
+    start_worker("recovery", task, Box::new(move || monitor.run_round()))?;
+    if retirement_height.is_some()
+        && ArchivedInputs::new(archive, *shard).find_last_height()? > retirement_height
+    {
+        return Ok(());
+    }
+    // These have no timeout, since the recovery point shows any delay.
+    let task = add_task("store_commits", Duration::MAX);
+    let mut commits = CommitFollower::new(context.clone(), InputClient::connect(context, emulation)?);
+    start_worker("commits", task.clone(), Box::new(record_successes(task, move || commits.run_round())))?;
+    let (task, row_client) =
+        (add_task("store_checkpoints", Duration::MAX), InputClient::connect(context, emulation)?);
+    let mut rows = RowCopies::new(context.clone(), row_client.clone());
+    start_worker("checkpoints", task.clone(), Box::new(record_successes(task, move || rows.run_round())))?;
+    let (task, mut buckets) =
+        (add_task("store_buckets", Duration::MAX), BucketCopies::new(context.clone(), row_client));
+    start_worker("buckets", task.clone(), Box::new(record_successes(task, move || buckets.run_round())))
 }
 
-/// Archives every shard until `should_stop` returns true. It fails if the store is unusable at the start.
-/// Later it retries after any failure but that of `credential`, and the process must then exit.
+/// Why [`run_archiver`] has returned. Its threads still run, so the process must exit or replace itself.
+#[derive(Debug, PartialEq, Eq)]
+pub enum ArchiverExit {
+    Stopped,
+    Restart { cause: &'static str },
+}
+
+/// Archives every shard until `should_stop` returns true or the location changes. It fails if no store is usable at the
+/// start. Later it retries after any failure but that of `credential`.
 pub fn run_archiver(
     archive: Archive,
     credential: ClientCredential,
     emulation: Option<LinkEmulation>,
     status: &ServiceStatus,
     should_stop: impl Fn() -> bool,
-) -> Result<()> {
-    let (network, archive) = (archive.objects.network.clone(), Arc::new(archive.without_later_restores()));
+) -> Result<ArchiverExit> {
+    let network = archive.objects.network.clone();
     authenticate_archiver(&network, &credential)?
         .check_validity(&Default::default(), read_wall_clock() / 1000)?;
-    archive.probe_writing()?;
+    let (archive, failed_store) = choose_stores(archive.without_later_restores())?;
+    let archive = Arc::new(archive);
     // Until validators have started, a restore can be undone, so it is recorded with the first segment of its generation.
     match network.genesis.restores.last() {
         Some(restore) if !restore.requires_start_record() => archive.record_restores(&credential)?,
         _ => archive.require_current_genesis()?,
     }
     let has_recorded_restores = Arc::new(AtomicBool::new(false));
-    let announcer = Announcer::start(network.clone(), credential.clone(), emulation)?;
-    check_marker(&archive, &announcer, &has_recorded_restores)?;
+    let mut announcer = Announcer::start(network.clone(), credential.clone(), emulation)?;
+    announcer.is_enabled = failed_store.is_none();
+    create_marker(&archive, &announcer)?;
     // Validators that may not write to the archive retry until it has the record.
     if network.genesis.restores.last().is_some_and(|restore| !restore.requires_start_record()) {
         archive.record_start()?;
     }
     let (sender, fatal_errors) = mpsc::channel();
     let (mut contexts, input_progress) = (Vec::new(), Arc::new(InputProgress::new(&network)));
+    let config = ClientConfig {
+        credential: Some(credential.clone()),
+        reports_clock: false,
+        ..ClientConfig::default()
+    };
+    let client = Client::connect(network.clone(), config, emulation)?;
     for shard in network.shards() {
-        if let Some(retirement) = network.find_retirement(shard)
-            && archive.find_last_height(shard)? >= retirement.height
-        {
-            continue;
-        }
         let context = Arc::new(ShardContext::new(
             archive.clone(),
             credential.clone(),
@@ -266,69 +332,25 @@ pub fn run_archiver(
             has_recorded_restores.clone(),
             input_progress.clone(),
         ));
-        contexts.push(context.clone());
-        let task = status.add_task(format!("store_blocks_{shard}"), TASK_TIMEOUT);
-        let mut follower = BlockFollower::connect(context.clone(), emulation, task.clone())?;
-        spawn_worker("blocks", shard, task, sender.clone(), move || follower.follow_blocks())?;
-        let task = status.add_task(format!("scrub_blocks_{shard}"), Duration::MAX);
-        spawn_worker(
-            "scrub",
-            shard,
-            task.clone(),
-            sender.clone(),
-            prepare_scrub_round(context.clone(), status, task),
-        )?;
-        let task = status.add_task(format!("repair_gaps_{shard}"), Duration::MAX);
-        let run_round = prepare_gap_round(context.clone(), emulation, task.clone())?;
-        spawn_worker("gaps", shard, task, sender.clone(), run_round)?;
-        let task = status.add_task(format!("store_uncertified_blocks_{shard}"), Duration::MAX);
-        let run_round = prepare_uncertified_round(context.clone(), emulation, task.clone())?;
-        spawn_worker("uncertified", shard, task, sender.clone(), run_round)?;
-        let task = status.add_task(format!("store_header_trees_{shard}"), Duration::MAX);
-        spawn_worker(
-            "headers",
-            shard,
-            task.clone(),
-            sender.clone(),
-            prepare_tree_step(context.clone(), task),
-        )?;
-        let task = status.add_task(format!("store_commits_{shard}"), Duration::MAX);
-        let mut commits = CommitFollower::new(context.clone(), InputClient::connect(&context, emulation)?);
-        spawn_worker(
-            "commits",
-            shard,
-            task.clone(),
-            sender.clone(),
-            record_successes(task, move || commits.run_round()),
-        )?;
-        let task = status.add_task(format!("store_checkpoints_{shard}"), Duration::MAX);
-        let mut rows = RowCopies::new(context.clone(), InputClient::connect(&context, emulation)?);
-        spawn_worker(
-            "checkpoints",
-            shard,
-            task.clone(),
-            sender.clone(),
-            record_successes(task, move || rows.run_round()),
-        )?;
-        // A round lasts as long as the copy of a volume does.
-        let task = status.add_task(format!("store_backlog_{shard}"), Duration::MAX);
-        let run_round = prepare_backlog_round(context, emulation, task.clone())?;
-        spawn_worker("backlog", shard, task, sender.clone(), run_round)?;
+        start_shard(&context, &client, emulation, status, &sender)?;
+        contexts.push(context);
     }
     tracing::info!(network_id = %network.id, "started");
-    let store_task = status.add_task("check_store", TASK_TIMEOUT);
-    store_task.record_result(true);
+    let monitor = StoreMonitor::new(archive.clone(), failed_store, status);
+    let (change_sender, changes) = mpsc::channel();
+    std::thread::Builder::new()
+        .name("stores".into())
+        .spawn(move || change_sender.send(monitor.wait_for_change()))?;
     loop {
-        let check_at = Instant::now() + MARKER_CHECK_INTERVAL;
-        while Instant::now() < check_at {
-            if let Ok(error) = fatal_errors.recv_timeout(STOP_POLL_INTERVAL) {
-                return Err(error);
-            }
-            if should_stop() {
-                return store_received_blocks(&contexts);
-            }
+        if let Ok(error) = fatal_errors.recv_timeout(STOP_POLL_INTERVAL) {
+            return Err(error);
         }
-        let result = check_marker(&archive, &announcer, &has_recorded_restores);
-        store_task.record_result(result.inspect_err(|error| tracing::warn!("{error:#}; retrying")).is_ok());
+        if should_stop() {
+            return store_fetched_data(&archive, &contexts).map(|()| ArchiverExit::Stopped);
+        }
+        // Validators keep the blocks that it has only received.
+        if let Ok(cause) = changes.try_recv() {
+            return Ok(ArchiverExit::Restart { cause });
+        }
     }
 }

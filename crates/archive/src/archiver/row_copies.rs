@@ -1,17 +1,18 @@
-//! Stores a shard's staged buckets and some of its checkpoints, and deletes the inputs that those replace.
+//! Stores some of a shard's checkpoints, replaces inputs that the store has lost, and deletes those that no restore needs.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use mojave_crypto::Digest;
-use mojave_types::{Height, ValidatorId};
-use rand::seq::SliceRandom;
+use mojave_types::Height;
 
-use super::input_client::{InputClient, LiveRows};
+use super::chain::ChainLink;
+use super::input_client::InputClient;
+use super::row_download::{RowDownload, RowDownloader};
 use super::shard::ShardContext;
+use crate::header_hashes::HeaderHashes;
+use crate::input_check::InputCheck;
 use crate::inputs::ArchivedInputs;
 
 const WAIT_STEP: Duration = Duration::from_millis(100);
@@ -19,37 +20,45 @@ const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// The commits between two stored checkpoints have twice the size of the first, within these limits. They bound the time of
 /// a restore.
 const INTERVAL_BYTES: (usize, usize) = (16 << 20, 1 << 30);
-/// A checkpoint whose volumes are not archived by then is stored anyway, but replaces no input.
+/// A checkpoint whose volumes are not archived by then is stored anyway, but counts only once they are.
 const VOLUME_TIMEOUT: Duration = Duration::from_secs(60);
-/// The sources of one download. Each that is asked for a checkpoint hashes it.
-const MAX_ATTEMPT_COUNT: usize = 4;
+/// The first sources of a download. Each that is asked for a checkpoint hashes it.
+const SOURCE_COUNT: usize = 2;
+/// The time that sources have for that. It doubles after each checkpoint that none has sent.
+const HASHING_TIMEOUTS: (Duration, Duration) = (Duration::from_secs(15), Duration::from_secs(3600));
+/// The names of the checkpoint and the commits that a restore needs are listed this often.
+const LISTING_INTERVAL: Duration = Duration::from_secs(30);
 /// Everything that a restore needs is read back this often, unless a newer checkpoint replaces it first.
 const CHECK_INTERVAL: Duration = Duration::from_secs(3600);
 
 pub struct RowCopies {
     context: Arc<ShardContext>,
-    client: Arc<InputClient>,
+    downloader: RowDownloader,
     /// The newest checkpoint that this process has stored.
     checkpoint_height: Option<Height>,
+    /// While that lacks volumes: the count of complete volume rounds before its download.
+    volume_round_count: Option<u64>,
     interval_bytes: usize,
+    hashing_timeout: Duration,
     poll_at: Instant,
+    list_at: Instant,
     check_at: Instant,
-    /// The buckets that it has stored since that checkpoint.
-    bucket_roots: BTreeSet<Digest>,
     deletion_height: Option<Height>,
 }
 
 impl RowCopies {
     pub fn new(context: Arc<ShardContext>, client: Arc<InputClient>) -> Self {
-        let (bucket_roots, poll_at) = (BTreeSet::new(), Instant::now());
+        let now = Instant::now();
         Self {
             context,
-            client,
+            downloader: RowDownloader::new(client),
             checkpoint_height: None,
+            volume_round_count: None,
             interval_bytes: 0,
-            poll_at,
-            check_at: poll_at + CHECK_INTERVAL,
-            bucket_roots,
+            hashing_timeout: HASHING_TIMEOUTS.0,
+            poll_at: now,
+            list_at: now + LISTING_INTERVAL,
+            check_at: now + CHECK_INTERVAL,
             deletion_height: None,
         }
     }
@@ -58,141 +67,167 @@ impl RowCopies {
         ArchivedInputs::new(&self.context.archive, self.context.shard)
     }
 
-    /// Returns the size of the rows, or `None` if none of some random `holders` has sent them.
-    fn copy_rows(
-        &self,
-        height: Height,
-        root: Digest,
-        mut holders: Vec<ValidatorId>,
-    ) -> Result<Option<usize>> {
-        holders.shuffle(&mut rand::rng());
-        let generation = self.context.get_network().get_generation();
-        for id in holders.into_iter().take(MAX_ATTEMPT_COUNT) {
-            if let Some(size_bytes) =
-                self.get_inputs().store_rows((generation, height), root, &[&LiveRows(&self.client, id)])?
-            {
-                return Ok(Some(size_bytes));
-            }
-        }
-        Ok(None)
+    /// Returns whether a whole round of `VolumeCopies` has found every volume archived since it had `round_count`.
+    fn has_volumes(&self, round_count: u64) -> bool {
+        self.context.complete_volume_round_count.load(Ordering::Relaxed) >= round_count + 2
     }
 
-    fn store_buckets(&mut self) -> Result<()> {
-        let find_oldest = |context: &ShardContext| {
-            context.lock_inputs().pending_buckets.clone().into_iter().min_by_key(|(_, height)| *height)
-        };
-        while let Some((root, height)) = find_oldest(&self.context) {
-            let is_stored = self.bucket_roots.contains(&root)
-                || self.copy_rows(height, root, self.client.find_bucket_holders(root))?.is_some();
-            let mut inputs = self.context.lock_inputs();
-            if !is_stored {
-                tracing::warn!(%root, %height, "no validator has sent a staged bucket; storing a checkpoint instead");
-                inputs.record_gap(Height(self.context.next_height.load(Ordering::Relaxed)));
-                inputs.pending_buckets.clear();
-                break;
-            }
-            inputs.pending_buckets.remove(&root);
-            self.bucket_roots.insert(root);
-        }
-        Ok(())
-    }
-
-    /// Returns whether a whole round of `VolumeCopies` has since found every volume archived.
-    fn wait_for_volumes(&mut self, round_count: u64) -> Result<bool> {
-        let deadline = Instant::now() + VOLUME_TIMEOUT;
-        while self.context.complete_volume_round_count.load(Ordering::Relaxed) < round_count + 2 {
-            // Without a quorum no round is complete, and the checkpoint may be the only copy of the state.
-            let reachable_count = self.context.lock_reachable_validators().len();
-            if Instant::now() >= deadline
-                || (1..self.context.get_network().committee_size.weak_quorum()).contains(&reachable_count)
-            {
-                return Ok(false);
-            }
-            self.store_buckets()?;
+    fn wait_for_volumes(&self, round_count: u64) {
+        let (deadline, weak_quorum) =
+            (Instant::now() + VOLUME_TIMEOUT, self.context.get_network().committee_size.weak_quorum());
+        // Without a quorum no round is complete, and the checkpoint may be the only copy of the state.
+        let lacks_quorum = || (1..weak_quorum).contains(&self.context.lock_reachable_validators().len());
+        while !self.has_volumes(round_count) && Instant::now() < deadline && !lacks_quorum() {
             std::thread::sleep(WAIT_STEP);
         }
-        Ok(true)
+    }
+
+    /// Makes the newest checkpoint the base of the recovery point, once it has its volumes and no gap follows it.
+    fn complete_checkpoint(&mut self) {
+        if let Some((height, round_count)) = self.checkpoint_height.zip(self.volume_round_count)
+            && self.has_volumes(round_count)
+        {
+            self.volume_round_count = None;
+            let mut inputs = self.context.lock_inputs();
+            if inputs.gap_height.is_none() {
+                inputs.base_height = Some(height);
+                inputs.checkpoints.push_back((Instant::now(), height));
+            }
+        }
     }
 
     fn store_checkpoint_if_due(&mut self) -> Result<()> {
         let (gap_height, commit_bytes) = {
-            let inputs = self.context.lock_inputs();
+            let mut inputs = self.context.lock_inputs();
+            // A gap may be recorded after the checkpoint that closes it was stored.
+            if inputs.gap_height.take_if(|height| Some(*height) < self.checkpoint_height).is_some() {
+                let round_count = self.context.complete_volume_round_count.load(Ordering::Relaxed);
+                self.volume_round_count.get_or_insert(round_count);
+            }
             (inputs.gap_height, inputs.commit_bytes)
         };
-        if Instant::now() < self.poll_at || gap_height.is_none() && commit_bytes < self.interval_bytes {
+        if Instant::now() < self.poll_at
+            || gap_height.is_none() && commit_bytes < self.interval_bytes
+            || self.context.has_contradiction()
+        {
             return Ok(());
         }
         self.poll_at = Instant::now() + CHECKPOINT_POLL_INTERVAL;
-        let offer = self.client.find_checkpoint(gap_height);
+        let offer = self.downloader.client.find_checkpoint(gap_height);
         let Some((root, checkpoint, holders)) =
             offer.filter(|(root, ..)| Some(root.height) > self.checkpoint_height)
         else {
             return Ok(());
         };
+        let (archive, header) = (&self.context.archive, &checkpoint.certificate.header);
+        let link = loop {
+            match self.context.check_header(header, &mut HeaderHashes::new(archive, self.context.shard))? {
+                ChainLink::Pending if Instant::now() < self.poll_at => std::thread::sleep(WAIT_STEP),
+                ChainLink::Pending | ChainLink::Contradicted => return Ok(()),
+                link => break link,
+            }
+        };
         let round_count = self.context.complete_volume_round_count.load(Ordering::Relaxed);
-        let size_bytes = (self.copy_rows(root.height, root.manifest_root, holders)?)
+        self.get_inputs().record_row_use((header.epoch.get_generation(), root.height), root.manifest_root)?;
+        let download = RowDownload::new(
+            &self.downloader,
+            root.manifest_root,
+            (&holders, SOURCE_COUNT),
+            self.hashing_timeout,
+        );
+        let size_bytes = download.copy_rows(&self.get_inputs())?;
+        self.hashing_timeout =
+            size_bytes.map_or(2 * self.hashing_timeout, |_| HASHING_TIMEOUTS.0).min(HASHING_TIMEOUTS.1);
+        let size_bytes = size_bytes
             .with_context(|| format!("no validator has sent the checkpoint at height {}", root.height))?;
-        let has_volumes = self.wait_for_volumes(round_count)?;
+        self.wait_for_volumes(round_count);
+        if self.context.has_contradiction() {
+            return Ok(());
+        }
         self.context.record_restores_before(root.height)?;
         self.get_inputs().store_checkpoint(&checkpoint)?;
         tracing::info!(height = %root.height, size_bytes, "stored a checkpoint");
-        (self.checkpoint_height, self.interval_bytes) =
-            (Some(root.height), (2 * size_bytes).clamp(INTERVAL_BYTES.0, INTERVAL_BYTES.1));
-        self.bucket_roots.clear();
+        if link == ChainLink::Unlinked {
+            tracing::warn!(height = %root.height, "the archive lacks the block of that checkpoint, so no link to its chain is proven");
+        }
+        (self.checkpoint_height, self.volume_round_count) = (Some(root.height), Some(round_count));
+        self.interval_bytes = (2 * size_bytes).clamp(INTERVAL_BYTES.0, INTERVAL_BYTES.1);
         self.check_at = Instant::now() + CHECK_INTERVAL;
         let mut inputs = self.context.lock_inputs();
         inputs.commit_bytes -= commit_bytes;
         inputs.gap_height.take_if(|height| *height < root.height);
-        if has_volumes && inputs.gap_height.is_none() {
-            inputs.checkpoints.push_back((Instant::now(), root.height));
-        }
         Ok(())
     }
 
-    /// Returns whether a restore can replay from the checkpoint at `height` to `last_height`. Otherwise it asks for a
-    /// checkpoint beyond the damage, and no shard deletes an input until that is stored.
-    fn check_inputs(&mut self, height: Height, last_height: Height) -> Result<bool> {
-        let Some(lost_height) = self.get_inputs().find_unreachable_height(height, last_height)? else {
-            return Ok(true);
-        };
+    /// Asks for a checkpoint beyond the damage. No shard deletes an input until that is stored.
+    fn record_loss(&mut self, lost_height: Height) {
         tracing::error!(height = %lost_height, "an input is missing or damaged in the archive; storing a checkpoint");
         self.context.count_losses(1);
-        self.context.lock_inputs().record_gap(lost_height - 1);
-        self.checkpoint_height = None;
-        self.bucket_roots.clear();
-        Ok(false)
+        self.context.lock_inputs().record_loss(lost_height);
+        self.context.lock_waiting_blocks().observe_block(lost_height, None, Instant::now());
+        (self.checkpoint_height, self.volume_round_count) = (None, None);
     }
 
     fn check_inputs_if_due(&mut self) -> Result<()> {
-        let last_height = {
+        let (base_height, last_height) = {
             let inputs = self.context.lock_inputs();
-            inputs.stored_height.filter(|_| inputs.pending_buckets.is_empty() && inputs.gap_height.is_none())
+            (inputs.base_height, inputs.get_recovery_height())
         };
-        if let Some((height, last_height)) = self.checkpoint_height.zip(last_height)
-            && Instant::now() >= self.check_at
-        {
-            self.check_inputs(height, last_height)?;
-            self.check_at = Instant::now() + CHECK_INTERVAL;
+        // A store that has lost blocks has probably lost inputs too.
+        if self.context.has_lost_blocks.swap(false, Ordering::Relaxed) {
+            self.check_at = self.check_at.min(self.list_at);
+        }
+        let Some(height) = base_height.filter(|_| Instant::now() >= self.list_at) else { return Ok(()) };
+        let (mut check, now) = (InputCheck::new(&self.context.archive, self.context.shard), Instant::now());
+        let lost_height = if now < self.check_at {
+            self.get_inputs().find_unlisted_height(height, last_height)?
+        } else if height == Height(0) {
+            Some(check.follow_commits(height, last_height)? + 1).filter(|height| *height <= last_height)
+        } else {
+            check.find_unreachable_height(height, last_height)?
+        };
+        self.list_at = Instant::now() + LISTING_INTERVAL;
+        self.check_at = if now < self.check_at { self.check_at } else { Instant::now() + CHECK_INTERVAL };
+        lost_height.into_iter().for_each(|height| self.record_loss(height));
+        Ok(())
+    }
+
+    fn delete_inputs_if_due(&mut self) -> Result<()> {
+        let context = self.context.clone();
+        let height = context.input_progress.find_deletion_height(context.shard, Instant::now());
+        let Some(height) =
+            height.filter(|height| Some(*height) > self.deletion_height && *height > Height(0))
+        else {
+            return Ok(());
+        };
+        if !InputCheck::new(&context.archive, context.shard).has_checkpoint(height)? {
+            self.record_loss(height);
+            return Ok(());
+        }
+        self.deletion_height = Some(height);
+        context.lock_inputs().stored_buckets.retain(|_, used_height| *used_height >= height);
+        // One of two stores may have inputs from an outage of the other.
+        let delete_inputs = |store| {
+            ArchivedInputs::new(store, context.shard)
+                .delete_inputs_before(height, |root| context.lock_inputs().start_deletion(root))
+        };
+        let result = context.archive.list_stores().iter().map(delete_inputs).reduce(Result::or);
+        context.lock_inputs().deleted_root = None;
+        // A store may refuse deletions, and is no worse for a restore then.
+        if let Some(Err(error)) = result {
+            tracing::warn!("old inputs stay in the archive: {error:#}");
         }
         Ok(())
     }
 
     pub fn run_round(&mut self) -> Result<()> {
-        self.store_buckets()?;
-        self.store_checkpoint_if_due()?;
-        self.check_inputs_if_due()?;
-        let height = self.context.input_progress.find_deletion_height(self.context.shard, Instant::now());
-        if let Some(height) = height.filter(|_| height > self.deletion_height)
-            && (height == Height(0) || self.check_inputs(height, height)?)
-        {
-            self.deletion_height = Some(height);
-            self.bucket_roots.clear();
-            // A store may refuse deletions, and is no worse for a restore then.
-            if let Err(error) = self.get_inputs().delete_inputs_before(height) {
-                tracing::warn!("old inputs stay in the archive: {error:#}");
-            }
-        }
         std::thread::sleep(WAIT_STEP);
-        Ok(())
+        if self.context.lock_inputs().start_height.is_none() {
+            return Ok(());
+        }
+        let result = self.store_checkpoint_if_due();
+        self.complete_checkpoint();
+        // One failure must not block the other work.
+        result.and(self.check_inputs_if_due()).and(self.delete_inputs_if_due())
     }
 }

@@ -13,8 +13,10 @@ use mojave_types::archive::Announcement;
 use mojave_types::{AuthenticatedClient, ClientCredential, Height, Network, ShardId, ValidatorId};
 
 use super::announcer::Announcer;
+use super::chain::ReceivedChain;
 use super::committee::Committee;
 use super::input_progress::{InputProgress, ShardInputs};
+use super::recovery_point::WaitingBlocks;
 use crate::archive::Archive;
 use crate::segments::Segments;
 
@@ -43,6 +45,10 @@ pub struct ShardContext {
     unchecked_ranges: Mutex<BTreeSet<(Height, Height)>>,
     /// Set by a repair. It ends the follower's wait at a gap.
     pub has_repaired: AtomicBool,
+    /// Set by a repair too. It makes `RowCopies` read the inputs back.
+    pub has_lost_blocks: AtomicBool,
+    chain: Mutex<ReceivedChain>,
+    waiting_blocks: Mutex<WaitingBlocks>,
     /// Set before the process exits. The follower then stores its blocks at once.
     pub is_stopping: AtomicBool,
     /// Whether the archive has the restores of genesis. All shards share it.
@@ -76,6 +82,9 @@ impl ShardContext {
             unavailable_heights: Mutex::default(),
             unchecked_ranges: Mutex::default(),
             has_repaired: false.into(),
+            has_lost_blocks: false.into(),
+            chain: Mutex::default(),
+            waiting_blocks: Mutex::default(),
             is_stopping: false.into(),
             has_recorded_restores,
             input_progress,
@@ -107,6 +116,14 @@ impl ShardContext {
 
     pub fn lock_unavailable_heights(&self) -> MutexGuard<'_, BTreeMap<ValidatorId, Height>> {
         self.unavailable_heights.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn lock_chain(&self) -> MutexGuard<'_, ReceivedChain> {
+        self.chain.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    pub fn lock_waiting_blocks(&self) -> MutexGuard<'_, WaitingBlocks> {
+        self.waiting_blocks.lock().unwrap_or_else(PoisonError::into_inner)
     }
 
     pub fn add_unchecked_range(&self, heights: Range<Height>) {
@@ -157,7 +174,7 @@ impl ShardContext {
         let is_waiting = || {
             let mut inputs = self.lock_inputs();
             inputs.awaited_height = inputs.awaited_height.max(height);
-            inputs.stored_height.is_some_and(|stored_height| stored_height < height)
+            inputs.is_following && inputs.stored_height < height
         };
         while is_waiting() && Instant::now() < deadline {
             std::thread::sleep(COMMIT_POLL_INTERVAL);

@@ -11,6 +11,7 @@ use mojave_types::storage::LogPosition;
 
 use super::*;
 use crate::ArchivedInputs;
+use crate::input_check::InputCheck;
 
 /// Rows of one chunk with this byte.
 struct TestRows(u8);
@@ -108,12 +109,12 @@ fn deletion_keeps_exactly_what_a_replay_from_the_checkpoint_needs() {
         };
         (0..4).filter(has_rows).collect::<Vec<_>>()
     };
-    inputs.delete_inputs_before(Height(5)).unwrap();
+    inputs.delete_inputs_before(Height(5), |_| true).unwrap();
     assert_eq!(
         ([0, 5, 8].map(|height| count_commits(&archive, height)), list_kept_rows()),
         ([0, 3, 3], vec![1, 2, 3])
     );
-    inputs.delete_inputs_before(Height(8)).unwrap();
+    inputs.delete_inputs_before(Height(8), |_| true).unwrap();
     assert_eq!(
         ([0, 5, 8].map(|height| count_commits(&archive, height)), list_kept_rows()),
         ([0, 0, 3], vec![3])
@@ -141,10 +142,13 @@ fn reading_back_finds_the_first_block_that_a_lost_or_damaged_object_makes_unreac
         let (certificate, scope) = (commits[2].certificate.clone(), SnapshotScope::default());
         let root = CheckpointRoot::new(&certificate.header, &scope, &[], checkpoint_root);
         let events = vec![ShardEvent::CheckpointCertified(root)];
-        let proof = RootProof { certificate: certificate.clone(), events };
+        let header = BlockHeader { events_hash: hash_events(&events), ..certificate.header.clone() };
+        let proof = RootProof { certificate: certify_header(&fixture.network, header), events };
         let checkpoint = CertifiedCheckpoint { certificate, scope, position: Vec::new(), proof };
         get_inputs().store_checkpoint(&checkpoint).unwrap();
-        let find_height = |last| get_inputs().find_unreachable_height(Height(3), Height(last)).unwrap();
+        let find_height = |last| {
+            InputCheck::new(&fixture.archive, SHARD).find_unreachable_height(Height(3), Height(last)).unwrap()
+        };
         assert_eq!(find_height(11), None);
 
         let paths = list_files(fixture.get_path("inputs/0"));

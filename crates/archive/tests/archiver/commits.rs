@@ -57,3 +57,22 @@ fn commits_are_stored_without_a_gap_while_f_validators_withhold_their_contents()
     fixture.wait_until("the commits are stored", || fixture.has_commit(5));
     assert!(fixture.has_commit(1));
 }
+
+#[test]
+fn stop_fails_while_fetched_commits_are_not_stored() {
+    let fixture = InputFixture::new(4);
+    let archiver = fixture.start_archiver();
+    fixture.wait_until("the archiver asks for commits", || {
+        fixture.count_requests(|_, request| matches!(request, InputRequest::GetCommits { .. })) > 0
+    });
+    // A file in place of the directory fails each upload.
+    std::fs::write(fixture.get_path("inputs"), "").unwrap();
+    fixture.lock_ledger().add_commits(5);
+    let is_failing = |problem: &String| problem.contains("store_commits_0 has failed");
+    fixture.wait_until("an upload of commits fails", || {
+        fixture.status.build_report().problems.iter().any(is_failing)
+    });
+    fixture.is_archiver_stopping.store(true, std::sync::atomic::Ordering::Relaxed);
+    let error = archiver.join().unwrap().unwrap_err().to_string();
+    assert_eq!(error, "stopped before the commit after block 0 of shard 0 was stored");
+}

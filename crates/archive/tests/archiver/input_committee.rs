@@ -1,10 +1,12 @@
 //! A scripted committee that serves blocks, commits, checkpoints and staged buckets, with faults.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Mutex, MutexGuard};
+use std::thread::JoinHandle;
 
-use mojave_archive::ArchivedInputs;
+use mojave_archive::{ArchivedInputs, ArchiverExit};
 use mojave_consensus::Commit;
 use mojave_crypto::{Digest, hash_bulk};
 use mojave_monitor::ServiceStatus;
@@ -25,6 +27,8 @@ pub struct MockLedger {
     pub commits: Vec<ArchivedCommit>,
     /// Members list the digests of the commits up to this height, but their logs have released the contents.
     pub released_height: u64,
+    /// The ledger time of new blocks.
+    pub time_ms: u64,
     pub checkpoint: Option<CertifiedCheckpoint>,
     /// The chunks of checkpoints and staged buckets, by the root of their manifest.
     pub rows: BTreeMap<Digest, Vec<Vec<u8>>>,
@@ -32,6 +36,11 @@ pub struct MockLedger {
     pub silent_indexes: BTreeSet<usize>,
     /// The members that answer everything but requests for the contents of commits and for chunks.
     pub withholding_indexes: BTreeSet<usize>,
+    /// Whether no member answers a request for a chunk.
+    pub withholds_chunks: bool,
+    pub withholds_volume_lists: bool,
+    /// Whether each member lacks the chunks whose index is its own, modulo 4.
+    pub has_partial_rows: bool,
     /// Each request for an input, with the index of its member.
     pub requests: Vec<(usize, InputRequest)>,
 }
@@ -43,6 +52,18 @@ fn build_manifest(chunks: &[Vec<u8>]) -> Manifest {
         digest: hash_bulk(chunk),
     };
     Manifest::new(chunks.iter().map(describe_chunk).collect())
+}
+
+pub fn encode_block(archived: &ArchivedCommit) -> Vec<u8> {
+    encode(&CertifiedBlock {
+        certificate: archived.certificate.clone(),
+        events: Vec::new(),
+        entries: Vec::new(),
+    })
+}
+
+pub fn create_credential() -> ClientCredential {
+    ClientCredential { secret_key: derive_key("operator"), signed: None }
 }
 
 impl MockLedger {
@@ -66,6 +87,7 @@ impl MockLedger {
                 .commits
                 .last()
                 .map_or(self.network.id, |last| last.certificate.header.compute_hash()),
+            ledger_time_ms: self.time_ms,
             entries_root: MerkleTree::new(Vec::new()).root(),
             events_hash: hash_events(&[]),
             write_set_hash: hash_bulk(&rand::random::<[u8; 16]>()),
@@ -111,6 +133,12 @@ impl MockLedger {
             {
                 return None;
             }
+            InputRequest::GetChunk { .. } if self.withholds_chunks => return None,
+            InputRequest::GetChunk { index: chunk_index, .. }
+                if self.has_partial_rows && chunk_index as usize % 4 == index =>
+            {
+                None
+            }
             InputRequest::GetCommits { height, needs_contents } => {
                 let commits = self.list_commits_after(height);
                 let has_contents = needs_contents && height.0 >= self.released_height;
@@ -143,16 +171,20 @@ impl MockLedger {
                 let backlog = Backlog { has_archive: true, first_height: None, roots: Vec::new() };
                 ServerMessage::Archive(ArchiveReply::Backlog(backlog))
             }
-            ClientMessage::Archive(ArchiveRequest::GetVolumes) => {
+            ClientMessage::Archive(ArchiveRequest::GetVolumes) if !self.withholds_volume_lists => {
                 ServerMessage::Archive(ArchiveReply::Volumes(Vec::new()))
             }
             ClientMessage::GetBlocks { id, first_height } if first_height.0 <= self.get_height() => {
-                let encode_block = |archived: &ArchivedCommit| {
-                    let certificate = archived.certificate.clone();
-                    encode(&CertifiedBlock { certificate, events: Vec::new(), entries: Vec::new() })
-                };
                 let blocks = self.list_commits_after(first_height - 1).iter().map(encode_block).collect();
                 ServerMessage::Blocks { id, blocks }
+            }
+            ClientMessage::GetStatus { id } => {
+                let status = ValidatorStatus {
+                    certified_height: Height(self.get_height()),
+                    active_protocol: ProtocolVersion::LATEST,
+                    ..ValidatorStatus::default()
+                };
+                ServerMessage::Status { id, status: status.into() }
             }
             ClientMessage::ProbeHeight { id } => {
                 ServerMessage::Height { id, executed: Height(self.get_height()) }
@@ -207,6 +239,7 @@ pub struct InputFixture {
     pub status: ServiceStatus,
     ledger: Arc<Mutex<MockLedger>>,
     is_stopping: Arc<AtomicBool>,
+    pub is_archiver_stopping: Arc<AtomicBool>,
     directory: TempDir,
 }
 
@@ -223,10 +256,14 @@ impl InputFixture {
             network: network.clone(),
             commits: Vec::new(),
             released_height: 0,
+            time_ms: 0,
             checkpoint: None,
             rows: BTreeMap::new(),
             silent_indexes: BTreeSet::new(),
             withholding_indexes: BTreeSet::new(),
+            withholds_chunks: false,
+            withholds_volume_lists: false,
+            has_partial_rows: false,
             requests: Vec::new(),
         }));
         let is_stopping = Arc::new(AtomicBool::new(false));
@@ -238,6 +275,7 @@ impl InputFixture {
             status: ServiceStatus::default(),
             ledger,
             is_stopping,
+            is_archiver_stopping: Arc::default(),
             directory: TempDir::new().unwrap(),
         }
     }
@@ -246,15 +284,46 @@ impl InputFixture {
         self.ledger.lock().unwrap()
     }
 
+    pub fn get_path(&self, name: &str) -> PathBuf {
+        self.directory.path().join(self.network.id.to_string()).join(name)
+    }
+
+    /// Returns the archiver's metric `name` of the shard, or -1 if it has none.
+    pub fn read_metric(&self, name: &str) -> f64 {
+        let text = self.status.build_report().encode_metrics("archiver");
+        let line = text.lines().find(|line| line.starts_with(&format!("mojave_archiver_{name}{{")));
+        line.map_or(-1.0, |line| line.rsplit(' ').next().unwrap().parse().unwrap())
+    }
+
+    pub fn wait_for_recovery_height(&self, height: u64) {
+        self.wait_until(&format!("block {height} is restorable"), || {
+            self.read_metric("recovery_height") == height as f64
+        });
+    }
+
+    pub fn is_recovery_point_failing(&self) -> bool {
+        self.status.build_report().problems.iter().any(|problem| problem.contains("advance_recovery_point_0"))
+    }
+
+    pub fn verify_archive(&self) -> mojave_archive::ShardReport {
+        let client = mojave_client::Client::connect(self.network.clone(), Default::default(), None).unwrap();
+        mojave_archive::verify_shard(&self.open_archive(), &client, None, SHARD, Height(1), Duration::ZERO)
+            .unwrap()
+    }
+
     pub fn open_archive(&self) -> Archive {
         Archive::open(&ArchiveLocation::Directory(self.directory.path().to_owned()), self.network.clone())
             .unwrap()
     }
 
-    pub fn start_archiver(&self) {
+    pub fn start_archiver(&self) -> JoinHandle<anyhow::Result<ArchiverExit>> {
         let (archive, status) = (self.open_archive(), self.status.clone());
-        let credential = ClientCredential { secret_key: derive_key("operator"), signed: None };
-        std::thread::spawn(move || run_archiver(archive, credential, None, &status, || false));
+        let is_archiver_stopping = self.is_archiver_stopping.clone();
+        std::thread::spawn(move || {
+            run_archiver(archive, create_credential(), None, &status, || {
+                is_archiver_stopping.load(Ordering::Relaxed)
+            })
+        })
     }
 
     pub fn wait_until(&self, description: &str, is_done: impl Fn() -> bool) {

@@ -24,7 +24,7 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
-    /// Read and verify every certified block, every live volume and the newest snapshot, and name each gap
+    /// Read and verify every certified block, every live volume and the inputs of a restore, and name each gap
     Verify(VerifyArguments),
     /// Replay the archive, and store the state of all shards in it, so that `mojave restore` need not start at block 1
     ///
@@ -60,7 +60,7 @@ struct VerifyArguments {
     /// Skip the blocks below this height
     #[arg(long, value_name = "HEIGHT", default_value_t = 1, requires = "shard")]
     from_height: u64,
-    /// How long the archiver may take to store the newest blocks and volumes
+    /// How long the archiver may take to store the newest blocks, volumes and inputs
     #[arg(long, value_name = "SECONDS", default_value_t = 20)]
     wait: u32,
     #[command(flatten)]
@@ -68,10 +68,11 @@ struct VerifyArguments {
 }
 
 fn describe_report(report: &ShardReport) -> Vec<String> {
-    let ShardReport { shard, certified_height, volume_count, gaps } = report;
+    let ShardReport { shard, certified_height, recovery_height, is_retired, volume_count, gaps } = report;
     let verdict = if gaps.is_empty() { "complete" } else { "incomplete" };
-    let summary =
-        format!("Shard {shard}: {verdict} up to height {certified_height}; live volumes: {volume_count}");
+    let mut summary = format!("Shard {shard}: {verdict} up to height {certified_height}; ");
+    summary += &if *is_retired { "retired".to_owned() } else { format!("live volumes: {volume_count}") };
+    summary.extend(recovery_height.map(|height| format!("; a restore reaches height {height}")));
     [summary].into_iter().chain(gaps.iter().map(|gap| format!("  {gap}"))).collect()
 }
 
@@ -92,7 +93,7 @@ fn take_snapshot(
         let plan_options = PlanOptions {
             directory: HostDirectory(directory.to_owned()),
             archive: location,
-            archived_restores: Some(mojave_restore::ArchivedRestores::Ignore),
+            archived_restores: None,
             max_discarded_block_count: 0,
             max_missing_validator_count: 0,
             excluded_validators: Vec::new(),
@@ -128,14 +129,20 @@ fn take_snapshot(
 
 fn verify_archive(arguments: VerifyArguments) -> Result<()> {
     let (network, directory) = (arguments.network.load_network()?, arguments.network.get_directory());
-    let shards: Vec<_> =
-        network.live_shards().filter(|shard| arguments.shard.is_none_or(|id| id == shard.0)).collect();
-    ensure!(!shards.is_empty(), "--shard must be below {}", network.shards().count());
-    let archive = Archive::open(&choose_location(arguments.archive, directory)?, network.clone())?
-        .without_later_restores();
-    archive.probe_reading()?;
+    let location = choose_location(arguments.archive, directory)?;
+    let open_archive = |network| {
+        let archive = Archive::open(&location, network)?.without_later_restores();
+        archive.probe_reading().map(|()| archive)
+    };
+    open_archive(network.clone())?;
     let credential = arguments.network.credential.load_command_credential(&network, directory)?;
     let session = arguments.network.connect_with_governance()?;
+    // The ledger may have added or retired shards that genesis.json does not know of.
+    let network = session.client.network();
+    let shards: Vec<_> =
+        network.shards().filter(|shard| arguments.shard.is_none_or(|id| id == shard.0)).collect();
+    ensure!(!shards.is_empty(), "--shard must be below {}", network.shards().count());
+    let archive = open_archive(network.clone())?;
     let (first_height, timeout) = (Height(arguments.from_height), Duration::from_secs(arguments.wait.into()));
     let (archive, client, credential) = (&archive, &session.client, &credential);
     let mut reports = std::thread::scope(|scope| {

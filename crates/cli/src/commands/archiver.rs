@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use mojave_archive::{Archive, ArchiveLocation, run_archiver};
+use mojave_archive::{Archive, ArchiveLocation, ArchiverExit, run_archiver};
 use mojave_client::ClientConfig;
 use mojave_client::{LinkEmulation, load_credential};
 use mojave_node::Interrupt;
@@ -15,10 +15,10 @@ use crate::session::{load_network, locate_network};
 /// Copy certified blocks and sealed records to a directory or an S3 bucket
 ///
 /// Validators that run with the same --archive read them back, and later delete their own blocks. The archiver keeps no
-/// other state, so it can be killed at any time. At SIGTERM or Ctrl-C it first stores the blocks that it has fetched.
+/// other state, so it can be killed at any time. At SIGTERM or Ctrl-C it first stores what it has fetched, or exits with an error.
 ///
 /// With --archive FIRST,SECOND it writes every object to both, and validators delete only what both have. SECOND starts with
-/// s3://, / or ./. If any MOJAVE_SECOND_AWS_* variable is set, those replace the AWS_* variables for SECOND.
+/// s3://, / or ./. While one fails, it writes the other. If any MOJAVE_SECOND_AWS_* variable is set, those replace the AWS_* variables for SECOND.
 #[derive(clap::Args)]
 pub struct Arguments {
     /// The directory with genesis.json, or that file
@@ -75,8 +75,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     let service = crate::governance::ServiceNetwork::connect(network, config, arguments.emulate_link)?;
     let archive = Archive::open(&location, service.network.clone())?;
-    run_archiver(archive, credential, arguments.emulate_link, &status, || {
+    let exit = run_archiver(archive, credential, arguments.emulate_link, &status, || {
         interrupt.is_set() || service.has_other_shards()
     })?;
-    if interrupt.is_set() { Ok(()) } else { service.restart_if_outdated() }
+    match exit {
+        _ if interrupt.is_set() => Ok(()),
+        ArchiverExit::Stopped => service.restart_if_outdated(),
+        ArchiverExit::Restart { cause } => service.restart_process(cause),
+    }
 }

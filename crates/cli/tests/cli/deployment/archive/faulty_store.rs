@@ -51,7 +51,11 @@ fn store_that_reorders_and_loses_objects_costs_no_block_and_no_volume() {
         std::thread::sleep(Duration::from_secs(1));
     }
     fixture.wait_until_archived();
-    assert!(fixture.verify_archive().status.success());
+    // Validators confirm blocks and volumes, but not the inputs, which may follow them.
+    let text = String::from_utf8(fixture.verify_archive().stdout).unwrap();
+    let is_accepted = |line: &str| line.starts_with("Shard ") || line.starts_with("  inputs of blocks ");
+    assert!(text.contains("Shard 1: ") && text.lines().all(is_accepted), "{text}");
+    fixture.wait_until_verified();
     drop(second_archiver);
     fixture.get_store().lock().faults = Faults::default();
 

@@ -66,3 +66,42 @@ fn validators_wait_for_both_stores_and_either_restores_the_network() {
         .deployment
         .run_command(&format!("archive verify --network h1 --wait 100 --archive {SECOND_STORE}"));
 }
+
+#[test]
+fn backup_continues_in_one_store_while_the_other_fails() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_for_execution("");
+    fixture.location = Some(PAIR);
+    fixture.restart_archiver("");
+    fixture.restart_hosts(true);
+    fixture.settle_transfer(0, 1);
+    fixture.wait_until_archived();
+    let verify_store = |fixture: &Fixture, store| {
+        fixture.deployment.run_command(&format!("archive verify --network h1 --wait 120 --archive {store}"));
+    };
+
+    // A file in place of the directory fails every operation.
+    let [path, unmounted_path] = [SECOND_STORE, "unmounted"].map(|name| fixture.get_path(name));
+    fs::rename(&path, &unmounted_path).unwrap();
+    wait_until("the store is unusable", || {
+        _ = fs::remove_dir_all(&path);
+        fs::write(&path, "").is_ok()
+    });
+    // The second round follows any upload that had reached only the first store.
+    for index in 1..3 {
+        fixture.settle_transfer(index, index + 1);
+        verify_store(&fixture, FIRST_STORE);
+    }
+    let statuses = fixture.list_statuses();
+    let find_max_height =
+        |get_height: fn(&ValidatorStatus) -> Height| statuses[..4].iter().map(get_height).max();
+    assert!(
+        find_max_height(|status| status.archived_height) < find_max_height(|status| status.certified_height),
+        "{statuses:?}"
+    );
+
+    fs::remove_file(&path).and_then(|()| fs::rename(&unmounted_path, &path)).unwrap();
+    fixture.wait_until_archived();
+    verify_store(&fixture, SECOND_STORE);
+    fixture.deployment.run_command(&format!("restore --dry-run --archive {SECOND_STORE} --directory h1"));
+}

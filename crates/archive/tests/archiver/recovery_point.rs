@@ -1,0 +1,91 @@
+//! What the archiver and `archive verify` report of the last restorable block, and the replacement of lost inputs.
+
+use std::fs;
+
+use mojave_archive::{ArchiverExit, Gap};
+use mojave_types::Height;
+
+use super::SHARD;
+use super::input_committee::InputFixture;
+
+#[test]
+fn stalled_commits_are_reported_although_every_block_is_stored() {
+    let fixture = InputFixture::new(4);
+    fixture.lock_ledger().add_commits(5);
+    fixture.start_archiver();
+    fixture.wait_for_recovery_height(5);
+    fixture.wait_until("an idle shard has no lag", || fixture.read_metric("recovery_lag_seconds") == 0.0);
+
+    let mut ledger = fixture.lock_ledger();
+    ledger.released_height = 7;
+    ledger.add_commits(1);
+    ledger.time_ms = 61_000;
+    ledger.add_commits(1);
+    drop(ledger);
+    fixture.wait_until("the blocks are stored", || {
+        fixture.open_archive().find_last_height(SHARD).unwrap().0 == 7
+    });
+    let report = fixture.verify_archive();
+    let gap = Gap::Inputs { first_height: Height(6), last_height: Height(7) };
+    assert_eq!((report.recovery_height, report.gaps), (Some(Height(5)), vec![gap]));
+    fixture.wait_until("the lag is reported", || {
+        fixture.read_metric("recovery_lag_seconds") > 60.0 && fixture.is_recovery_point_failing()
+    });
+    assert_eq!(fixture.read_metric("recovery_height"), 5.0);
+
+    fixture.lock_ledger().add_checkpoint(1);
+    fixture.wait_for_recovery_height(7);
+    fixture.wait_until("the archiver is ready", || !fixture.is_recovery_point_failing());
+    assert_eq!(fixture.verify_archive().gaps, []);
+}
+
+#[test]
+fn lag_grows_while_no_validator_answers() {
+    let fixture = InputFixture::new(4);
+    fixture.lock_ledger().silent_indexes.extend(0..4);
+    fixture.start_archiver();
+    fixture.wait_until("the lag grows", || fixture.read_metric("recovery_lag_seconds") > 10.0);
+}
+
+#[test]
+fn lost_commits_are_replaced_by_a_checkpoint_although_no_block_is_lost() {
+    let fixture = InputFixture::new(4);
+    fixture.lock_ledger().add_commits(2);
+    fixture.lock_ledger().add_checkpoint(1);
+    fixture.lock_ledger().add_commits(3);
+    fixture.start_archiver();
+    fixture.wait_until("the inputs are stored", || {
+        fixture.has_commit(5) && fixture.list_checkpoint_heights() == [2]
+    });
+    fs::remove_dir_all(fixture.get_path("inputs/0/commits")).unwrap();
+    fixture.lock_ledger().add_checkpoint(1);
+    fixture.wait_until("a later checkpoint is stored", || fixture.list_checkpoint_heights().contains(&5));
+    assert_eq!(fixture.read_metric("losses_total"), 1.0);
+}
+
+#[test]
+fn archiver_starts_again_once_its_location_is_empty() {
+    let fixture = InputFixture::new(4);
+    let archiver = fixture.start_archiver();
+    fixture.wait_until("the marker exists", || fixture.get_path("format-2").exists());
+    fs::rename(fixture.get_path(""), fixture.get_path("../lost")).unwrap();
+    fixture.wait_until("the archiver returns", || archiver.is_finished());
+    assert!(matches!(archiver.join().unwrap().unwrap(), ArchiverExit::Restart { .. }));
+}
+
+#[test]
+fn verification_waits_for_slow_lists_of_volumes() {
+    let fixture = InputFixture::new(4);
+    fixture.lock_ledger().add_commits(1);
+    fixture.lock_ledger().withholds_volume_lists = true;
+    fixture.start_archiver();
+    fixture.wait_until("the block is stored", || {
+        fixture.open_archive().find_last_height(SHARD).is_ok_and(|height| height.0 == 1)
+    });
+    std::thread::scope(|scope| {
+        let verification = scope.spawn(|| fixture.verify_archive());
+        std::thread::sleep(std::time::Duration::from_secs(12));
+        fixture.lock_ledger().withholds_volume_lists = false;
+        assert_eq!(verification.join().unwrap().certified_height, Height(1));
+    });
+}
