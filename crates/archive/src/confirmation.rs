@@ -5,7 +5,7 @@
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use mojave_crypto::{Digest, Domain, Signature, hash_bulk};
+use mojave_crypto::{Digest, Domain, PublicKey, Signature, hash_bulk};
 use mojave_types::{
     AuthenticatedClient, ClientCredential, Network, SignedCredential, decode, encode, encode_into, hash_value,
 };
@@ -51,6 +51,20 @@ impl Confirmation {
         // A test network treats an invalid credential as an anonymous client, which has no key.
         archiver.key?.verify(&domain, &digest, &self.signature).then_some(archiver)
     }
+
+    /// Returns whether it is by a former operator key, or by an archiver with a credential from one.
+    fn is_by_former_archiver(&self, network: &Network, subject: &str, body_digest: Digest) -> bool {
+        let (domain, digest) = compute_message(network, subject, body_digest);
+        let has_signed = |key: &PublicKey| key.verify(&domain, &digest, &self.signature);
+        match &self.credential {
+            None => network.get_known_governance().settings.former_operator_keys.keys().any(has_signed),
+            Some(signed) => {
+                signed.credential.is_archiver
+                    && has_signed(&signed.credential.client_key)
+                    && signed.has_former_issuer(network)
+            }
+        }
+    }
 }
 
 /// Returns how validators will see the confirmations of `credential`, or fails if it has no right to confirm.
@@ -77,11 +91,25 @@ pub(crate) struct Confirmed<T> {
 pub(crate) fn decode_confirmed<T: BorshDeserialize>(
     network: &Network,
     subject: &str,
+    bytes: &[u8],
+) -> Option<Confirmed<T>> {
+    decode_once_confirmed(network, subject, bytes).filter(|confirmed| confirmed.archiver.is_archiver)
+}
+
+/// Like [`decode_confirmed`], but it also accepts a confirmation that a limit on a former operator key has voided, for
+/// which `archiver.is_archiver` is false. That key may have leaked, so the caller must verify the body itself.
+pub(crate) fn decode_once_confirmed<T: BorshDeserialize>(
+    network: &Network,
+    subject: &str,
     mut bytes: &[u8],
 ) -> Option<Confirmed<T>> {
     let confirmation = Confirmation::deserialize(&mut bytes).ok()?;
     let body_digest = hash_bulk(bytes);
-    let archiver = confirmation.verify(network, subject, body_digest)?;
+    let archiver = confirmation.verify(network, subject, body_digest).or_else(|| {
+        confirmation
+            .is_by_former_archiver(network, subject, body_digest)
+            .then(AuthenticatedClient::for_former_archiver)
+    })?;
     let object_digest = confirmation.compute_object_digest(body_digest);
     Some(Confirmed { value: decode(bytes).ok()?, archiver, object_digest })
 }

@@ -81,6 +81,18 @@ impl SignedCredential {
         self.find_issuer(network).is_some()
     }
 
+    /// Returns whether a former operator key has signed it, even if a proposal has limited that key's credentials since.
+    pub fn has_former_issuer(&self, network: &Network) -> bool {
+        let ((domain, digest), governance) =
+            (self.credential.compute_message(), network.get_known_governance());
+        self.credential.network_id == network.id
+            && governance
+                .settings
+                .former_operator_keys
+                .keys()
+                .any(|key| key.verify(&domain, &digest, &self.signature))
+    }
+
     fn find_issuer(&self, network: &Network) -> Option<PublicKey> {
         let (credential, governance) = (&self.credential, network.get_known_governance());
         let (domain, digest) = credential.compute_message();
@@ -139,6 +151,11 @@ impl AuthenticatedClient {
     /// Returns the signer of an archive's object that a current or former operator key has confirmed without a credential.
     pub fn for_operator(key: PublicKey) -> Self {
         Self { key: Some(key), expires_at_ms: None, is_archiver: true, is_revocable: false, issuer: None }
+    }
+
+    /// Returns the signer of an archive's object whose authority a proposal has taken away. It is never valid.
+    pub fn for_former_archiver() -> Self {
+        Self { key: None, expires_at_ms: Some(0), is_archiver: false, is_revocable: false, issuer: None }
     }
 
     /// Returns whether a proposal has taken away the role of its key, or has invalidated its credential.

@@ -14,7 +14,7 @@ use mojave_types::checkpoint::{ChunkInfo, ManifestPage, ManifestVerifier};
 use mojave_types::inputs::{InputReply, InputRequest};
 use rand::seq::SliceRandom;
 
-use super::input_client::{CallGroup, InputClient, REPLY_TIMEOUT, SourceRanking};
+use super::input_client::{CallGroup, InputClient, REPLY_TIMEOUT, RESEND_INTERVAL, SourceRanking};
 use crate::inputs::ArchivedInputs;
 
 /// The chunks that one downloader requests at once, of 256 KiB each.
@@ -96,13 +96,14 @@ impl<'a> RowDownload<'a> {
         let calls = CallGroup::new(client.clone());
         let (mut hedge_at, mut extension_delay) = (calls.started_at, FIRST_EXTENSION_DELAY);
         let (mut request_times, mut lacking_members) = (BTreeMap::new(), BTreeSet::new());
-        let mut unanswered_count = 0;
+        // When each member that was asked may be asked again.
+        let mut retry_times = BTreeMap::new();
         // This request is small, and leases the rows.
         if let InputRequest::GetPage { index: 0, .. } = request {
             let sources = &self.members[..self.source_count.load(Ordering::Relaxed)];
             calls.send_request(sources.iter().copied(), request);
             request_times.extend(sources.iter().map(|id| (*id, calls.started_at)));
-            hedge_at += RETRY_DELAY;
+            retry_times.extend(sources.iter().map(|id| (*id, calls.started_at + RESEND_INTERVAL)));
         }
         while !self.has_failed.load(Ordering::Relaxed) {
             let (now, elapsed) = (Instant::now(), calls.started_at.elapsed());
@@ -118,15 +119,18 @@ impl<'a> RowDownload<'a> {
             }
             if hedge_at <= now {
                 let mut ranking = lock_ignoring_poison(ranking);
-                let sources = self.members[..source_count].iter().copied();
+                let is_due = |id: &ValidatorId| retry_times.get(id).is_none_or(|time| *time <= now);
+                let sources = self.members[..source_count].iter().copied().filter(is_due);
                 if let Some(source) =
                     sources.min_by_key(|id| (request_times.get(id).copied(), ranking.get_rank(*id)))
-                    && request_times.get(&source).is_none_or(|time| *time + RETRY_DELAY <= now)
                 {
+                    let unanswered_count =
+                        request_times.keys().filter(|id| !lacking_members.contains(*id)).count();
                     calls.send_request([source], request);
                     request_times.insert(source, now);
-                    hedge_at = now + ranking.record_request(source, unanswered_count);
-                    unanswered_count += 1;
+                    // A repetition costs a whole reply, which a slow link may still be delivering.
+                    retry_times.insert(source, now + RESEND_INTERVAL.max(elapsed));
+                    hedge_at = now + ranking.record_request(source, unanswered_count as u32);
                 }
             }
             let Some((source, reply)) = calls.receive_reply(POLL_TIMEOUT) else { continue };
@@ -137,8 +141,8 @@ impl<'a> RowDownload<'a> {
                 return Some(part);
             }
             lacking_members.insert(source);
-            // Silent members must not lengthen the delay while others ask for a retry.
-            (hedge_at, unanswered_count) = (Instant::now(), 0);
+            hedge_at = Instant::now();
+            retry_times.insert(source, hedge_at + RETRY_DELAY);
         }
         None
     }

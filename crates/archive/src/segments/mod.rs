@@ -20,7 +20,7 @@ pub(crate) use self::layout::SegmentName;
 use self::layout::{Format, UncertifiedSuffix, get_subject};
 pub(crate) use self::listing::ListingCache;
 pub(crate) use self::verified::{Certificates, verify_blocks};
-use crate::confirmation::{Confirmed, decode_confirmed, encode_confirmed};
+use crate::confirmation::{Confirmed, decode_once_confirmed, encode_confirmed};
 use crate::objects::{DamagedObject, Objects};
 
 /// A segment takes no further block from this size on.
@@ -75,8 +75,8 @@ impl Segments<'_> {
         };
         let network = &self.objects.network;
         let confirmed: Option<Confirmed<Vec<Vec<u8>>>> = match name.digest {
-            None => decode_confirmed(network, &path, &bytes),
-            Some(_) => decode_confirmed(network, &get_subject(self.shard, name.first_height), &bytes)
+            None => decode_once_confirmed(network, &path, &bytes),
+            Some(_) => decode_once_confirmed(network, &get_subject(self.shard, name.first_height), &bytes)
                 .and_then(|Confirmed { value, archiver, object_digest }| {
                     Some(Confirmed { value: decompress_blocks(value)?, archiver, object_digest })
                 }),
@@ -91,6 +91,10 @@ impl Segments<'_> {
         });
         let mut confirmed = confirmed.ok_or(DamagedObject(path))?;
         confirmed.value.truncate((self.get_last_kept_height(name) - name.first_height) as usize + 1);
+        // Certificates make blocks readable. A confirmation only lets validators delete theirs.
+        if !confirmed.archiver.is_archiver {
+            self.verify_segment(name, name.first_height, &confirmed.value, Certificates::Verify)?;
+        }
         Ok(Some(ConfirmedBlocks { blocks: confirmed.value, archiver: confirmed.archiver }))
     }
 

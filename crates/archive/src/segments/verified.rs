@@ -51,7 +51,7 @@ pub(crate) fn verify_blocks(
 }
 
 impl Segments<'_> {
-    fn verify_segment(
+    pub(super) fn verify_segment(
         &self,
         name: &SegmentName,
         height: Height,

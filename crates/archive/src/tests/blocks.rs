@@ -152,6 +152,36 @@ fn only_the_operator_and_its_archivers_can_confirm() {
 }
 
 #[test]
+fn limit_on_a_former_operator_key_voids_its_confirmations_but_hides_no_certified_block() {
+    let fixture = Fixture::new();
+    let operator = ClientCredential { secret_key: derive_key("operator"), signed: None };
+    let segments = fixture.archive.get_segments(SHARD);
+    let mut forged = fixture.build_blocks(20..21);
+    *forged[0].iter_mut().nth_back(20).unwrap() ^= 1;
+    let ids = [
+        segments.store_segment(&operator, Height(1), &fixture.build_blocks(1..3)).unwrap(),
+        fixture.store_blocks(10, &fixture.build_blocks(10..12)),
+    ];
+    let forged_id = segments.store_segment(&operator, Height(20), &forged).unwrap();
+    let mut governance = Governance::clone(&fixture.network.get_known_governance());
+    governance.settings.operator_keys = [derive_key("successor").public_key()].into();
+    governance
+        .settings
+        .former_operator_keys
+        .insert(operator.secret_key.public_key(), Some(Default::default()));
+    governance.applied_digests.push(Default::default());
+    assert!(fixture.network.observe_governance(&Arc::new(governance)));
+
+    for id in ids {
+        assert_eq!(fixture.count_blocks(id.first_height.0), Some(2));
+        let archiver = fixture.archive.read_segment(SHARD, &id).unwrap().unwrap().archiver;
+        assert!(archiver.check_validity(&Default::default(), 0).is_err());
+    }
+    assert!(fixture.archive.read_segment(SHARD, &forged_id).is_err());
+    assert!(authenticate_archiver(&fixture.network, &operator).is_err());
+}
+
+#[test]
 fn oversized_object_is_damage_and_is_not_read() {
     // Reading the sparse file would exceed any machine's memory.
     const SIZE_BYTES: u64 = 1 << 40;

@@ -132,3 +132,28 @@ fn network_with_an_added_and_a_retired_shard_is_copied_and_restored() {
     assert!(status.contains("  2-0 ") && !status.contains("  1-0 "), "{status}");
     production.check_payments();
 }
+
+#[test]
+fn archive_of_an_added_and_of_a_retired_shard_is_verified_and_repaired() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_for_execution("[parameters]\nmax_concurrent_moves = 4096");
+    fs::create_dir(fixture.get_path("outdated")).unwrap();
+    fs::copy(fixture.get_path("h1/genesis.json"), fixture.get_path("outdated/genesis.json")).unwrap();
+    fixture.add_shard();
+    fixture.retire_shard();
+    let verify = "archive verify --archive storage/bucket/ledger";
+    let text = fixture.deployment.run_command(&format!("{verify} --network outdated --wait 120"));
+    assert!((0..3).all(|shard| text.contains(&format!("Shard {shard}: complete"))), "{text}");
+
+    fixture.archiver = None;
+    let is_first = |path: &PathBuf| {
+        path.file_name().unwrap().to_str().unwrap().trim_start_matches('0').starts_with("1-")
+    };
+    fixture.list_segments(1).into_iter().filter(is_first).for_each(|path| fs::remove_file(path).unwrap());
+    fixture.deployment.assert_command_fails(&format!("{verify} --network h1 --shard 1 --wait 0"), "has gaps");
+    // Its validators still run, and have those blocks.
+    fixture.restart_archiver("");
+    let line = format!("{verify} --network h1 --shard 1");
+    let mut command = create_command(&fixture.get_path(""), &split_words(&line));
+    wait_until("the gap is filled", || command.output().unwrap().status.success());
+}
