@@ -67,7 +67,7 @@ fn lost_commits_are_replaced_by_a_checkpoint_although_no_block_is_lost() {
 fn archiver_starts_again_once_its_location_is_empty() {
     let fixture = InputFixture::new(4);
     let archiver = fixture.start_archiver();
-    fixture.wait_until("the marker exists", || fixture.get_path("format-2").exists());
+    fixture.wait_until("the archiver has started", || fixture.count_requests(|_, _| true) > 0);
     fs::rename(fixture.get_path(""), fixture.get_path("../lost")).unwrap();
     fixture.wait_until("the archiver returns", || archiver.is_finished());
     assert!(matches!(archiver.join().unwrap().unwrap(), ArchiverExit::Restart { .. }));
