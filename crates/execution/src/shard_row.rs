@@ -1,4 +1,4 @@
-//! Replicated state that belongs to no bucket. It lives in memory, and each snapshot stores it as one row.
+//! Replicated state that belongs to no bucket. It lives in memory, and each snapshot stores it as one value.
 
 use std::sync::Arc;
 
@@ -15,6 +15,7 @@ use crate::channels::Channel;
 use crate::genesis;
 use crate::load::LoadMeter;
 use crate::moves::{MigrationDestination, MigrationSource};
+use crate::system_row::load_split_row;
 
 /// The format of the stored row.
 const ROW_VERSION: u16 = 1;
@@ -43,7 +44,7 @@ impl ShardRow {
     /// Returns the state of the snapshot in `store`, or that of genesis, with all buckets.
     pub fn load(network: &Network, shard: ShardId, store: &dyn StateReader) -> (Self, Vec<Bucket>) {
         let mut buckets: Vec<Bucket> = list_empty_buckets(network, shard).collect();
-        let Some(row) = store.get(RowKey::for_shard_state().as_bytes()) else {
+        let Some(row) = load_split_row(store, RowKey::for_shard_state()) else {
             let mut held = Value::default();
             for (bucket, summary) in genesis::summarize_buckets(network, shard) {
                 buckets[bucket.index()].summary = summary;

@@ -2,8 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_control::SystemControl;
-use mojave_state::State;
 use mojave_state::keys::{RowKey, decode_row};
+use mojave_state::{MAX_ROW_BYTES, State, read_split_row};
 use mojave_types::storage::StateReader;
 use mojave_types::{CONTROL_SHARD, Network, ProtocolVersion, ShardId, SystemConfig, encode};
 
@@ -37,7 +37,7 @@ impl SystemRow {
     /// If this release does not know the stored protocol version, only that is loaded.
     pub fn load(network: &Network, shard: ShardId, store: &dyn StateReader) -> Self {
         let mut row = Self::for_genesis(network, shard);
-        let Some(bytes) = store.get(RowKey::for_system_state().as_bytes()) else { return row };
+        let Some(bytes) = load_split_row(store, RowKey::for_system_state()) else { return row };
         row.config.protocol_version = decode_row(&bytes[..size_of::<ProtocolVersion>()]);
         if row.config.protocol_version.find_config().is_some() { decode_row(&bytes) } else { row }
     }
@@ -48,9 +48,13 @@ impl SystemRow {
     }
 }
 
+pub fn load_split_row(store: &dyn StateReader, key: RowKey) -> Option<Vec<u8>> {
+    read_split_row(key, |key| store.get(key.as_bytes()))
+}
+
 /// Returns the value that `write_optional_row` has stored.
 pub fn load_optional_row<T: BorshDeserialize + Default>(store: &dyn StateReader, key: RowKey) -> T {
-    store.get(key.as_bytes()).map(|row| decode_row(&row)).unwrap_or_default()
+    load_split_row(store, key).map(|row| decode_row(&row)).unwrap_or_default()
 }
 
 /// Adds `value` to the snapshot being taken. The row exists once it has differed from the default.
@@ -61,7 +65,10 @@ pub fn write_optional_row<T: BorshSerialize + Default>(state: &mut State, key: R
 /// A missing row stands for `initial_value`.
 fn write_changed_row<T: BorshSerialize>(state: &mut State, key: RowKey, value: &T, initial_value: &T) {
     let bytes = encode(value);
-    if bytes != state.rows.get_uncached(key).unwrap_or_else(|| encode(initial_value)) {
-        state.write_unversioned_row(key, Some(bytes));
+    let stored_bytes = read_split_row(key, |key| state.rows.get_uncached(key));
+    // An unchanged value may be one large row of an earlier protocol.
+    let may_need_split = state.splits_rows && bytes.len() > MAX_ROW_BYTES;
+    if may_need_split || bytes != stored_bytes.unwrap_or_else(|| encode(initial_value)) {
+        state.write_split_row(key, bytes);
     }
 }

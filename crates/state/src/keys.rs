@@ -35,6 +35,8 @@ const SYSTEM_STATE_TABLE: u8 = 0x14;
 const CANCELLED_EVENT_TABLE: u8 = 0x15;
 const PENDING_CANCELLATION_TABLE: u8 = 0x16;
 const SEALS_TABLE: u8 = 0x18;
+/// The parts after the first of a large value in another table.
+const ROW_PART_TABLE: u8 = 0x19;
 const DRAW_TABLE: u8 = 0x1a;
 const PENDING_DRAWS_TABLE: u8 = 0x1b;
 const ORDER_RATES_TABLE: u8 = 0x1c;
@@ -242,6 +244,13 @@ impl RowKey {
 
     pub fn for_ticket(partition: Partition, holder: AccountId, ticket: TicketId) -> Self {
         Self::for_holder(partition, holder).append_event(ticket.event).append(&ticket.seat.to_be_bytes())
+    }
+
+    /// Returns the key of a later part of the value at this key, which is in `Partition::SHARD`.
+    pub fn get_part_key(self, part_index: u32) -> Self {
+        Self::for_table(Partition::SHARD, ROW_PART_TABLE)
+            .append(self.get_suffix())
+            .append(&part_index.to_be_bytes())
     }
 
     pub fn for_shard_state() -> Self {

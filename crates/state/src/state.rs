@@ -31,6 +31,8 @@ pub struct State {
     pub rows: RowStore,
     pub seals: Seals,
     pub witnesses: Witnesses,
+    /// Whether the protocol of the snapshot being taken splits large values.
+    pub splits_rows: bool,
     /// The step of id time by which late records are counted, under a protocol that does.
     pub(crate) late_step_ms: Option<u64>,
     /// The newest flushed height that is not above the oldest readable one.
@@ -56,6 +58,7 @@ impl State {
             rows: RowStore::new(gated_store.clone(), config.row_bytes),
             seals,
             witnesses: Witnesses::default(),
+            splits_rows: false,
             late_step_ms: None,
             evictable_height: height,
             flushed_heights: VecDeque::new(),

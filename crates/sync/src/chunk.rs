@@ -3,6 +3,8 @@
 //! A chunk is a sequence of rows in ascending order. Each has three LEB128 lengths: of the prefix that its key shares
 //! with the previous key, of the rest of the key, and of the value. The rest of the key and the value follow.
 
+pub mod parts;
+
 use std::sync::Arc;
 
 use mojave_crypto::hash_bulk;

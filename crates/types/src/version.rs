@@ -192,6 +192,8 @@ pub struct ProtocolConfig {
     pub limits_failing_carts: bool,
     /// Whether a commit ends with no credit for sending a move's backlog. Otherwise that of a cart's timeout carries over.
     pub ends_backlog_credit_with_commit: bool,
+    /// Whether a snapshot stores a large value outside buckets as several rows. Otherwise one row can exceed a frame.
+    pub splits_large_rows: bool,
     /// Whether the keys of a retired shard can no longer announce an address.
     pub refuses_retired_keys: bool,
     /// Whether an order rate is divided among the shards that own a bucket. Otherwise every shard counts, even a retired one.
@@ -260,6 +262,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     has_draws: false,
     limits_failing_carts: false,
     ends_backlog_credit_with_commit: false,
+    splits_large_rows: false,
     refuses_retired_keys: false,
     shares_rates_among_owners: false,
 };
@@ -322,6 +325,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     has_draws: false,
     limits_failing_carts: false,
     ends_backlog_credit_with_commit: false,
+    splits_large_rows: false,
     refuses_retired_keys: false,
     shares_rates_among_owners: false,
 };
@@ -388,6 +392,7 @@ const PROTOCOL_6: ProtocolConfig = ProtocolConfig {
     version: ProtocolVersion::V6,
     limits_failing_carts: true,
     ends_backlog_credit_with_commit: true,
+    splits_large_rows: true,
     refuses_retired_keys: true,
     shares_rates_among_owners: true,
     ..PROTOCOL_5

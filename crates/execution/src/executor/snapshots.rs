@@ -31,6 +31,7 @@ impl Executor {
 
     /// `exported` has the buckets whose moves copy this snapshot.
     fn take_snapshot(&mut self, exported: &[BucketId]) -> StateChanges {
+        self.state.splits_rows = self.protocol.splits_large_rows;
         self.start_checkpoint_if_due();
         self.write_governance_row();
         self.write_introduction_row();
@@ -71,7 +72,6 @@ impl Executor {
         write_optional_row(&mut self.state, RowKey::for_committees(), &self.committees);
         self.block.expiry_ticks.write_row(&mut self.state);
         self.timer.write_row(&mut self.state);
-        let State { buckets, journal, seals, .. } = &mut self.state;
         let row = ShardRow {
             header: header.clone(),
             position: self.position.clone(),
@@ -82,8 +82,10 @@ impl Executor {
             destination: self.destination.clone(),
             load: self.load,
         };
-        journal.write_log.append(&RowKey::for_shard_state(), Some(&row.encode_row(&self.network, buckets)));
+        let row = row.encode_row(&self.network, &self.state.buckets);
+        self.state.write_split_row(RowKey::for_shard_state(), row);
 
+        let State { buckets, journal, seals, .. } = &mut self.state;
         let retention_ms = self.network.settings.parameters.record_retention_ms;
         let interval_index = get_interval_index(&self.network, self.shard, timer_ms);
         seals.update_pins(&self.network.settings.parameters, interval_index);

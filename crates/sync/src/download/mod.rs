@@ -20,6 +20,7 @@ pub use self::relays::{MAX_RELAYED_CHUNK_COUNT, Relays};
 use self::requests::RequestTable;
 use self::transfer::{ChunkVerdict, Transfer};
 pub use self::transfer::{Download, MAX_SMALL_BUCKET_BYTES};
+use crate::chunk::parts::split_tag;
 use crate::config::{Config, compute_deadline};
 use crate::ingestion::{Work, WorkResult};
 use crate::message::{ChunkInfo, Subject};
@@ -208,14 +209,18 @@ impl Downloader {
         &mut self,
         from: ValidatorId,
         subject: Subject,
-        index: u32,
-        bytes: Vec<u8>,
+        tag: u32,
+        mut bytes: Vec<u8>,
         now: Micros,
     ) -> Option<Vec<u8>> {
+        let (index, part_index) = split_tag(tag);
         let was_requested = self.requests.record_reply(from, (subject, index), now);
         let (held_bytes, limits) = (self.count_held_bytes(), self.compute_buffer_limits());
         let transfer = (self.transfers.get_mut(&subject))
             .filter(|transfer| was_requested || held_bytes < limits[usize::from(transfer.is_urgent)])?;
+        if part_index.is_some() {
+            bytes = transfer.accept_part(from, (tag, bytes), was_requested, now)?;
+        }
         let size_bytes = bytes.len() as u64;
         match transfer.accept_chunk(from, index, bytes, now) {
             ChunkVerdict::Accepted { relayed_copy } => {
@@ -246,7 +251,7 @@ impl Downloader {
         let retry_at = compute_deadline(now, self.config.tuning.retry_delay, 0);
         transfer.refused_at = now;
         transfer.set_refusing(from, true);
-        match index {
+        match index.map(|tag| split_tag(tag).0) {
             None => transfer.handle_unavailable_manifest(from, retry_at),
             Some(index) if self.requests.remove_request(from, (subject, index)) => {
                 transfer.record_failure(from, index, retry_at, now);

@@ -3,6 +3,7 @@
 use mojave_types::{Micros, ValidatorId};
 
 use super::requests::RequestTable;
+use crate::chunk::parts::PartialChunks;
 use crate::output::Outbox;
 
 #[derive(Default)]
@@ -13,6 +14,7 @@ pub struct Source {
     pub is_refusing: bool,
     pub failed_at: Micros,
     pub retry_at: Micros,
+    pub partial_chunks: PartialChunks,
 }
 
 /// Returns one of `sources` that has room for a request. All downloaders prefer the same one, which then reads the chunk

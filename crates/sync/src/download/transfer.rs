@@ -10,6 +10,7 @@ use super::manifest::ManifestAssembler;
 use super::relays::{MAX_RELAYED_CHUNK_COUNT, Relays, Route};
 use super::requests::RequestTable;
 use super::source::{Source, choose_source};
+use crate::chunk::parts::{PartVerdict, split_tag};
 use crate::chunk::{KeyRange, Selection};
 use crate::ingestion::Work;
 use crate::message::{ChunkInfo, Message, Subject};
@@ -236,6 +237,27 @@ impl Transfer {
         }
     }
 
+    /// Returns the chunk once `from` has sent its last part. Until then, the chunk is requested again.
+    pub fn accept_part(
+        &mut self,
+        from: ValidatorId,
+        (tag, part): (u32, Vec<u8>),
+        was_requested: bool,
+        now: Micros,
+    ) -> Option<Vec<u8>> {
+        let (index, _) = split_tag(tag);
+        let chunk = self.manifest.chunks.get(index as usize).filter(|_| self.chunks.is_missing(index))?;
+        let size_bytes = chunk.size_bytes as usize;
+        let source = self.find_source(from).filter(|source| !source.is_corrupt)?;
+        match source.partial_chunks.add_part(tag, part, size_bytes) {
+            PartVerdict::Complete(bytes) => return Some(bytes),
+            PartVerdict::Incomplete if was_requested => self.chunks.retry_chunk(index),
+            PartVerdict::Unexpected if was_requested => self.record_failure(from, index, now, now),
+            PartVerdict::Incomplete | PartVerdict::Unexpected => {}
+        }
+        None
+    }
+
     /// Verifies a chunk and keeps it if it is missing. After a corrupt one, its source is ignored.
     pub fn accept_chunk(
         &mut self,
@@ -258,6 +280,7 @@ impl Transfer {
         source.is_refusing = false;
         let relayed_copy = (self.relays.is_some() && index < MAX_RELAYED_CHUNK_COUNT).then(|| bytes.clone());
         self.chunks.insert_verified(index, bytes);
+        self.sources.values_mut().for_each(|source| source.partial_chunks.remove_chunk(index));
         self.progressed_at = now;
         let credit = u64::from(expected.size_bytes) / MIN_UNTRUSTED_BYTES_PER_MICROSECOND;
         self.stall_start = match self.may_lack_correct_source() {
@@ -326,8 +349,10 @@ impl Transfer {
             Subject::Move(_) => SectionSet::default(),
         };
         let size_bytes = self.manifest.chunks[index as usize].size_bytes as usize;
+        let (tag, size_bytes) = (self.find_source(source))
+            .map_or((index, size_bytes), |source| source.partial_chunks.plan_request(index, size_bytes));
         requests.insert_request(source, (subject, index), size_bytes, now);
-        outbox.send(source, Message::GetChunk { subject, index, start_key: start, sections });
+        outbox.send(source, Message::GetChunk { subject, index: tag, start_key: start, sections });
         size_bytes
     }
 

@@ -8,6 +8,7 @@ use mojave_types::{Micros, ValidatorId};
 use super::cache::{ChunkCache, ChunkSlot};
 use crate::checkpoint::ServedRows;
 use crate::chunk::Chunk;
+use crate::chunk::parts::select_part;
 use crate::config::{Tuning, compute_deadline};
 use crate::message::{MAX_OPEN_REQUEST_COUNT, Message, SnapshotId, Subject};
 use crate::output::{JobQueue, JobResult, Outbox, SnapshotRead};
@@ -210,7 +211,7 @@ impl Uploader {
             && pacer.poll_credit(Direction::Upload, now, outbox)
             && let Some(Reply { to, subject, index, slot }) = self.replies.remove(position)
         {
-            match slot.get().cloned().flatten() {
+            match slot.get().and_then(Option::as_ref).map(|bytes| select_part(bytes, index).to_vec()) {
                 Some(bytes) => {
                     pacer.spend_bytes(Direction::Upload, bytes.len(), now, outbox);
                     outbox.send(to, Message::Chunk { subject, index, bytes });

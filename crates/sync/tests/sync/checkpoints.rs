@@ -4,7 +4,9 @@ use mojave_sync::{StoredInputs, Tuning};
 use mojave_types::checkpoint::{CheckpointRoot, CheckpointStatus, ManifestVerifier};
 use mojave_types::storage::Partition;
 use mojave_types::testing::certify_header;
-use mojave_types::{Attestation, BlockHeader, Height, MoveId, ShardEvent, ValidatorId, hash_events};
+use mojave_types::{
+    Attestation, BlockHeader, Height, MAX_PEER_FRAME_BYTES, MoveId, ShardEvent, ValidatorId, hash_events,
+};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
@@ -120,6 +122,26 @@ fn one_restarted_peer_serves_a_checkpoint_beside_a_silent_and_a_corrupt_one() {
     assert!(cluster.count_chunks_sent_to(ids[3]) > mojave_types::checkpoint::MAX_PAGE_CHUNK_COUNT);
     cluster.restart_node(ids[3]);
     assert_disk_has_checkpoint(&cluster, ids[3], root);
+}
+
+#[test]
+fn checkpoint_with_a_row_above_the_frame_limit_is_downloaded() {
+    for (loss_probability, has_corrupt_peer) in [(0.0, false), (0.0, true), (0.1, true)] {
+        let mut cluster = Cluster::new(4, Tuning::default(), 1);
+        let (ids, mut flush) = (cluster.list_members(SOURCE), Flush::new(Height(5), &PARTITIONS, 50));
+        for table in [0x1c, 0x1d] {
+            let value = (0..MAX_PEER_FRAME_BYTES as u32 / 4 + 1000).flat_map(u32::to_le_bytes).collect();
+            flush.rows.insert([&Partition::SHARD.prefix()[..], &[table]].concat(), value);
+        }
+        let root = certify_checkpoint(&mut cluster, &ids[..3], &flush);
+        cluster.corrupt_ids.extend(has_corrupt_peer.then_some(ids[2]));
+        cluster.loss_probability = loss_probability;
+        cluster.call(ids[3], |service, now| service.start_state_sync(Height(0), now));
+        cluster.run_until(|cluster| cluster.get_node(ids[3]).replacement_count == 1);
+        assert!(cluster.sent_chunks.iter().all(|(.., size_bytes)| *size_bytes < MAX_PEER_FRAME_BYTES));
+        cluster.restart_node(ids[3]);
+        assert_disk_has_checkpoint(&cluster, ids[3], root);
+    }
 }
 
 #[test]

@@ -95,7 +95,13 @@ impl Replica {
     /// Writes the oldest pending snapshot, and returns whether there was one.
     pub fn flush_snapshot(&mut self) -> bool {
         let Some(mut changes) = self.pending_flushes.pop_front() else { return false };
-        changes.rows.visit_sorted(&mut |key, _| {
+        let is_bounded = self.network.genesis.protocol_version >= mojave_types::ProtocolVersion::V6;
+        changes.rows.visit_sorted(&mut |key, value| {
+            let size_bytes = value.map_or(0, <[u8]>::len);
+            assert!(
+                !is_bounded || size_bytes <= mojave_state::MAX_ROW_BYTES,
+                "row {key:02x?} has {size_bytes} bytes"
+            );
             let is_live =
                 changes.live_partitions.iter().any(|partition| key.starts_with(&partition.prefix()));
             let is_local = key == mojave_state::keys::RowKey::for_backlog_credits().as_bytes();
