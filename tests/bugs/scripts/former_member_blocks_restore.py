@@ -8,7 +8,7 @@ moves the former member's directory away first.
 import os
 
 from support.host_network import Network, describe_command, settle_transfers
-from support.script import IS_CONTROL, print_step, report_result
+from support.script import IS_CONTROL, report_result
 
 with Network(shard_count=2) as network:
     network.start_archiver()
@@ -29,23 +29,9 @@ with Network(shard_count=2) as network:
     if IS_CONTROL:
         os.rename(former_directory, f"{network.root}/former-member")
     hosts = [0, 1, 2, 3, "successor"]
-    for attempt in range(2):
-        result = network.run_restore(hosts=hosts, timeout_s=90)
-        print_step(f"plan {attempt + 1}:", describe_command(result))
-        print_step("host 0:", result.host_outputs[0])
-        if result.returncode == 0:
-            break
-    else:
-        os.rename(f"{former_directory}/validator.key", f"{network.root}/retired.key")
-        print_step(
-            "host 0 without the retired key:",
-            describe_command(
-                network.run_command(
-                    "restore", "--directory", network.get_host_directory(0), "--archive", network.archive, timeout_s=5
-                )
-            ),
-        )
-        report_result(False, "two restores with all disks intact failed, and the error's advice is to repeat them")
+    result = network.run_restore(hosts=hosts)
+    if result.returncode != 0:
+        report_result(False, f"a restore with all disks intact has {describe_command(result)}")
     network.start_archiver()
     for host in hosts:
         network.start_host(host)
