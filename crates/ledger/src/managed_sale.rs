@@ -195,7 +195,7 @@ impl ManagedSale {
         let seats = self.choose_seats(state, &mut buyer, order.choice)?;
         let (numbers, total, rules) = (list_numbers(&seats), sum_face_prices(&seats), self.sale.rules);
         // The fee on an escrow is due at its release, so that it covers every refund.
-        let is_escrowed = order.is_escrowed(environment, &rules);
+        let is_escrowed = rules.escrow_until_ms.is_some();
         let fee_bps = if is_escrowed { 0 } else { environment.settings.parameters.fee_bps };
         let sale = divide_payment(state, environment, order, seats, total, 0, fee_bps)?;
 

@@ -1,7 +1,7 @@
 //! The seller's hop of a purchase.
 
 use mojave_types::{
-    AccountId, Amount, BASIS_POINTS, EventId, RejectCode, SaleRules, Seat, SeatChoice, TicketId, TicketState,
+    AccountId, Amount, BASIS_POINTS, EventId, RejectCode, Seat, SeatChoice, TicketId, TicketState,
 };
 
 use crate::events::{check_not_cancelled, load_event};
@@ -18,15 +18,6 @@ pub struct Order<'a> {
     pub payment: Amount,
     /// Whether it is a leg of a cart, whose buyer pays the seller, the royalty and the fee later.
     pub is_leg: bool,
-}
-
-impl Order<'_> {
-    /// Returns whether its payment joins the escrow of an event with `rules`. A pending leg locks that escrow, so no new one
-    /// joins an escrow that may be released.
-    pub fn is_escrowed(&self, environment: &Environment<'_>, rules: &SaleRules) -> bool {
-        let ends_with_lock = self.is_leg && environment.protocol.limits_failing_carts;
-        rules.escrow_until_ms.is_some_and(|until_ms| !ends_with_lock || environment.ledger_time_ms < until_ms)
-    }
 }
 
 /// How a sale divides the buyer's payment.

@@ -151,6 +151,7 @@ pub enum SaleKey {
     Controller(AccountId),
     /// It has the holder, and the hash of a ticket, whose id would not fit.
     ReturnedOffers(AccountId, [u8; 20]),
+    ReturnedEscrowOffers(EventId),
 }
 
 impl SaleKey {
@@ -169,6 +170,7 @@ impl SaleKey {
             Self::Sale(event)
             | Self::EscrowAdvance(event)
             | Self::PendingLegCount(event)
+            | Self::ReturnedEscrowOffers(event)
             | Self::AnnouncedCancellation(event)
             | Self::MergeableBoundaries(event)
             | Self::OpenRecall(event, _)

@@ -96,7 +96,7 @@ pub enum RejectCode {
     #[error("the event has more orders than its order rate; a new request may succeed")]
     Oversubscribed,
     #[error(
-        "the account has been granted the event's max_holds_per_account, or too many carts have returned this listed ticket"
+        "the account has been granted the event's max_holds_per_account, or too many failed carts have returned these seats"
     )]
     HoldLimitExceeded,
     #[error(

@@ -188,7 +188,7 @@ pub struct ProtocolConfig {
     pub has_draws: bool,
     /// Whether proposals change the role keys, the parameters, the addresses and the shards.
     pub has_proposals: bool,
-    /// Whether carts that have returned a listed ticket limit later ones, and a leg joins no escrow that may be released.
+    /// Whether the returned offers of a listed ticket, or of an escrow that may be released, limit later legs.
     pub limits_failing_carts: bool,
     /// Whether a commit ends with no credit for sending a move's backlog. Otherwise that of a cart's timeout carries over.
     pub ends_backlog_credit_with_commit: bool,

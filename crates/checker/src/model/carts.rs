@@ -166,7 +166,7 @@ impl Bucket<'_> {
         if is_hold {
             self.find_uncancelled_sale(event, conditions)?.1.check_hold_limit(buyer)?;
         }
-        self.check_leg_returns(order, conditions.account_time_ms)?;
+        self.check_leg_returns(order, conditions)?;
         let quotes = self.quote_seats(order, conditions)?;
         let total = quotes.iter().try_fold(0, |total: Amount, (_, price)| total.checked_add(*price));
         let total = total.filter(|total| *total <= order.payment).ok_or(RejectCode::PriceTooHigh)?;
@@ -181,10 +181,8 @@ impl Bucket<'_> {
                 sale.seats.push(OfferedSeat { seat, origin });
             }
             let seats: Vec<_> = quotes.iter().map(|(seat, _)| *seat).collect();
-            let has_escrow = self.record_sale(event, buyer, &seats, 0);
+            sale.is_escrowed = self.record_sale(event, buyer, &seats, 0);
             let state = self.sales.entry(event).or_default();
-            let is_releasable = state.rules.escrow_until_ms <= Some(conditions.time_ms);
-            sale.is_escrowed = has_escrow && !(is_releasable && conditions.protocol.limits_failing_carts);
             sale.is_counted = state.rules.max_tickets_per_account.is_some();
             state.pending_leg_count += u64::from(sale.is_escrowed);
             if is_hold {
@@ -204,22 +202,36 @@ impl Bucket<'_> {
         Ok((total, Some(sale)))
     }
 
-    fn check_leg_returns(&self, order: &Order, time_ms: u64) -> Result<(), RejectCode> {
-        let SeatChoice::Named(seats) = order.choice else { return Ok(()) };
-        for &seat in seats {
-            let key = (order.seller, TicketId { event: order.event, seat });
-            if self.tickets.get(&key).is_some_and(|ticket| matches!(ticket.state, TicketState::Listed { .. }))
-            {
-                let list_returns = |max_age_ms: u64| {
-                    let returns = self.leg_returns.get(&key).into_iter().flatten();
-                    returns.filter(move |(returned_at_ms, _)| time_ms < returned_at_ms + max_age_ms)
-                };
-                let own_count = list_returns(600_000).filter(|(_, buyer)| *buyer == order.buyer).count();
-                let is_in_cooldown = list_returns(600_000).count() >= 4 && list_returns(30_000).count() > 0;
-                require(own_count < 2 && !is_in_cooldown, RejectCode::HoldLimitExceeded)?;
-            }
+    fn has_releasable_escrow(&self, event: EventId, conditions: &Conditions) -> bool {
+        let until_ms = self.sales.get(&event).and_then(|sale| sale.rules.escrow_until_ms);
+        until_ms.is_some_and(|until_ms| until_ms <= conditions.time_ms)
+    }
+
+    fn check_leg_returns(&self, order: &Order, conditions: &Conditions) -> Result<(), RejectCode> {
+        let check_returns = |returns: Option<&Vec<(u64, AccountId)>>| {
+            let list_returns = |max_age_ms: u64| {
+                let newest = returns.into_iter().flatten().rev().take(24);
+                newest.filter(move |(returned_at_ms, _)| {
+                    conditions.account_time_ms < returned_at_ms + max_age_ms
+                })
+            };
+            let own_count = list_returns(600_000).filter(|(_, buyer)| *buyer == order.buyer).count();
+            let is_in_cooldown = list_returns(600_000).count() >= 4 && list_returns(30_000).count() > 0;
+            require(own_count < 2 && !is_in_cooldown, RejectCode::HoldLimitExceeded)
+        };
+        if order.is_primary() && self.has_releasable_escrow(order.event, conditions) {
+            require(
+                !self.events.get(&order.event).is_some_and(|event| event.is_cancelled),
+                RejectCode::EventCancelled,
+            )?;
+            return check_returns(self.escrow_returns.get(&order.event));
         }
-        Ok(())
+        let SeatChoice::Named(seats) = order.choice else { return Ok(()) };
+        let keys = seats.iter().map(|&seat| (order.seller, TicketId { event: order.event, seat }));
+        keys.filter(|key| {
+            self.tickets.get(key).is_some_and(|ticket| matches!(ticket.state, TicketState::Listed { .. }))
+        })
+        .try_for_each(|key| check_returns(self.leg_returns.get(&key)))
     }
 
     fn end_pending_leg(&mut self, event: EventId) {
@@ -242,6 +254,12 @@ impl Bucket<'_> {
         let Some(sale @ &LegSale { event, .. }) = offer.sale.as_ref() else { return effect };
         if sale.is_escrowed {
             self.end_pending_leg(event);
+        }
+        if conditions.protocol.limits_failing_carts
+            && offer.account == event.issuer
+            && self.has_releasable_escrow(event, conditions)
+        {
+            self.escrow_returns.entry(event).or_default().push((conditions.account_time_ms, buyer));
         }
         for &OfferedSeat { seat, origin } in &sale.seats {
             if let SeatOrigin::Listed { price, is_reserved } = origin {

@@ -114,6 +114,8 @@ pub struct Bucket<'a> {
     reserved_buyers: BTreeMap<(AccountId, TicketId), AccountId>,
     /// Per holder and ticket, the account time and the buyer of each `LegReturn`.
     leg_returns: BTreeMap<(AccountId, TicketId), Vec<(u64, AccountId)>>,
+    /// The same per event, while its escrow may be released.
+    escrow_returns: BTreeMap<EventId, Vec<(u64, AccountId)>>,
     draw_schedules: BTreeMap<EventId, Vec<DrawSchedule>>,
     /// Those of the accounts that were opened under a protocol with draws.
     opening_times_ms: HashMap<AccountId, u64>,
@@ -141,6 +143,7 @@ impl<'a> Bucket<'a> {
             carts: BTreeMap::new(),
             reserved_buyers: BTreeMap::new(),
             leg_returns: BTreeMap::new(),
+            escrow_returns: BTreeMap::new(),
             draw_schedules: BTreeMap::new(),
             opening_times_ms: HashMap::new(),
             payouts: Payouts::default(),

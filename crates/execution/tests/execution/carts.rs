@@ -7,7 +7,6 @@ use mojave_types::*;
 use crate::harness::*;
 
 const PRICE: Amount = 5000;
-const ESCROW_DURATION_MS: u64 = CART_TIMEOUT_MS / 2;
 
 fn create_network(shard_count: u16) -> (TestNetwork, EventId) {
     let test =
@@ -247,10 +246,9 @@ fn pending_cart_survives_moves_freezes_and_a_recall() {
 #[test]
 fn cancellation_rejects_an_undecided_cart_and_its_leg_locks_the_escrow() {
     let (mut test, event) = create_network(3);
-    let escrow_until_ms = Some(test.now_ms + ESCROW_DURATION_MS);
+    let escrow_until_ms = Some(test.now_ms);
     set_rules(&mut test, event, SaleRules { escrow_until_ms, ..SaleRules::default() });
     let signed = start_stalled_cart(&mut test, event);
-    test.now_ms += ESCROW_DURATION_MS;
     let release = Operation::ReleaseEscrow { event_number: 0 };
     assert_eq!(submit_operation(&mut test, event.issuer, release.clone()), Rejected(EscrowLocked));
     assert_eq!(submit_operation(&mut test, event.issuer, Operation::CancelEvent { event_number: 0 }), Saved);
@@ -265,7 +263,7 @@ fn cancellation_rejects_an_undecided_cart_and_its_leg_locks_the_escrow() {
 fn payment_repays_a_refund_that_has_preceded_it() {
     let (mut test, event) = create_network(3);
     let [buyer] = test.get_wallets();
-    let escrow_until_ms = Some(test.now_ms + ESCROW_DURATION_MS);
+    let escrow_until_ms = Some(test.now_ms);
     set_rules(&mut test, event, SaleRules { escrow_until_ms, ..SaleRules::default() });
     assert_eq!(test.run(buyer, Operation::Transfer { to: event.issuer, amount: PRICE }), Settled);
     let balance = test.get_balance(event.issuer);
@@ -366,19 +364,28 @@ fn failing_carts_take_a_listed_ticket_only_a_few_times() {
 }
 
 #[test]
-fn leg_does_not_lock_an_escrow_that_may_be_released() {
+fn failing_carts_do_not_keep_a_releasable_escrow_locked() {
     for (protocol_version, expected) in
         [(ProtocolVersion::V5, Rejected(EscrowLocked)), (ProtocolVersion::V6, Settled)]
     {
         let mut test = TestNetwork::with_protocol(3, protocol_version);
         let (event, escrow_until_ms) = (test.get_genesis_event(), Some(test.now_ms));
         set_rules(&mut test, event, SaleRules { escrow_until_ms, ..SaleRules::default() });
-        let signed = start_stalled_cart(&mut test, event);
+        // Every sold seat is escrowed, since the issuer may still postpone the release.
+        let [_, _, buyer, bots @ ..] = test.get_wallets::<5>();
+        assert_eq!(test.run(buyer, build_cart([build_seat_leg(event, 1)])), Settled);
+        assert_eq!(get_reserved_amount(&mut test, event.issuer), PRICE);
+
+        let failing_cart = build_cart([build_seat_leg(event, 7), build_payment(get_unknown_account(2))]);
+        for bot in [bots, bots].concat() {
+            assert_eq!(test.run(bot, failing_cart.clone()), Rejected(UnknownRecipient));
+        }
+        let [next_bot] = test.get_wallets();
+        assert_eq!(submit_operation(&mut test, next_bot, failing_cart), Saved);
+        test.drain_shards(&[0, 1]);
         let release = Operation::ReleaseEscrow { event_number: 0 };
         assert_eq!(submit_operation(&mut test, event.issuer, release), expected);
         test.drain();
-        assert_eq!(test.get_final_entry(signed.request.key).status, Settled);
-        assert_eq!(get_reserved_amount(&mut test, event.issuer), if expected == Settled { 0 } else { PRICE });
         test.verify_history();
     }
 }

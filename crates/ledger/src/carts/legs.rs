@@ -93,10 +93,12 @@ fn offer_seats<S: LedgerState>(
         if !matches!(order.choice, SeatChoice::Held(_)) {
             hold_count = managed.check_hold_limit(state, order.buyer)?;
         }
+        let returns = ReturnedOffers::load_for_escrow(state, environment, event, &rules);
+        returns.map_or(Ok(()), |returns| returns.check_leg(order.buyer))?;
     }
     let origins = list_origins(state, environment, seller, order);
     for &(seat, _) in origins.iter().filter(|_| seller != event.issuer) {
-        let returns = ReturnedOffers::load(state, environment, seller, TicketId { event, seat });
+        let returns = ReturnedOffers::load_for_ticket(state, environment, seller, TicketId { event, seat });
         returns.map_or(Ok(()), |returns| returns.check_leg(order.buyer))?;
     }
     let sale = fill_order(state, environment, seller, handle, order)?;
@@ -105,7 +107,7 @@ fn offer_seats<S: LedgerState>(
         state.write_sale_row(SaleKey::HoldCount(event, order.buyer), &hold_count);
     }
     let (is_escrowed, is_counted) =
-        (order.is_escrowed(environment, &rules), rules.max_tickets_per_account.is_some());
+        (rules.escrow_until_ms.is_some(), rules.max_tickets_per_account.is_some());
     if is_escrowed {
         change_pending_leg_count(state, event, 1);
     }
@@ -165,13 +167,17 @@ pub(super) fn restore_seats(
             let ticket = TicketId { event, seat: seat.number };
             state.write_ticket(offer.account, ticket, row);
             state.change_ticket_count(offer.account, 1);
-            if let Some(returns) = ReturnedOffers::load(state, environment, offer.account, ticket) {
+            if let Some(returns) = ReturnedOffers::load_for_ticket(state, environment, offer.account, ticket)
+            {
                 returns.add_return(state, buyer);
             }
         }
         return effects;
     }
     let mut managed = load_offering_sale(state, environment, sale);
+    if let Some(returns) = ReturnedOffers::load_for_escrow(state, environment, event, &managed.sale.rules) {
+        returns.add_return(state, buyer);
+    }
     let numbers: Vec<_> = offer.list_tickets().map(|ticket| ticket.seat).collect();
     managed.set_seats_sold(state, &numbers, false);
     managed.invalidate_seats(state, &numbers);

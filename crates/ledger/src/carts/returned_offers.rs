@@ -1,9 +1,9 @@
-//! Limits how often carts that fail can take a listed ticket from its holder, which costs their buyers nothing.
+//! Limits how often carts that fail, which costs their buyers nothing, can lock a listed ticket or a releasable escrow.
 //!
-//! One account takes it at most twice in a window. All accounts together take it four times, and then once per cooldown.
+//! One account locks it at most twice in a window. All accounts together lock it four times, and then once per cooldown.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_types::{AccountId, RejectCode, TicketId, hash_value};
+use mojave_types::{AccountId, EventId, RejectCode, SaleRules, TicketId, hash_value};
 
 use crate::rows::SaleKey;
 use crate::state::LedgerState;
@@ -15,6 +15,8 @@ const MAX_RETURNS_PER_BUYER: usize = 2;
 const RETURNS_BEFORE_COOLDOWN: usize = 4;
 /// It exceeds the timeout of a cart, so a ticket is mostly with its holder even while another leg's shard is stopped.
 const COOLDOWN_MS: u64 = 30_000;
+/// The returns of a ticket in one window are never more. Those of an escrow are concurrent, and can be.
+const MAX_RETURN_COUNT: usize = 24;
 
 #[derive(PartialEq, BorshSerialize, BorshDeserialize)]
 struct ReturnedOffer {
@@ -22,7 +24,7 @@ struct ReturnedOffer {
     time_ms: u64,
 }
 
-/// The returns of one ticket to one holder within the window, oldest first. The cooldown bounds their number to 24.
+/// The newest returns within the window, oldest first.
 pub(super) struct ReturnedOffers {
     key: SaleKey,
     time_ms: u64,
@@ -31,20 +33,38 @@ pub(super) struct ReturnedOffers {
 
 impl ReturnedOffers {
     /// Returns `None` under a protocol without the limit.
-    pub fn load(
+    fn load(state: &mut impl LedgerState, environment: &Environment<'_>, key: SaleKey) -> Option<Self> {
+        environment.protocol.limits_failing_carts.then(|| {
+            let time_ms = state.get_account_time_ms(environment, key.get_owner());
+            let mut returns: Vec<ReturnedOffer> = state.load_sale_row(key);
+            returns.retain(|returned| time_ms < returned.time_ms + WINDOW_MS);
+            Self { key, time_ms, returns }
+        })
+    }
+
+    pub fn load_for_ticket(
         state: &mut impl LedgerState,
         environment: &Environment<'_>,
         holder: AccountId,
         ticket: TicketId,
     ) -> Option<Self> {
-        environment.protocol.limits_failing_carts.then(|| {
-            let digest = hash_value("mojave/ticket:", &ticket);
-            let key = SaleKey::ReturnedOffers(holder, std::array::from_fn(|index| digest.0[index]));
-            let time_ms = state.get_account_time_ms(environment, holder);
-            let mut returns: Vec<ReturnedOffer> = state.load_sale_row(key);
-            returns.retain(|returned| time_ms < returned.time_ms + WINDOW_MS);
-            Self { key, time_ms, returns }
-        })
+        let digest = hash_value("mojave/ticket:", &ticket);
+        Self::load(
+            state,
+            environment,
+            SaleKey::ReturnedOffers(holder, std::array::from_fn(|index| digest.0[index])),
+        )
+    }
+
+    /// Returns `None` unless `rules` have an escrow whose release time has come, since a leg locks nothing before.
+    pub fn load_for_escrow(
+        state: &mut impl LedgerState,
+        environment: &Environment<'_>,
+        event: EventId,
+        rules: &SaleRules,
+    ) -> Option<Self> {
+        rules.escrow_until_ms.filter(|until_ms| *until_ms <= environment.ledger_time_ms)?;
+        Self::load(state, environment, SaleKey::ReturnedEscrowOffers(event))
     }
 
     pub fn check_leg(&self, buyer: AccountId) -> Result<(), RejectCode> {
@@ -56,6 +76,7 @@ impl ReturnedOffers {
 
     pub fn add_return(mut self, state: &mut impl LedgerState, buyer: AccountId) {
         self.returns.push(ReturnedOffer { buyer, time_ms: self.time_ms });
+        self.returns.drain(..self.returns.len().saturating_sub(MAX_RETURN_COUNT));
         state.write_sale_row(self.key, &self.returns);
     }
 }

@@ -24,8 +24,6 @@ pub enum CartWeakening {
     NoEscrowLock,
     /// A leg's payment joins the escrow even if the issuer has advanced a refund of its ticket.
     NoAdvanceRepayment,
-    /// A leg joins an escrow that may be released.
-    LateLegJoinsEscrow,
     /// The decision ignores the cancellations that the buyer's shard knows.
     NoCancellationCheck,
     /// An account that has closed since its offer returns the payment.
@@ -63,8 +61,6 @@ pub enum CartAction {
     CancelEvent,
     RecallTicket,
     ClaimRefund,
-    /// The time reaches `escrow_until_ms`.
-    ReachReleaseTime,
     ReleaseEscrow,
     /// The buyer, or its controller, takes all that is available.
     SpendBalance,
@@ -77,9 +73,8 @@ pub const ATOMICITY: &str = "at quiescence every leg has taken effect, or none h
 pub const NO_LOCKED_SEAT: &str =
     "at quiescence the cart is decided, and no running seller waits for its seat";
 pub const ESCROW_COVERS_TICKETS: &str =
-    "the escrow, with what is in transit, has the price of a ticket sold before its release time and no more";
+    "the escrow, with what is in transit, has the price of a sold ticket and no more";
 pub const NO_SALE_AFTER_CANCELLATION: &str = "no cart settles on a shard that knows of a cancellation";
-pub const NO_LATE_ESCROW_LOCK: &str = "no leg starts to lock an escrow that may be released";
 pub const SETTLEMENT_IS_REACHABLE: &str = "a cart settles";
 
 impl CartModel {
@@ -109,14 +104,7 @@ impl Model for CartModel {
         use CartAction::*;
         actions.extend(self.list_deliverable_messages(state).map(Deliver));
         actions.extend((0..LEG_COUNT).map(FreezeAccount));
-        actions.extend([
-            CancelEvent,
-            RecallTicket,
-            ClaimRefund,
-            ReachReleaseTime,
-            ReleaseEscrow,
-            SpendBalance,
-        ]);
+        actions.extend([CancelEvent, RecallTicket, ClaimRefund, ReleaseEscrow, SpendBalance]);
     }
 
     fn next_state(&self, state: &State, action: CartAction) -> Option<State> {
@@ -147,12 +135,7 @@ impl Model for CartModel {
             Property::always(ESCROW_COVERS_TICKETS, |model: &Self, state: &State| {
                 let expected =
                     if state.has_escrow && state.tickets[0] == Location::Buyer { FACE_PRICE } else { 0 };
-                !model.is_quiescent(state)
-                    || state.is_leg_late
-                    || (state.escrow, state.advance) == (expected, 0)
-            }),
-            Property::always(NO_LATE_ESCROW_LOCK, |_, state: &State| {
-                !(state.is_leg_late && state.has_escrowed_leg)
+                !model.is_quiescent(state) || (state.escrow, state.advance) == (expected, 0)
             }),
             Property::always(NO_SALE_AFTER_CANCELLATION, |_, state: &State| {
                 !state.has_sold_after_cancellation
@@ -188,7 +171,6 @@ mod tests {
             (NoReserve, None, CONSERVATION),
             (NoEscrowLock, None, ESCROW_COVERS_TICKETS),
             (NoAdvanceRepayment, None, ESCROW_COVERS_TICKETS),
-            (LateLegJoinsEscrow, None, NO_LATE_ESCROW_LOCK),
             (NoCancellationCheck, None, NO_SALE_AFTER_CANCELLATION),
             (ClosedAccountReturnsPayment, None, ATOMICITY),
         ] {

@@ -40,10 +40,7 @@ pub struct State {
     pub has_escrow: bool,
     pub escrow: i8,
     pub advance: i8,
-    pub has_escrowed_leg: bool,
-    is_releasable: bool,
-    /// Whether the issuer has answered its leg from the release time on.
-    pub is_leg_late: bool,
+    has_escrowed_leg: bool,
     /// Whether the recall in transit counts as escrowed.
     pending_recall: Option<bool>,
     has_recalled: bool,
@@ -145,10 +142,7 @@ impl State {
                 self.messages.insert(Message::Refusal(leg));
             }
             Message::Leg(leg) => {
-                self.is_leg_late |= leg == 0 && self.is_releasable;
-                let joins_escrow =
-                    !self.is_releasable || weakening == Some(CartWeakening::LateLegJoinsEscrow);
-                self.has_escrowed_leg |= leg == 0 && self.has_escrow && joins_escrow;
+                self.has_escrowed_leg |= leg == 0 && self.has_escrow;
                 self.move_ticket(leg, Location::Receipt);
                 self.messages.insert(Message::Offer(leg));
             }
@@ -201,7 +195,6 @@ impl State {
         match action {
             CartAction::Deliver(message) => self.deliver_message(message, weakening),
             CartAction::FreezeAccount(leg) => self.is_frozen[leg] = true,
-            CartAction::ReachReleaseTime => self.is_releasable = true,
             CartAction::SpendBalance => {
                 let is_reserved = self.is_settled.is_none() && weakening != Some(CartWeakening::NoReserve);
                 let amount = self.buyer_balance - if is_reserved { RESERVED_AMOUNT } else { 0 };
@@ -225,8 +218,7 @@ impl State {
                 }
             }
             CartAction::ReleaseEscrow => {
-                let is_locked = !self.is_releasable
-                    || self.pending_recall.is_some()
+                let is_locked = self.pending_recall.is_some()
                     || self.has_escrowed_leg && weakening != Some(CartWeakening::NoEscrowLock)
                     || self.is_cancelled && ![Location::Seller, Location::Void].contains(&self.tickets[0]);
                 if !is_locked {
