@@ -10,6 +10,7 @@ mod handovers;
 mod host_checks;
 mod late_archive;
 mod manifests;
+mod procedures;
 mod returned_payouts;
 mod second_store;
 mod shard_changes;

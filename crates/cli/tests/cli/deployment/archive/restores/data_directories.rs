@@ -3,18 +3,26 @@
 use mojave_node::deployment::HostDirectory;
 use mojave_types::storage::Log;
 
+use super::procedures::{Procedure, test_each_procedure};
 use super::*;
+
+test_each_procedure!(
+    directory_that_has_started_empty_after_a_restore_is_restored,
+    data_directory_on_another_disk_is_restored_on_that_disk,
+);
 
 type LogRecord = Vec<u8>;
 
-impl Fixture {
-    fn create_stopped_after_transfer() -> Self {
-        let mut fixture = Self::create_with_wallets();
+impl Procedure {
+    fn create_stopped_after_transfer(self) -> Fixture {
+        let mut fixture = self.create_fixture("");
         fixture.settle_transfer(1, 0);
         fixture.stop_archived_network();
         fixture
     }
+}
 
+impl Fixture {
     fn wait_until_level(&self) {
         wait_until("all validators are level and idle", || {
             let statuses = self.list_statuses();
@@ -68,11 +76,9 @@ fn blocks_in_a_damaged_data_directory_are_not_discarded_without_consent() {
     }
 }
 
-#[test]
-fn directory_that_has_started_empty_after_a_restore_is_restored() {
-    let _lock = lock_machine();
-    let mut fixture = Fixture::create_stopped_after_transfer();
-    fixture.restore_hosts(1..=4, "");
+fn directory_that_has_started_empty_after_a_restore_is_restored(procedure: Procedure) {
+    let mut fixture = procedure.create_stopped_after_transfer();
+    fixture.restore_all_hosts("");
     let data_paths: Vec<_> =
         (2..=4).flat_map(|host| [0, 1].map(|shard| fixture.get_data_path(host, shard))).collect();
     (2..=4).for_each(|host| fixture.delete_data(host, ""));
@@ -89,23 +95,21 @@ fn directory_that_has_started_empty_after_a_restore_is_restored() {
         host.child.wait().unwrap();
     }
 
-    fixture.restore_hosts(1..=4, "");
+    fixture.restore_all_hosts("");
     fixture.start_restored_network();
     fixture.settle_transfer(0, 1);
     fixture.assert_each_request_is_paid_once();
 }
 
-#[test]
-fn data_directory_on_another_disk_is_restored_on_that_disk() {
-    let _lock = lock_machine();
-    let mut fixture = Fixture::create_stopped_after_transfer();
+fn data_directory_on_another_disk_is_restored_on_that_disk(procedure: Procedure) {
+    let mut fixture = procedure.create_stopped_after_transfer();
     let data_paths = [1, 2, 3, 4].map(|host| fixture.get_data_path(host, 0));
     for path in &data_paths {
         fs::rename(path, path.with_file_name("disk")).unwrap();
         std::os::unix::fs::symlink("disk", path).unwrap();
     }
     let old_identity = fs::read(data_paths[0].join("identity")).unwrap();
-    fixture.restore_hosts(1..=4, "");
+    fixture.restore_all_hosts("");
     assert!(data_paths.iter().all(|path| path.is_symlink()));
     assert_eq!(fs::read(data_paths[0].join("before-restore-1/identity")).unwrap(), old_identity);
     fixture.start_restored_network();
@@ -116,7 +120,7 @@ fn data_directory_on_another_disk_is_restored_on_that_disk() {
 #[test]
 fn restore_says_for_which_shards_it_cannot_rule_out_a_loss() {
     let _lock = lock_machine();
-    let fixture = Fixture::create_stopped_after_transfer();
+    let fixture = Procedure::Entries.create_stopped_after_transfer();
     // Host 1 gets a second intact directory of shard 0, and an empty one of shard 1.
     for shard in 0..2 {
         let data_path = fixture.get_data_path(2, shard);
@@ -232,7 +236,7 @@ fn decided_commits_whose_batches_are_not_fetched_are_not_discarded_without_conse
 #[test]
 fn data_directory_without_its_key_file_is_not_skipped() {
     let _lock = lock_machine();
-    let fixture = Fixture::create_stopped_after_transfer();
+    let fixture = Procedure::Entries.create_stopped_after_transfer();
     fs::remove_file(fixture.get_data_path(1, 0).with_file_name("validator.key")).unwrap();
     fixture.deployment.assert_command_fails(&fixture.prepare_restore("h1"), "validator.key is missing");
 }
@@ -240,7 +244,7 @@ fn data_directory_without_its_key_file_is_not_skipped() {
 #[test]
 fn restore_with_an_unwritable_standard_output_exits_with_74() {
     let _lock = lock_machine();
-    let fixture = Fixture::create_stopped_after_transfer();
+    let fixture = Procedure::Entries.create_stopped_after_transfer();
     let mut command = create_command(&fixture.get_path(""), &split_words(&fixture.prepare_restore("h1")));
     let output = command.stdout(fs::File::create("/dev/full").unwrap()).output().unwrap();
     assert_eq!(output.status.code(), Some(74), "{output:?}");
@@ -336,4 +340,57 @@ fn settled_transfers_are_restored_from_one_survivor_if_the_other_is_behind_its_l
     fixture.settle_transfer(0, 1);
     fixture.wait_until_archived();
     fixture.deployment.run_command("archive verify --network h1 --archive storage/bucket/ledger");
+}
+
+#[test]
+fn host_does_not_skip_a_data_directory_without_its_key_file() {
+    let _lock = lock_machine();
+    let fixture = Procedure::Execution.create_stopped_after_transfer();
+    fs::remove_file(fixture.get_data_path(1, 0).with_file_name("validator.key")).unwrap();
+    let command = "restore --archive storage/bucket/ledger --directory h1";
+    fixture.deployment.assert_command_fails(command, "validator.key is missing");
+}
+
+#[test]
+fn plan_does_not_discard_the_blocks_of_a_damaged_data_directory_without_consent() {
+    let _lock = lock_machine();
+    let mut fixture = Procedure::Execution.create_fixture("");
+    fixture.stop_archiver_after_marker();
+    // Without an archive, validators write each block at once.
+    fixture.restart_hosts(false);
+    fixture.settle_transfer(0, 1);
+    fixture.wait_until_level();
+    fixture.stop_network();
+    (2..=4).for_each(|host| fixture.delete_data(host, ""));
+    fixture.run_script("cp -a h1 intact");
+    for name in ["state", "log", "identity"] {
+        fixture.run_script(&format!("rm -r h1 && cp -a intact h1 && rm -r h1/validators/*/data/{name}"));
+        fixture.assert_restore_fails("--max-discarded-blocks");
+    }
+}
+
+/// Without their stored blocks, the survivors are in the state of validators that no third signature has reached.
+#[test]
+fn plan_keeps_settled_transfers_whose_certificates_no_survivor_has() {
+    let _lock = lock_machine();
+    let mut fixture = Procedure::Execution.create_fixture(&format_settings_without_snapshots());
+    fixture.settle_transfer(0, 1);
+    fixture.wait_until_archived();
+    fixture.archiver = None;
+    (0..4).for_each(|index| fixture.settle_transfer(index, index + 1));
+    fixture.wait_until_level();
+    fixture.stop_network();
+    fixture.run_script("rm -r h[12]/validators/*/data/archive h[34]/validators/*/data");
+
+    for generation in 1..=2 {
+        assert_eq!(fixture.restore_all_hosts("")["generation"], generation);
+        fixture.start_restored_network();
+        fixture.assert_each_request_is_paid_once();
+        fixture.resend_requests();
+        fixture.settle_transfer(0, 1);
+        fixture.wait_until_archived();
+        fixture.deployment.run_command("archive verify --network h1 --archive storage/bucket/ledger");
+        fixture.index_all_blocks(&format!("indirect-{generation}.sqlite"), "unset MOJAVE_ARCHIVE;");
+        fixture.stop_archived_network();
+    }
 }

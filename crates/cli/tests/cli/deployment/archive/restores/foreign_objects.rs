@@ -1,13 +1,16 @@
 //! Neither a drill nor a revoked key changes what production archives and restores.
 
+use super::procedures::{Procedure, test_each_procedure};
 use super::*;
 
-#[test]
-fn drill_on_the_production_archive_is_adopted_by_neither_the_archiver_nor_a_restore() {
-    let _lock = lock_machine();
-    let mut fixture = Fixture::create_stopped();
+test_each_procedure!(
+    drill_on_the_production_archive_is_adopted_by_neither_the_archiver_nor_a_restore,
+);
+
+fn drill_on_the_production_archive_is_adopted_by_neither_the_archiver_nor_a_restore(procedure: Procedure) {
+    let mut fixture = procedure.create_stopped();
     fixture.run_script("mkdir production && cp -a h1 h2 h3 h4 production");
-    fixture.restore_hosts(1..=4, "");
+    fixture.restore_all_hosts("");
     fixture.start_restored_network();
     let drill_certificate = fixture.settle_lost_transfer();
     fixture.stop_archived_network();
@@ -17,8 +20,8 @@ fn drill_on_the_production_archive_is_adopted_by_neither_the_archiver_nor_a_rest
     fixture.settle_transfer(0, 1);
     fixture.stop_archived_network();
     (1..=4).for_each(|host| fixture.delete_data(host, ""));
-    fixture.deployment.assert_command_fails(&fixture.prepare_restore("h1"), "--archived-restores ignore");
-    assert_eq!(fixture.restore_hosts(1..=4, "--archived-restores ignore")["generation"], 2);
+    fixture.assert_restore_fails("--archived-restores ignore");
+    assert_eq!(fixture.restore_all_hosts("--archived-restores ignore")["generation"], 2);
     fixture.start_restored_network();
     fixture.assert_each_request_is_paid_once();
     fixture.assert_discarded(&drill_certificate);

@@ -3,7 +3,16 @@
 use mojave_types::archive::ArchiveReader;
 use mojave_types::{Certificate, Restore};
 
+use super::procedures::{Procedure, test_each_procedure};
 use super::*;
+
+test_each_procedure!(
+    generation_without_an_archived_block_is_not_repeated,
+    restore_that_is_undone_after_the_start_of_the_archiver_does_not_end_archiving,
+    fork_of_old_disks_is_discarded_below_the_last_kept_height,
+    archiver_with_a_new_credential_does_not_store_the_fork_of_old_disks,
+    restored_validator_compares_its_clock_with_the_time_of_the_cut,
+);
 
 impl Fixture {
     pub(super) fn stop_network(&mut self) {
@@ -31,15 +40,6 @@ impl Fixture {
         assert!(self.start_script("script", script).child.wait().unwrap().success(), "{script}");
     }
 
-    /// Returns the fixture of a stopped network whose archive has all its blocks.
-    pub(super) fn create_stopped() -> Self {
-        let mut fixture = Self::create_with_wallets();
-        fixture.settle_transfer(0, 1);
-        fixture.wait_until_archived();
-        fixture.stop_network();
-        fixture
-    }
-
     fn wait_until_logged(&self, name: &str, text: &str) {
         let path = self.get_path(&format!("{name}.log"));
         wait_until(&format!("{name} logs {text:?}"), || fs::read_to_string(&path).unwrap().contains(text));
@@ -62,23 +62,25 @@ impl Fixture {
     }
 }
 
-#[test]
-fn generation_without_an_archived_block_is_not_repeated() {
-    let _lock = lock_machine();
-    let mut fixture = Fixture::create_stopped();
+fn generation_without_an_archived_block_is_not_repeated(procedure: Procedure) {
+    let mut fixture = procedure.create_stopped();
     let original_genesis = fs::read(fixture.get_path("h1/genesis.json")).unwrap();
-    fixture.restore_hosts(1..=4, "");
+    fixture.restore_all_hosts("");
     fixture.reconnect_client();
     fixture.restart_hosts(true);
     let lost_certificate = fixture.settle_lost_transfer();
     fixture.stop_network();
     (1..=4).for_each(|host| fixture.delete_data(host, ""));
-    for host in [1, 2] {
+    // A plan would refuse a host that knows more restores.
+    for host in 1..=if procedure == Procedure::Entries { 2 } else { 4 } {
         fs::write(fixture.get_path(&format!("h{host}/genesis.json")), &original_genesis).unwrap();
     }
 
-    // The second pass repeats a restore that has not started.
-    (0..2).for_each(|_| assert_eq!(fixture.restore_hosts(1..=4, "")["generation"], 2));
+    // The second pass of a replay of entries repeats a restore that has not started. Each plan takes a new number.
+    let generation = if procedure == Procedure::Entries { 2 } else { 3 };
+    for expected in [2, generation] {
+        assert_eq!(fixture.restore_all_hosts("")["generation"], expected);
+    }
     fixture.start_restored_network();
     fixture.assert_discarded(&lost_certificate);
     fixture.settle_transfer(1, 2);
@@ -87,7 +89,7 @@ fn generation_without_an_archived_block_is_not_repeated() {
     // A replay crosses the generation that has no block.
     fixture.wait_until_archived();
     fixture.stop_network();
-    assert_eq!(fixture.restore_hosts(1..=4, "")["generation"], 3);
+    assert_eq!(fixture.restore_all_hosts("")["generation"], generation + 1);
     fixture.start_restored_network();
     fixture.assert_each_request_is_paid_once();
     fixture.index_all_blocks("index.sqlite", "");
@@ -96,7 +98,7 @@ fn generation_without_an_archived_block_is_not_repeated() {
 #[test]
 fn directory_of_a_restore_without_an_archived_block_is_not_intact() {
     let _lock = lock_machine();
-    let mut fixture = Fixture::create_stopped();
+    let mut fixture = Procedure::Entries.create_stopped();
     fixture.delete_data(1, "");
     fixture.restore_hosts(1..=1, "");
     fixture.hosts.push(fixture.deployment.start_host(1));
@@ -116,7 +118,7 @@ fn directory_of_a_restore_without_an_archived_block_is_not_intact() {
 #[test]
 fn validators_that_cannot_write_to_the_archive_certify_only_after_the_archiver_has_recorded_their_start() {
     let _lock = lock_machine();
-    let mut fixture = Fixture::create_stopped();
+    let mut fixture = Procedure::Entries.create_stopped();
     fixture.restore_hosts(1..=4, "");
     fixture.reconnect_client();
     fixture.deployment.variables = Vec::new();
@@ -139,12 +141,10 @@ fn validators_that_cannot_write_to_the_archive_certify_only_after_the_archiver_h
     fixture.assert_each_request_is_paid_once();
 }
 
-#[test]
-fn restore_that_is_undone_after_the_start_of_the_archiver_does_not_end_archiving() {
-    let _lock = lock_machine();
-    let mut fixture = Fixture::create_stopped();
+fn restore_that_is_undone_after_the_start_of_the_archiver_does_not_end_archiving(procedure: Procedure) {
+    let mut fixture = procedure.create_stopped();
     fixture.run_script("cp h1/genesis.json original.json");
-    fixture.restore_hosts(1..=4, "");
+    fixture.restore_all_hosts("");
     fixture.restart_archiver("export RUST_LOG=info;");
     fixture.wait_until_logged("archiver", "started");
     fixture.archiver = None;
@@ -158,18 +158,18 @@ fn restore_that_is_undone_after_the_start_of_the_archiver_does_not_end_archiving
     fixture.wait_until_archived();
     fixture.stop_network();
     (1..=4).for_each(|host| fixture.delete_data(host, ""));
-    assert_eq!(fixture.restore_hosts(1..=4, "")["generation"], 1);
+    // A plan writes its start record itself.
+    let expected = if procedure == Procedure::Entries { 1 } else { 2 };
+    assert_eq!(fixture.restore_all_hosts("")["generation"], expected);
     fixture.start_restored_network();
     fixture.assert_each_request_is_paid_once();
 }
 
-#[test]
-fn fork_of_old_disks_is_discarded_below_the_last_kept_height() {
-    let _lock = lock_machine();
-    let mut fixture = Fixture::create_stopped();
+fn fork_of_old_disks_is_discarded_below_the_last_kept_height(procedure: Procedure) {
+    let mut fixture = procedure.create_stopped();
     let fork_certificate = fixture.start_rolled_back_hosts();
     fixture.stop_network();
-    fixture.restore_hosts(1..=4, "--max-discarded-blocks 1000");
+    fixture.restore_all_hosts("--max-discarded-blocks 1000");
     fixture.start_restored_network();
     fixture.assert_each_request_is_paid_once();
     fixture.assert_discarded(&fork_certificate);
@@ -177,10 +177,8 @@ fn fork_of_old_disks_is_discarded_below_the_last_kept_height() {
     assert!(!archive.read_verified_blocks(ShardId(0), fork_certificate.header.height).unwrap().is_empty());
 }
 
-#[test]
-fn archiver_with_a_new_credential_does_not_store_the_fork_of_old_disks() {
-    let _lock = lock_machine();
-    let mut fixture = Fixture::create_stopped();
+fn archiver_with_a_new_credential_does_not_store_the_fork_of_old_disks(procedure: Procedure) {
+    let mut fixture = procedure.create_stopped();
     let fork_height = fixture.start_rolled_back_hosts().header.height;
     let archive = fixture.open_archive(fixture.client.network().clone());
     let find_archiver_key = |excluded_key| {
@@ -200,17 +198,15 @@ fn archiver_with_a_new_credential_does_not_store_the_fork_of_old_disks() {
     fixture.stop_network();
 
     assert_eq!(find_archiver_key(old_key), None);
-    fixture.restore_hosts(1..=4, "--max-discarded-blocks 1000");
+    fixture.restore_all_hosts("--max-discarded-blocks 1000");
     fixture.start_restored_network();
     fixture.assert_each_request_is_paid_once();
 }
 
 /// The genesis of the fixture is dated 1970, and the log of a restored validator is empty.
-#[test]
-fn restored_validator_compares_its_clock_with_the_time_of_the_cut() {
-    let _lock = lock_machine();
-    let mut fixture = Fixture::create_stopped();
-    fixture.restore_hosts(1..=4, "");
+fn restored_validator_compares_its_clock_with_the_time_of_the_cut(procedure: Procedure) {
+    let mut fixture = procedure.create_stopped();
+    fixture.restore_all_hosts("");
     fixture.start_restored_network();
     assert!(fixture.list_statuses().iter().all(|status| status.unconfirmed_clock_jump_ms == 0));
 }
@@ -218,7 +214,7 @@ fn restored_validator_compares_its_clock_with_the_time_of_the_cut() {
 #[test]
 fn restore_without_a_block_does_not_hide_the_blocks_after_its_cut() {
     let _lock = lock_machine();
-    let mut fixture = Fixture::create_stopped();
+    let mut fixture = Procedure::Entries.create_stopped();
     fixture.run_script("cp h1/genesis.json original.json && cp -a storage short");
     fixture.start_restored_network();
     fixture.settle_transfer(0, 2);
@@ -244,7 +240,7 @@ fn restore_without_a_block_does_not_hide_the_blocks_after_its_cut() {
 #[test]
 fn generation_that_the_release_with_protocol_3_has_restored_is_not_repeated() {
     let _lock = lock_machine();
-    let mut fixture = Fixture::create_stopped();
+    let mut fixture = Procedure::Entries.create_stopped();
     fixture.run_script("cp h1/genesis.json original.json");
     // A validator writes the record at its start, so it needs no restored state for that.
     let mut genesis = fixture.client.network().genesis.clone();

@@ -2,7 +2,12 @@
 
 use mojave_client::ClientError;
 
+use super::procedures::{Procedure, test_each_procedure};
 use super::*;
+
+test_each_procedure!(
+    only_the_kept_one_of_two_certified_forks_verifies,
+);
 
 impl Fixture {
     /// Pays `amount` in the network that runs, and writes the proof to the file `name`.
@@ -21,7 +26,7 @@ impl Fixture {
 #[test]
 fn proof_of_a_drill_verifies_neither_in_production_nor_after_its_restore_from_the_same_archive() {
     let _lock = lock_machine();
-    let mut fixture = Fixture::create_stopped();
+    let mut fixture = Procedure::Entries.create_stopped();
     let production = fixture.client.network().clone();
     fixture.run_script("mkdir production && cp -a h1 h2 h3 h4 storage production");
     fixture.restore_hosts(1..=4, "");
@@ -50,7 +55,7 @@ fn proof_of_a_drill_verifies_neither_in_production_nor_after_its_restore_from_th
 #[test]
 fn restore_needs_the_nonces_of_a_quorum_and_of_its_own_host() {
     let _lock = lock_machine();
-    let mut fixture = Fixture::create_stopped();
+    let mut fixture = Procedure::Entries.create_stopped();
     let restore = fixture.prepare_restore("h4");
     let lines =
         Vec::from_iter(fs::read_to_string(fixture.get_path("nonces.txt")).unwrap().lines().map(String::from));
@@ -71,10 +76,8 @@ fn restore_needs_the_nonces_of_a_quorum_and_of_its_own_host() {
 }
 
 /// The archive continues with the later of two forks, so the lost block is within the height and the time of the cut.
-#[test]
-fn only_the_kept_one_of_two_certified_forks_verifies() {
-    let _lock = lock_machine();
-    let mut fixture = Fixture::create_stopped();
+fn only_the_kept_one_of_two_certified_forks_verifies(procedure: Procedure) {
+    let mut fixture = procedure.create_stopped();
     fixture.run_script("mkdir old && cp -a h1 h2 h3 h4 old");
     fixture.start_hosts_with_their_genesis();
     fixture.write_proof("lost.json", 500);
@@ -88,7 +91,7 @@ fn only_the_kept_one_of_two_certified_forks_verifies() {
     }
     fixture.wait_until_archived();
     fixture.stop_network();
-    fixture.restore_hosts(1..=4, "");
+    fixture.restore_all_hosts("");
     fixture.start_restored_network();
 
     let verify = |arguments: &str| {
