@@ -11,12 +11,15 @@ Three operations of protocol 5 stay allowed, because the randomized test of the 
 The test is `replay_of_entries_ends_before_a_unique_reference_and_needs_consent`. Two randomized tests of the replay no longer schedule draws, as they already sent no carts.
 They had passed because they never read a draw: the replay ignores `DrawReceived`.
 
-## What remains
+## The loss
 
-The blocks from the first such operation on are still lost in that window, although they are archived. Options that were considered and not built:
+That alone made the loss visible, and the tester's script still lost 110 of 110 units that were archived. So validators now refuse the new operations, with a retry hint, from the activation until their own read of the
+archive shows a checkpoint of every shard (`CheckpointGate`). The test is `unique_reference_settles_only_once_the_archive_has_every_checkpoint`.
 
-| Option | Why not |
+| Other option | Why not |
 |---|---|
-| Teach the replay every new operation | It repeats execution for a window of seconds in networks from before 0.2.0. |
-| Refuse new operations until every shard's checkpoint is archived | This is the full fix. A validator knows only its own shard's archive, and must remember the answer across restarts while the archiver is down. |
+| Teach the replay every new operation | It repeats execution, for a window of seconds in networks from before 0.2.0. |
 | Hold those blocks back in the archiver | The same payments are lost. |
+| Close the gate at every start of an upgraded network's validator | An outage of the archive would refuse carts years later. |
+
+The cost is that the new operations wait for the archiver after such an activation. A faulty validator, one that restarts within the window, and a proposal still pass, and then the first rule applies.

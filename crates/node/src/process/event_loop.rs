@@ -10,12 +10,14 @@ use mojave_network::{Clock, ClockOffset, Endpoint, Event, Peer, read_wall_clock}
 use mojave_storage::SyncDurations;
 use mojave_types::archive::{ArchiveReply, ArchiveRequest};
 use mojave_types::{
-    ClientId, ClientMessage, Epoch, Lane, Micros, ServerMessage, ValidatorId, decode, encode_into,
+    ClientId, ClientMessage, Epoch, Lane, Micros, OverloadCause, ServerMessage, ValidatorId, decode,
+    encode_into,
 };
 use mojave_validator::{Effect, HaltCause, MAX_POLL_INTERVAL};
 
 use super::access_reports::AccessReports;
 use super::channel_watch::ChannelWatch;
+use super::checkpoint_gate::CheckpointGate;
 use super::copy_cleanup::CopyCleanup;
 use super::disk_watch::DiskWatch;
 use super::handovers::HandoverWatch;
@@ -58,6 +60,7 @@ pub(super) struct EventLoop {
     quorum_watch: QuorumWatch,
     peer_watch: PeerWatch,
     start_gate: StartGate,
+    checkpoint_gate: CheckpointGate,
     unknown_peers: UnknownPeerServer,
     buffer: Vec<u8>,
 }
@@ -70,7 +73,7 @@ impl EventLoop {
         jobs: JobThreads,
         monitor: Option<Monitor>,
         disk_watch: DiskWatch,
-        start_gate: StartGate,
+        (start_gate, checkpoint_gate): (StartGate, CheckpointGate),
     ) -> Self {
         let config = protocol.get_validator().get_config();
         Self {
@@ -86,6 +89,7 @@ impl EventLoop {
             disk_watch,
             channel_watch: ChannelWatch::default(),
             start_gate,
+            checkpoint_gate,
             unknown_peers: UnknownPeerServer::default(),
             buffer: Vec::new(),
         }
@@ -129,6 +133,7 @@ impl EventLoop {
             if !self.start_gate.is_open() && !self.protocol.get_validator().awaits_first_block() {
                 self.start_gate.open();
             }
+            self.checkpoint_gate.poll(self.protocol.get_validator())?;
             self.apply_revocations();
             access_reports.poll(self.protocol.get_validator(), &mut self.endpoint, now)?;
             self.quorum_watch.poll(self.protocol.get_validator(), &mut self.endpoint, now);
@@ -189,7 +194,7 @@ impl EventLoop {
     }
 
     fn receive_frames(&mut self, access_reports: &mut AccessReports) -> Result<()> {
-        let Self { endpoint, protocol, clock, start_gate, peer_watch, .. } = self;
+        let Self { endpoint, protocol, clock, start_gate, checkpoint_gate, peer_watch, .. } = self;
         let delay =
             protocol.get_deadline().map_or(Micros::MAX, |deadline| deadline.saturating_sub(clock.now()));
         let timeout = Some(Duration::from_micros(delay).min(MAX_POLL_INTERVAL));
@@ -198,7 +203,7 @@ impl EventLoop {
         let (mut announcements, mut snapshot_requests) = (Vec::new(), Vec::new());
         let (mut backlog_clients, mut confirming_clients) = (Vec::new(), Vec::new());
         let mut block_requests = Vec::new();
-        let mut input_requests = Vec::new();
+        let (mut input_requests, mut refused_requests) = (Vec::new(), Vec::new());
         let mut handle_event = |event: Event<'_>| {
             let now = *arrival_time.get_or_insert_with(|| clock.now());
             match event {
@@ -229,6 +234,9 @@ impl EventLoop {
                     Ok(ClientMessage::Archive(ArchiveRequest::ConfirmStart(generation_id))) => {
                         confirming_clients
                             .extend((generation_id == start_gate.generation_id).then_some(client))
+                    }
+                    Ok(ClientMessage::Submit(signed)) if checkpoint_gate.should_refuse(&signed.request) => {
+                        refused_requests.push((client, signed.request.key))
                     }
                     Ok(message) => {
                         if matches!(message, ClientMessage::Archive(ArchiveRequest::GetBacklog)) {
@@ -273,6 +281,11 @@ impl EventLoop {
             self.send_message(backlog_clients.into_iter().map(Peer::Client), Lane::Data, &reply);
         }
         polling_archivers.into_iter().for_each(|client| self.report_survivor_progress(client));
+        for (client, key) in refused_requests {
+            let refusal = OverloadCause::NotReady.into();
+            let reply = ServerMessage::Refused { key, account: key.account, signature: None, refusal };
+            self.send_message([Peer::Client(client)], Lane::Data, &reply);
+        }
         for client in malformed_clients {
             self.send_message([Peer::Client(client)], Lane::Data, &ServerMessage::Malformed);
         }

@@ -2,6 +2,7 @@
 
 mod access_reports;
 mod channel_watch;
+mod checkpoint_gate;
 mod copy_cleanup;
 mod disk_watch;
 mod event_loop;
@@ -34,6 +35,7 @@ use mojave_types::storage::{DiskCondition, Log};
 use mojave_validator::{Config, Storage, Tuning, Validator};
 
 use self::access_reports::AccessReports;
+use self::checkpoint_gate::CheckpointGate;
 use self::copy_cleanup::{CopyCleanup, EarlyCleanup};
 use self::disk_watch::DiskWatch;
 pub use self::disk_watch::measure_disk_space;
@@ -227,6 +229,7 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
         is_first_start, ?min_turn_interval, paces_turns,
         account_cache_mib = config.tuning.cache.account_bytes >> 20, "started");
 
+    let checkpoint_gate = CheckpointGate::new(&validator, archive.clone());
     let start_gate = StartGate::start(&config.network, validator.awaits_first_block(), archive)?;
     let protocol: Box<dyn Protocol> = if has_faults {
         Box::new(FaultyValidator::new(validator, config, options.behavior, lines))
@@ -234,7 +237,8 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
         Box::new(validator)
     };
     let disk_watch = DiskWatch::open(&options.data_directory)?;
-    let mut event_loop = EventLoop::new(protocol, endpoint, clock, jobs, monitor, disk_watch, start_gate);
+    let mut event_loop =
+        EventLoop::new(protocol, endpoint, clock, jobs, monitor, disk_watch, (start_gate, checkpoint_gate));
     let reason = event_loop.run(
         &input_receiver,
         CopyCleanup(disk.damaged_copies),

@@ -3,9 +3,7 @@
 use super::procedures::{Procedure, test_each_procedure};
 use super::*;
 
-test_each_procedure!(
-    drill_on_the_production_archive_is_adopted_by_neither_the_archiver_nor_a_restore,
-);
+test_each_procedure!(drill_on_the_production_archive_is_adopted_by_neither_the_archiver_nor_a_restore,);
 
 fn drill_on_the_production_archive_is_adopted_by_neither_the_archiver_nor_a_restore(procedure: Procedure) {
     let mut fixture = procedure.create_stopped();

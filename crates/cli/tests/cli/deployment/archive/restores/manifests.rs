@@ -5,9 +5,7 @@ use mojave_client::ClientError;
 use super::procedures::{Procedure, test_each_procedure};
 use super::*;
 
-test_each_procedure!(
-    only_the_kept_one_of_two_certified_forks_verifies,
-);
+test_each_procedure!(only_the_kept_one_of_two_certified_forks_verifies,);
 
 impl Fixture {
     /// Pays `amount` in the network that runs, and writes the proof to the file `name`.

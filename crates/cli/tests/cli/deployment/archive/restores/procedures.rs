@@ -54,7 +54,11 @@ impl Fixture {
     }
 
     pub(super) fn restore_all_hosts(&self, options: &str) -> serde_json::Value {
-        if self.has_checkpoints() { self.restore_network(&[1, 2, 3, 4], options) } else { self.restore_hosts(1..=4, options) }
+        if self.has_checkpoints() {
+            self.restore_network(&[1, 2, 3, 4], options)
+        } else {
+            self.restore_hosts(1..=4, options)
+        }
     }
 
     pub(super) fn assert_restore_fails(&self, expected: &str) {
