@@ -77,7 +77,23 @@ impl Archive {
     pub fn build_header_tree(&self, newest_headers: &[BlockHeader]) -> Result<HeaderTree> {
         let BlockHeader { shard, height: end_height, .. } =
             *newest_headers.first().context("no header is given")?;
-        let mut tree = self.find_stored_tree(shard, Height(end_height.0.saturating_sub(1)))?;
+        // Older segments may be offline, so it starts at the newest tree that is of this chain.
+        let is_on_chain = |tree: &HeaderTree| {
+            *tree == HeaderTree::default() || {
+                let header = tree
+                    .last
+                    .height
+                    .0
+                    .checked_sub(end_height.0)
+                    .and_then(|index| newest_headers.get(index as usize));
+                header.is_none_or(|header| header.compute_hash() == tree.last.header_hash)
+            }
+        };
+        let mut tree = self.find_stored_tree(shard, end_height + (newest_headers.len() as u64 - 1))?;
+        while !is_on_chain(&tree) {
+            tree = self.find_stored_tree(shard, tree.last.height.saturating_sub(1))?;
+        }
+        let stored_height = tree.last.height;
         let mut next_height = tree.last.height + 1;
         while next_height < end_height {
             let headers = self.read_headers(shard, next_height)?;
@@ -98,7 +114,8 @@ impl Archive {
                 }
             };
         }
-        newest_headers.iter().for_each(|header| tree.push(header));
+        let is_new = |header: &&BlockHeader| header.height > stored_height || stored_height == Height(0);
+        newest_headers.iter().filter(is_new).for_each(|header| tree.push(header));
         Ok(tree)
     }
 

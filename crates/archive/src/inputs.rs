@@ -9,7 +9,9 @@ use std::sync::{Mutex, PoisonError};
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, hash_bulk};
-use mojave_recovery::{ArchivedCommit, InputSource, RowPart, Sources, download_rows};
+use mojave_recovery::{
+    ArchivedCommit, CertificatePage, InputSource, RowPart, SourceTip, Sources, download_rows,
+};
 use mojave_types::archive::ArchiveError;
 use mojave_types::checkpoint::{CertifiedCheckpoint, ManifestPage};
 use mojave_types::{BlockHeader, Height, MAX_REPLY_FRAME_BYTES, ShardId, decode, encode};
@@ -364,7 +366,40 @@ impl<'a> ArchivedInputs<'a> {
     }
 }
 
+impl ArchivedInputs<'_> {
+    /// Only the newest generation counts. The cut of its restore bounds the earlier ones.
+    fn find_tip(&self) -> Result<SourceTip> {
+        let network = &self.archive.objects.network;
+        let (generation, mut tip) = (network.get_generation(), SourceTip::default());
+        tip.block_height = self.archive.get_segments(self.shard).find_last_named_height()?;
+        self.visit_ids(Kind::Commits, generation, |id| {
+            let run = self.read_value::<Vec<ArchivedCommit>>(Kind::Commits, generation, id)?;
+            tip.input_height = tip.input_height.max(if run.is_none() { id.end } else { Height(0) });
+            let mut certificates = run.into_iter().flatten().map(|archived| archived.certificate);
+            tip.certificate =
+                certificates.rfind(|certificate| certificate.verify(network, &mut rand::rng()).is_ok());
+            Ok(tip.certificate.is_none())
+        })?;
+        self.visit_ids(Kind::Checkpoints, generation, |id| {
+            let is_damaged =
+                self.read_value::<CertifiedCheckpoint>(Kind::Checkpoints, generation, id)?.is_none();
+            tip.input_height = tip.input_height.max(if is_damaged { id.end } else { Height(0) });
+            Ok(is_damaged)
+        })?;
+        Ok(tip)
+    }
+}
+
 impl InputSource for ArchivedInputs<'_> {
+    fn read_tip(&self) -> Result<SourceTip, ArchiveError> {
+        self.archive.report_error(self.archive.confirm_absence(self.find_tip(), |_| true))
+    }
+
+    fn read_certificates(&self, first_height: Height) -> Result<CertificatePage, ArchiveError> {
+        let result = self.archive.get_segments(self.shard).read_certificates(first_height);
+        self.archive.report_error(self.archive.confirm_absence(result, |page| page.certificates.is_empty()))
+    }
+
     fn list_checkpoints(&self) -> Result<Vec<CertifiedCheckpoint>, ArchiveError> {
         self.archive.report_error(self.archive.confirm_absence(self.read_checkpoints(), |_| true))
     }

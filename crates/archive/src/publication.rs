@@ -3,9 +3,10 @@
 use anyhow::{Result, ensure};
 use mojave_crypto::Digest;
 use mojave_types::volume::{ProvenPages, VolumeKey};
-use mojave_types::{ClientCredential, Height, ShardId};
+use mojave_types::{CertifiedBlock, ClientCredential, Height, ShardId};
 
 use crate::archive::Archive;
+use crate::objects::ignore_damage;
 
 impl Archive {
     /// Checks that the store accepts writes, and marks the location as this network's archive.
@@ -41,9 +42,15 @@ impl Archive {
         Ok(())
     }
 
-    /// It reads only the volume's manifest. The archiver checks and repairs the rest.
+    /// Stores a block without a certificate. It counts only for a reader whose genesis names it, so an undone restore leaves
+    /// its height to the certified block.
+    pub fn store_unsigned_block(&self, credential: &ClientCredential, block: &CertifiedBlock) -> Result<()> {
+        self.get_segments(block.certificate.header.shard).store_uncertified_block(credential, block)
+    }
+
+    /// Reads every byte of the volume. One that is damaged counts as missing.
     pub fn has_volume(&self, root: Digest) -> Result<bool> {
-        self.get_volume(root).has_manifest()
+        Ok(self.confirm_absence(ignore_damage(self.get_volume(root).check()), Option::is_none)?.is_some())
     }
 
     /// `fetch_pages` must return verified pages, one of which covers its key.

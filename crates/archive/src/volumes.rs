@@ -78,11 +78,6 @@ impl ArchivedVolume<'_> {
         Ok(part.filter(|part| hash_bulk(part) == *digest).ok_or(DamagedObject(name))?)
     }
 
-    /// A damaged one counts as missing.
-    pub fn has_manifest(self) -> Result<bool> {
-        Ok(crate::objects::ignore_damage(self.read_manifest())?.is_some())
-    }
-
     /// Reads every byte, and returns the size of the volume's file.
     pub fn check(self) -> Result<Option<u64>> {
         let Some(manifest) = self.read_manifest()? else { return Ok(None) };

@@ -6,13 +6,13 @@ use std::collections::{BTreeSet, VecDeque};
 use mojave_consensus::{Commit, LogReplay};
 use mojave_crypto::Digest;
 use mojave_execution::Executor;
-use mojave_types::{Certificate, Height, ItemVerifier, Network, ShardId};
+use mojave_types::{BlockHeader, Certificate, Height, ItemVerifier, Network};
 use mojave_validator::{ArchivedCommit, VerifiedCommit, start_log_replay};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 use rayon::prelude::*;
 
-use crate::{Generations, PlanError, Sources};
+use crate::{InputSource, PlanError, ShardChain};
 
 /// The commits from logs that are verified in parallel.
 const MAX_RUN_LENGTH: usize = 64;
@@ -35,48 +35,72 @@ struct MergedLogs {
     record_counts: Vec<usize>,
 }
 
-pub(crate) struct CommitReader<'a> {
-    generations: &'a Generations,
+/// The commits that earlier attempts have ruled out.
+#[derive(Default)]
+pub(crate) struct CommitLimits {
+    /// The archived commits that have not yielded the block of their certificate, each with the height before it.
+    pub refuted_commits: BTreeSet<(Height, Digest)>,
+    /// Only the logs of survivors with a block from here on count.
+    min_survivor_height: Height,
+    /// No commit after a block at one of these heights is taken from logs.
+    unlogged_heights: BTreeSet<Height>,
+}
+
+impl CommitLimits {
+    /// Rules out the commit that the logs have given after `height`. Survivors without a later block may have logged a fork,
+    /// so it first does without those.
+    pub fn refute_logged_commit(&mut self, height: Height) {
+        if self.min_survivor_height > height {
+            self.unlogged_heights.insert(height);
+        }
+        self.min_survivor_height = self.min_survivor_height.max(height + 1);
+    }
+
+    pub fn has_refuted_commit(&self, height: Height) -> bool {
+        self.refuted_commits.iter().any(|(previous_height, _)| *previous_height == height)
+    }
+}
+
+pub(crate) struct CommitReader<'a, 's> {
+    chain: &'a ShardChain<'s>,
     network: &'a Network,
-    shard: ShardId,
-    sources: Sources<'a>,
+    sources: Vec<&'s dyn InputSource>,
     logs: Option<MergedLogs>,
     has_ended: bool,
     queue: VecDeque<(VerifiedCommit, Origin)>,
 }
 
-impl<'a> CommitReader<'a> {
+impl<'a, 's> CommitReader<'a, 's> {
     /// `network` is that of the commits' generation.
-    pub fn new(
-        generations: &'a Generations,
-        network: &'a Network,
-        shard: ShardId,
-        sources: Sources<'a>,
-    ) -> Self {
-        Self { generations, network, shard, sources, logs: None, has_ended: false, queue: VecDeque::new() }
+    pub fn new(chain: &'a ShardChain<'s>, network: &'a Network, limits: &CommitLimits) -> Self {
+        let sources = chain.list_commit_sources(limits.min_survivor_height);
+        Self { chain, network, sources, logs: None, has_ended: false, queue: VecDeque::new() }
     }
 
-    /// `executor` must have executed the previous result. It skips the archived commits with `refuted_digests`.
+    /// `executor` must have executed the previous result.
     pub fn read_commit(
         &mut self,
         executor: &Executor,
-        refuted_digests: &BTreeSet<Digest>,
+        limits: &CommitLimits,
         rng: &mut ChaCha20Rng,
     ) -> Result<Option<(VerifiedCommit, Origin)>, PlanError> {
+        if limits.unlogged_heights.contains(&executor.get_height()) {
+            (self.logs, self.queue, self.has_ended) = (None, VecDeque::new(), false);
+        }
         if executor.has_ended_term() && self.logs.take().is_some() {
             // The later commits of that committee are void.
             (self.queue, self.has_ended) = (VecDeque::new(), false);
         }
         if self.queue.is_empty() && !self.has_ended {
-            let mut run = self.read_archived_run(executor.get_height(), refuted_digests, rng)?;
-            if run.is_empty() {
+            let mut run = self.read_archived_run(executor.get_header(), limits, rng)?;
+            if run.is_empty() && !limits.unlogged_heights.contains(&executor.get_height()) {
                 run = self.read_logged_run(executor, rng)?;
             } else {
                 self.logs = None;
             }
             let seeds: Vec<[u8; 32]> = run.iter().map(|_| rng.random()).collect();
             let verify_commit = |((commit, origin), seed)| {
-                let verifier = ItemVerifier { network: self.network, shard: self.shard };
+                let verifier = ItemVerifier { network: self.network, shard: self.chain.shard };
                 (VerifiedCommit::new(commit, verifier, &mut ChaCha20Rng::from_seed(seed)), origin)
             };
             self.queue = run.into_par_iter().zip(seeds).map(verify_commit).collect();
@@ -84,43 +108,61 @@ impl<'a> CommitReader<'a> {
         Ok(self.queue.pop_front())
     }
 
+    /// Returns whether `archived` is certified, on the chain, and not known to follow another block than `previous`.
+    fn can_follow(
+        &self,
+        archived: &ArchivedCommit,
+        previous: &BlockHeader,
+        rng: &mut ChaCha20Rng,
+    ) -> Result<bool, PlanError> {
+        let (chain, header) = (self.chain, &archived.certificate.header);
+        let is_valid = archived.previous_height == previous.height
+            && header.height > previous.height
+            && (header.shard, header.epoch.get_generation()) == (chain.shard, self.network.get_generation())
+            && archived.commit.timestamp_ms <= header.ledger_time_ms
+            && archived
+                .commit
+                .batches
+                .iter()
+                .all(|(author, _)| author.index() < self.network.committee_size.0)
+            && chain.generations.verify_certificate(&archived.certificate, rng);
+        let is_on_chain = match is_valid {
+            false => false,
+            true if archived.certificate.signatures.is_empty() => chain.is_compatible(header.compute_id())?,
+            true => chain.observe_header(header)?,
+        };
+        let is_child = header.height == Height(1) || header.parent == previous.compute_hash();
+        Ok(is_on_chain && (is_child || header.height > previous.height + 1))
+    }
+
     fn read_archived_run(
         &self,
-        height: Height,
-        refuted_digests: &BTreeSet<Digest>,
+        last_header: &BlockHeader,
+        limits: &CommitLimits,
         rng: &mut ChaCha20Rng,
     ) -> Result<Vec<(Commit, Origin)>, PlanError> {
-        let generation = self.network.get_generation();
-        for source in self.sources {
-            for run in source.read_commits(generation, height)? {
-                let mut previous_height = height;
-                let accept_commit = |archived: ArchivedCommit| {
-                    let (digest, header) = (archived.compute_digest(), &archived.certificate.header);
-                    let is_valid = std::mem::replace(&mut previous_height, header.height)
-                        == archived.previous_height
-                        && (header.shard, header.epoch.get_generation()) == (self.shard, generation)
-                        && archived.commit.timestamp_ms <= header.ledger_time_ms
-                        && archived
-                            .commit
-                            .batches
-                            .iter()
-                            .all(|(author, _)| author.index() < self.network.committee_size.0)
-                        && !refuted_digests.contains(&digest)
-                        && self.generations.verify_certificate(&archived.certificate, rng);
-                    is_valid.then(|| {
-                        (
-                            archived.commit,
-                            Origin::Archived { certificate: archived.certificate.into(), digest },
-                        )
-                    })
-                };
-                let run: Vec<_> = run.into_iter().map_while(accept_commit).collect();
-                if !run.is_empty() {
-                    return Ok(run);
+        let mut accepted = Vec::new();
+        for source in &self.sources {
+            for run in source.read_commits(self.network.get_generation(), last_header.height)? {
+                // The first commit of each further run may show a fork.
+                let (is_alternative, mut previous) = (!accepted.is_empty(), last_header.clone());
+                for archived in run {
+                    let digest = archived.compute_digest();
+                    if !self.can_follow(&archived, &previous, rng)?
+                        || is_alternative
+                        || limits.refuted_commits.contains(&(previous.height, digest))
+                    {
+                        break;
+                    }
+                    previous = archived.certificate.header.clone();
+                    accepted.push((
+                        archived.commit,
+                        Origin::Archived { certificate: archived.certificate.into(), digest },
+                    ));
                 }
             }
         }
-        Ok(Vec::new())
+        Ok(accepted)
     }
 
     fn read_logged_run(

@@ -4,24 +4,35 @@
 //! It trusts only genesis, so a faulty source can only withhold. `journal/decisions/restore-by-execution.md` has the
 //! design.
 
+mod chain;
 mod commits;
+mod cut_checks;
+mod discarded_blocks;
+mod finality;
 mod first_rows;
 mod generations;
 mod planner;
 mod shard;
 mod source;
+mod source_links;
+mod starts;
 
 use mojave_types::archive::ArchiveError;
-use mojave_types::{Height, ProtocolVersion, ShardId};
+use mojave_types::{Height, ProtocolVersion, ShardId, Value};
 use mojave_validator::ReplayError;
 pub use mojave_validator::{ArchivedCommit, list_required_roots};
 
+pub use self::chain::{ShardChain, ShardSources};
 pub use self::commits::Origin;
+pub use self::discarded_blocks::DiscardedBlocks;
+pub use self::finality::has_generation_run;
 pub use self::first_rows::build_first_rows;
 pub use self::generations::Generations;
-pub use self::planner::{PlanEnvironment, ReplayedCommit, ShardCut, plan_restore, replay_shard};
-pub use self::shard::{can_start_from_genesis, list_checkpoints};
-pub use self::source::{InputSource, RowPart, Sources, download_rows};
+pub use self::planner::{
+    Cut, PlanEnvironment, ReplayedCommit, ShardCut, open_chains, plan_restore, replay_shard,
+};
+pub use self::source::{CertificatePage, InputSource, RowPart, SourceTip, Sources, download_rows};
+pub use self::starts::{can_start_from_genesis, find_first_generation, list_checkpoints};
 
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum PlanError {
@@ -29,6 +40,12 @@ pub enum PlanError {
     NoCheckpoint(ShardId),
     #[error("the archive lacks the commit of shard {shard} after block {height}, or a bucket that it needs")]
     MissingCommit { shard: ShardId, height: Height },
+    #[error(
+        "every cut has money in flight that is on no channel, {} and {} tickets in the longest",
+        .0.money.cast_signed(),
+        .0.tickets.cast_signed()
+    )]
+    Imbalance(Value),
     #[error("this release does not support protocol version {0}")]
     UnsupportedVersion(ProtocolVersion),
     /// Of the [`PlanEnvironment`].

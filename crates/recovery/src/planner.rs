@@ -10,15 +10,16 @@ use mojave_sync::StateStore;
 use mojave_types::checkpoint::{CertifiedCheckpoint, CheckpointRoot};
 use mojave_types::storage::StateReader;
 use mojave_types::volume::SealTask;
-use mojave_types::{BlockHeader, BlockId, Height, ShardId};
+use mojave_types::{BlockHeader, BlockId, Height, ShardId, Value};
 use mojave_validator::Replay;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-use crate::shard::{ReplayContext, ShardLimits, ShardReplay};
-use crate::{Generations, InputSource, Origin, PlanError, Sources};
+use crate::cut_checks::{compute_missing_value, find_leading_shard, iter_members};
+use crate::shard::{Dependency, ShardLimits, ShardReplay};
+use crate::{DiscardedBlocks, Generations, Origin, PlanError, ShardChain, ShardSources};
 
 pub struct ReplayedCommit<'a> {
     pub previous_height: Height,
@@ -27,6 +28,8 @@ pub struct ReplayedCommit<'a> {
     pub bucket_roots: Vec<Digest>,
     pub origin: Origin,
     pub blocks: Vec<ExecutedBlock>,
+    /// Whether the archive can return all of `blocks`.
+    pub are_blocks_archived: bool,
 }
 
 /// Shards call it concurrently. An error ends the work.
@@ -50,6 +53,17 @@ pub trait PlanEnvironment: Sync {
         _measure_bytes: &dyn Fn() -> u64,
     ) -> Result<Option<MutexGuard<'_, ()>>, PlanError> {
         Ok(None)
+    }
+
+    /// Whether the plan may end at a cut with missing value, as a ledger has on which the audit fails.
+    fn allows_imbalance(&self) -> bool {
+        false
+    }
+
+    /// Selects a deliberate bug that the tests must find.
+    #[cfg(feature = "planted-bugs")]
+    fn compares_dependencies_by_height(&self) -> bool {
+        false
     }
 
     /// Reports the size of some downloaded chunks.
@@ -78,6 +92,16 @@ pub struct ShardCut {
     pub tentative_blocks: Vec<BlockId>,
     /// The certified blocks that the next commit needs, if a source has that. The cut lacks at least one of them.
     pub next_dependencies: Vec<BlockId>,
+    /// False if a gap separates the checkpoint from the archived blocks, so that nothing proves them to be of one chain.
+    pub is_linked: bool,
+    pub discarded: DiscardedBlocks,
+}
+
+pub struct Cut {
+    /// Indexed by shard.
+    pub shards: Vec<ShardCut>,
+    /// That of the first cut that was found. Unless [`PlanEnvironment::allows_imbalance`], this cut has none.
+    pub missing_value: Value,
 }
 
 impl ShardCut {
@@ -104,107 +128,211 @@ fn run_in_parallel<Task: Send, Output: Send>(
     tasks.into_par_iter().with_max_len(1).map(|(task, mut rng)| run_task(task, &mut rng)).collect()
 }
 
-/// Returns the index of a shard that is ahead of another, of those that are not in `ignored_shards`.
-fn find_leading_shard(shards: &[ShardReplay<'_>], ignored_shards: &BTreeSet<ShardId>) -> Option<usize> {
-    let members = || shards.iter().filter(|shard| !ignored_shards.contains(&shard.get_shard()));
-    members()
-        .find(|shard| members().any(|peer| shard.is_ahead_of(peer)))
-        .map(|shard| shard.get_shard().index())
+/// Returns the chain of each shard. `sources` is indexed by shard.
+pub fn open_chains<'a>(
+    generations: &'a Generations,
+    sources: Vec<ShardSources<'a>>,
+    rng: &mut ChaCha20Rng,
+) -> Result<Vec<ShardChain<'a>>, PlanError> {
+    let tasks = Vec::from_iter(generations.get_newest().shards().zip(sources));
+    run_in_pool(|| {
+        run_in_parallel(tasks, rng, |(shard, sources), rng| {
+            ShardChain::open(generations, shard, sources, rng)
+        })
+    })
 }
 
-/// Returns false if another attempt must follow, with tightened limits or fewer `ignored_shards`.
-///
-/// Those are retired, and their inputs may be gone. The cut needs none of their blocks if every other shard executes the
-/// retirement, which follows all that they have exchanged. Otherwise value may have passed through one, so it counts again.
-fn replay_shards(
-    shards: &mut [ShardReplay<'_>],
-    ignored_shards: &mut BTreeSet<ShardId>,
-    rng: &mut ChaCha20Rng,
-) -> Result<bool, PlanError> {
-    let mut results = run_in_parallel(&mut *shards, rng, ShardReplay::load_next_commit)?;
-    while !results.is_empty() {
-        if results.contains(&false) {
+/// What earlier attempts have found out about all shards.
+struct Planner<'a, 's> {
+    chains: &'a [ShardChain<'s>],
+    environment: &'a dyn PlanEnvironment,
+    /// They are retired, and their inputs may be gone. The cut needs none of their blocks if every other shard executes the
+    /// retirement, which follows all that they have exchanged. Otherwise value may have passed through one, so it counts again.
+    ignored_shards: BTreeSet<ShardId>,
+    missing_value: Value,
+    /// The result of [`Self::count_forks`] at the start of the attempt.
+    fork_count: usize,
+}
+
+impl Planner<'_, '_> {
+    /// Missing value shows a fork that no source does.
+    fn count_forks(&self) -> usize {
+        self.chains.iter().filter(|chain| chain.has_fork()).count()
+            + usize::from(self.missing_value != Value::default())
+    }
+
+    /// Returns the worst state of the blocks on which the next commit of `shard` depends.
+    fn check_dependencies(
+        &self,
+        shard: &ShardReplay<'_, '_>,
+        shards: &[ShardReplay<'_, '_>],
+    ) -> Result<Dependency, PlanError> {
+        let Some(ids) = shard.get_dependencies() else { return Ok(Dependency::Missing) };
+        let check_dependency = |id: &BlockId| {
+            let Some(peer) = shards.get(id.shard.index()) else { return Ok(Dependency::Missing) };
+            let chain = &self.chains[id.shard.index()];
+            let is_current = shard.get_generation() == chain.generations.get_newest().get_generation();
+            let is_compatible =
+                if is_current { chain.observe_block(*id)? } else { chain.is_compatible(*id)? };
+            match self.ignored_shards.contains(&id.shard) {
+                true => Ok(if is_compatible { Dependency::Kept } else { Dependency::Missing }),
+                #[cfg(feature = "planted-bugs")]
+                false
+                    if self.environment.compares_dependencies_by_height()
+                        && id.height <= peer.get_executor().get_height() =>
+                {
+                    Ok(Dependency::Kept)
+                }
+                false => peer.check_block(id),
+            }
+        };
+        ids.iter().try_fold(Dependency::Kept, |worst, id| Ok(worst.max(check_dependency(id)?)))
+    }
+
+    /// Executes commits until none can follow. Returns false if another attempt must follow.
+    fn replay_shards(
+        &self,
+        shards: &mut [ShardReplay<'_, '_>],
+        rng: &mut ChaCha20Rng,
+    ) -> Result<bool, PlanError> {
+        let mut results = run_in_parallel(&mut *shards, rng, ShardReplay::load_next_commit)?;
+        while !results.is_empty() {
+            if results.contains(&false) || self.count_forks() != self.fork_count {
+                return Ok(false);
+            }
+            if shards.iter().all(ShardReplay::has_reached_target)
+                && find_leading_shard(shards, &self.ignored_shards).is_none()
+            {
+                shards.iter_mut().for_each(ShardReplay::discard_next_commit);
+                break;
+            }
+            let states = shards
+                .iter()
+                .map(|shard| self.check_dependencies(shard, shards))
+                .collect::<Result<Vec<_>, _>>()?;
+            let ready = shards
+                .iter_mut()
+                .zip(states)
+                .filter_map(|(shard, state)| shard.accept_dependencies(state).then_some(shard));
+            results = run_in_parallel(ready, rng, ShardReplay::execute_next_commit)?;
+        }
+        Ok(true)
+    }
+
+    /// Returns whether `shards` are at the cut to keep. Otherwise it has changed the limits of the next attempt.
+    fn check_cut(&mut self, shards: &mut [ShardReplay<'_, '_>]) -> Result<bool, PlanError> {
+        let mut is_final = true;
+        shards.iter_mut().for_each(|shard| is_final &= shard.compare_replayed_blocks());
+        if !is_final || self.count_forks() != self.fork_count {
             return Ok(false);
         }
-        if shards.iter().all(ShardReplay::has_reached_target)
-            && find_leading_shard(shards, ignored_shards).is_none()
-        {
-            shards.iter_mut().for_each(ShardReplay::discard_next_commit);
-            break;
+        for shard in &mut *shards {
+            is_final &= !shard.skip_gap()?;
         }
-        let is_executed = |id: &BlockId| {
-            ignored_shards.contains(&id.shard)
-                || shards.get(id.shard.index()).is_some_and(|shard| shard.has_block(id))
+        if !is_final {
+            return Ok(false);
+        }
+        let is_needed = |retired: &ShardId| {
+            iter_members(shards, &self.ignored_shards).any(|shard| shard.find_retirement(*retired).is_none())
         };
-        let can_continue =
-            |shard: &ShardReplay<'_>| shard.get_dependencies().is_some_and(|ids| ids.iter().all(is_executed));
-        let are_ready: Vec<_> = shards.iter().map(can_continue).collect();
-        let ready =
-            shards.iter_mut().zip(are_ready).filter_map(|(shard, is_ready)| is_ready.then_some(shard));
-        results = run_in_parallel(ready, rng, ShardReplay::execute_next_commit)?;
+        if let Some(retired) = self.ignored_shards.iter().copied().find(is_needed) {
+            self.ignored_shards.remove(&retired);
+            return Ok(false);
+        }
+        // No commit with verified dependencies is ahead of its sources, so such a shard was ahead in its checkpoint.
+        if let Some(index) = find_leading_shard(shards, &self.ignored_shards) {
+            return match shards[index].restrict_inputs()? {
+                true => Ok(false),
+                false if self.missing_value != Value::default() => {
+                    Err(PlanError::Imbalance(self.missing_value))
+                }
+                false => Err(PlanError::NoCheckpoint(shards[index].get_shard())),
+            };
+        }
+        self.check_balance(shards)
     }
-    let members = Vec::from_iter(shards.iter().filter(|shard| !ignored_shards.contains(&shard.get_shard())));
-    let is_needed = |retired: &ShardId| members.iter().any(|shard| shard.find_retirement(*retired).is_none());
-    if let Some(retired) = ignored_shards.iter().copied().find(is_needed) {
-        ignored_shards.remove(&retired);
-        return Ok(false);
-    }
-    // No replayed commit is ahead of its sources, so such a shard was ahead in its checkpoint.
-    match find_leading_shard(shards, ignored_shards) {
-        Some(index) => shards[index].exclude_checkpoint().map(|()| false),
-        None => Ok(true),
+
+    fn check_balance(&mut self, shards: &mut [ShardReplay<'_, '_>]) -> Result<bool, PlanError> {
+        let missing_value = compute_missing_value(shards, &self.ignored_shards);
+        // The value of a shard that genesis lacks is unknown. The caller needs another genesis for such a cut.
+        let has_unknown_shard =
+            shards.iter().any(|shard| shard.get_executor().get_network().shard_count() > shards.len());
+        if missing_value == Value::default() || has_unknown_shard {
+            return Ok(true);
+        }
+        if self.missing_value == Value::default() {
+            self.missing_value = missing_value;
+            return Ok(self.environment.allows_imbalance());
+        }
+        // The totals do not tell which shard has received from a fork. The latest checkpoint is the most likely to have.
+        let mut members = Vec::from_iter(
+            shards.iter_mut().filter(|shard| !self.ignored_shards.contains(&shard.get_shard())),
+        );
+        members.sort_by_key(|shard| std::cmp::Reverse(shard.get_start_time_ms()));
+        for shard in members {
+            if shard.restrict_inputs()? {
+                return Ok(false);
+            }
+        }
+        Err(PlanError::Imbalance(self.missing_value))
     }
 }
 
-/// Returns each shard's part of a consistent cut that no further commit extends. `sources` is indexed by shard. A cut keeps
-/// a commit only with the source block of each of its bundles, and with each bucket that it needs next.
+/// Returns a consistent cut of `chains`, which is indexed by shard, that no further commit extends. A cut keeps a commit only
+/// with the source block of each of its bundles, and with each bucket that it needs next.
 pub fn plan_restore(
-    generations: &Generations,
-    sources: &[Vec<&dyn InputSource>],
+    chains: &[ShardChain<'_>],
     environment: &dyn PlanEnvironment,
     rng: &mut ChaCha20Rng,
-) -> Result<Vec<ShardCut>, PlanError> {
-    let (network, context) = (generations.get_newest(), ReplayContext { generations, environment });
-    let mut limits: Vec<_> = network.shards().map(|_| ShardLimits::default()).collect();
-    let mut ignored_shards = network.governance.retired_shards.keys().copied().collect();
+) -> Result<Cut, PlanError> {
+    let retired_shards = chains.iter().filter(|chain| chain.generations.get_newest().is_retired(chain.shard));
+    let mut planner = Planner {
+        chains,
+        environment,
+        ignored_shards: retired_shards.map(|chain| chain.shard).collect(),
+        missing_value: Value::default(),
+        fork_count: 0,
+    };
+    let mut limits: Vec<_> = chains.iter().map(|_| ShardLimits::default()).collect();
     run_in_pool(|| {
         loop {
-            let mut shards =
-                run_in_parallel(network.shards().zip(&mut limits), rng, |(shard, limits), rng| {
-                    let sources = sources.get(shard.index()).map_or(&[][..], Vec::as_slice);
-                    ShardReplay::open(&context, (shard, sources), limits, rng)
-                })?;
-            if replay_shards(&mut shards, &mut ignored_shards, rng)? {
-                return Ok(shards.into_iter().map(ShardReplay::into_cut).collect());
+            let fork_count = planner.count_forks();
+            if std::mem::replace(&mut planner.fork_count, fork_count) != fork_count && chains.len() > 1 {
+                limits.iter_mut().zip(chains).for_each(|(limits, chain)| limits.starts.prefer_oldest(chain));
+            }
+            let mut shards = run_in_parallel(chains.iter().zip(&mut limits), rng, |(chain, limits), _| {
+                ShardReplay::open(chain, environment, limits)
+            })?;
+            if planner.replay_shards(&mut shards, rng)? && planner.check_cut(&mut shards)? {
+                let shards = shards.into_iter().map(ShardReplay::into_cut).collect::<Result<_, _>>()?;
+                return Ok(Cut { shards, missing_value: planner.missing_value });
             }
         }
     })
 }
 
-/// Returns the state with which `shard` starts the newest generation. The restore that begins it must be by execution.
+/// Returns the state with which the shard of `chain` starts the newest generation. The restore that begins it must be by execution.
 pub fn replay_shard(
-    generations: &Generations,
-    (shard, sources): (ShardId, Sources<'_>),
+    chain: &ShardChain<'_>,
     environment: &dyn PlanEnvironment,
     rng: &mut ChaCha20Rng,
 ) -> Result<ShardCut, PlanError> {
-    let (context, mut limits) = (ReplayContext { generations, environment }, ShardLimits::default());
-    let generation = generations.get_newest().get_generation();
+    let (mut limits, generation) = (ShardLimits::default(), chain.generations.get_newest().get_generation());
     run_in_pool(|| {
         loop {
-            let mut replay = ShardReplay::open(&context, (shard, sources), &mut limits, rng)?;
+            let mut replay = ShardReplay::open(chain, environment, &mut limits)?;
             let mut is_usable = replay.load_next_commit(rng)?;
             while is_usable && replay.get_generation() < generation {
                 if replay.get_dependencies().is_none() {
                     return Err(PlanError::MissingCommit {
-                        shard,
+                        shard: chain.shard,
                         height: replay.get_executor().get_height(),
                     });
                 }
                 is_usable = replay.execute_next_commit(rng)?;
             }
             if is_usable {
-                return Ok(replay.into_cut());
+                return replay.into_cut();
             }
         }
     })

@@ -1,15 +1,33 @@
 //! The sources of a shard's inputs, and the verified download of rows from them.
 
 use mojave_crypto::Digest;
-use mojave_types::Height;
 use mojave_types::archive::ArchiveError;
 use mojave_types::checkpoint::{CertifiedCheckpoint, ChunkInfo, ManifestPage, ManifestVerifier};
+use mojave_types::{Certificate, Height};
 use mojave_validator::ArchivedCommit;
 
 /// The chunks that are downloaded at once.
 const CHUNK_WINDOW: usize = 8;
 /// Smaller ones are not worth a thread.
 const SMALL_CHUNK_BYTES: u32 = 4096;
+
+/// The newest data of a source.
+#[derive(Default)]
+pub struct SourceTip {
+    /// Of an archive: the last block that it has had, whether or not that is still readable.
+    pub block_height: Height,
+    /// Of an archive: the last block in the name of a damaged commit or checkpoint.
+    pub input_height: Height,
+    /// Of an archive's last commit, or of a survivor's last block.
+    pub certificate: Option<Certificate>,
+}
+
+/// The certificates of all blocks that a source can return from some height on, and below `end_height`.
+pub struct CertificatePage {
+    /// In ascending order.
+    pub certificates: Vec<Certificate>,
+    pub end_height: Height,
+}
 
 /// What an archive or a surviving validator has of one shard. No result is trusted.
 ///
@@ -19,6 +37,14 @@ pub trait InputSource: Send + Sync {
     /// `root` is that of the manifest of a checkpoint or of a staged bucket.
     fn read_manifest_page(&self, root: Digest, index: usize) -> Result<Option<ManifestPage>, ArchiveError>;
     fn read_chunk(&self, root: Digest, index: usize) -> Result<Option<Vec<u8>>, ArchiveError>;
+
+    fn read_tip(&self) -> Result<SourceTip, ArchiveError> {
+        Ok(SourceTip::default())
+    }
+
+    fn read_certificates(&self, _first_height: Height) -> Result<CertificatePage, ArchiveError> {
+        Ok(CertificatePage { certificates: Vec::new(), end_height: Height::MAX })
+    }
 
     /// Returns runs of commits of `generation` that start after the block at `height`. They are alternatives.
     fn read_commits(

@@ -56,7 +56,7 @@ impl RequestList {
         Self { file: JsonLines::new(directory, generation, "discarded"), request_count: 0, receipt_count: 0 }
     }
 
-    fn add_block(&mut self, block: &CertifiedBlock) -> Result<()> {
+    pub fn add_block(&mut self, block: &CertifiedBlock) -> Result<()> {
         let BlockHeader { shard, height, .. } = block.certificate.header;
         for entry in &block.entries {
             match entry.step {

@@ -7,8 +7,8 @@ use std::sync::{Arc, Mutex};
 use mojave_crypto::Digest;
 use mojave_execution::{CacheConfig, ExecutedBlock};
 use mojave_recovery::{
-    Generations, InputSource, PlanEnvironment, PlanError, ReplayedCommit, build_first_rows, plan_restore,
-    replay_shard,
+    Generations, InputSource, PlanEnvironment, PlanError, ReplayedCommit, ShardChain, ShardSources,
+    build_first_rows, open_chains, plan_restore, replay_shard,
 };
 use mojave_storage::memory::MemoryDisk;
 use mojave_sync::{StateStore, StoredInputs, StoredRows};
@@ -104,8 +104,10 @@ impl PlanEnvironment for MemoryEnvironment {
     }
 }
 
-fn list_sources(disks: &[SurvivingDisk], shard: ShardId) -> Vec<&dyn InputSource> {
-    disks.iter().filter(|disk| disk.shard == shard).map(|disk| disk as _).collect()
+fn list_sources(disks: &[SurvivingDisk], shard: ShardId) -> ShardSources<'_> {
+    ShardSources::from_survivors(
+        disks.iter().filter(|disk| disk.shard == shard).map(|disk| disk as _).collect(),
+    )
 }
 
 /// Gives `disk` the volumes of `survivors`, as repairs from the archive would.
@@ -196,8 +198,11 @@ impl World {
         let (lost, planner, describe_error) =
             (self.cluster.network.clone(), MemoryEnvironment::default(), |error| format!("restore: {error}"));
         let sources: Vec<_> = lost.shards().map(|shard| list_sources(&self.surviving_disks, shard)).collect();
-        let cuts = plan_restore(&Generations::new(&lost), &sources, &planner, &mut self.cluster.rng)
-            .map_err(describe_error)?;
+        let (generations, rng) = (Generations::new(&lost), &mut self.cluster.rng);
+        let cuts = open_chains(&generations, sources, rng)
+            .and_then(|chains| plan_restore(&chains, &planner, rng))
+            .map_err(describe_error)?
+            .shards;
         let mut restore = Restore::default();
         for (cut, blocks) in
             cuts.iter().zip(planner.0.into_inner().expect("no thread has panicked").into_values())
@@ -216,13 +221,10 @@ impl World {
         let (generations, mut disks) = (Generations::new(&network), Vec::new());
         for shard in network.shards() {
             let sources = list_sources(&self.surviving_disks, shard);
-            let cut = replay_shard(
-                &generations,
-                (shard, &sources),
-                &MemoryEnvironment::default(),
-                &mut self.cluster.rng,
-            )
-            .map_err(describe_error)?;
+            let rng = &mut self.cluster.rng;
+            let cut = ShardChain::open(&generations, shard, sources, rng)
+                .and_then(|chain| replay_shard(&chain, &MemoryEnvironment::default(), rng))
+                .map_err(describe_error)?;
             let certificate = self.get_blocks(shard).last().map(|block| block.certificate.clone());
             let disk = MemoryDisk::new(
                 build_first_rows(&network, cut, certificate)

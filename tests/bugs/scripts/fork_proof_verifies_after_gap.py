@@ -18,9 +18,6 @@ from support.host_network import (
 )
 from support.script import IS_CONTROL, print_step, report_result, wait_until
 
-EXPECTED_FAILURE = r"of its proof exits with 0"
-
-
 with Network(1, "[parameters]\nsnapshot_interval_ms=2000\n") as network:
     os.makedirs(network.archive)
     assert network.start_hosts()

@@ -12,8 +12,10 @@ mod verified;
 use std::cmp::Reverse;
 
 use anyhow::{Result, ensure};
+use borsh::BorshDeserialize;
+use mojave_recovery::CertificatePage;
 use mojave_types::archive::{ConfirmedBlocks, SegmentId};
-use mojave_types::{ClientCredential, Height, MAX_REPLY_FRAME_BYTES, ShardId};
+use mojave_types::{Certificate, ClientCredential, Height, MAX_REPLY_FRAME_BYTES, ShardId};
 
 use self::compression::{compress_blocks, decompress_blocks};
 pub(crate) use self::layout::SegmentName;
@@ -21,7 +23,7 @@ use self::layout::{Format, UncertifiedSuffix, get_subject};
 pub(crate) use self::listing::ListingCache;
 pub(crate) use self::verified::{Certificates, verify_blocks};
 use crate::confirmation::{Confirmed, decode_once_confirmed, encode_confirmed};
-use crate::objects::{DamagedObject, Objects};
+use crate::objects::{DamagedObject, Objects, OfflineObject, ignore_damage};
 
 /// A segment takes no further block from this size on.
 const TARGET_SEGMENT_BYTES: usize = 8 << 20;
@@ -143,6 +145,23 @@ impl Segments<'_> {
             }
         }
         failure.or(damage).map_or(Ok(None), Err)
+    }
+
+    /// Returns the unverified certificates from `height` to the end of a segment. If that block is missing, damaged or
+    /// offline, the page is empty and ends at the next segment.
+    pub fn read_certificates(&self, height: Height) -> Result<CertificatePage> {
+        let segment = match ignore_damage(self.read_blocks(height, &|_| true)) {
+            Err(error) if error.is::<OfflineObject>() => None,
+            result => result?,
+        };
+        let blocks = segment.into_iter().flat_map(|segment| segment.blocks);
+        let certificates =
+            Vec::from_iter(blocks.map_while(|block| Certificate::deserialize(&mut &block[..]).ok()));
+        let end_height = match certificates.len() {
+            0 => self.find_next_start(height)?.unwrap_or(Height::MAX),
+            count => height + count as u64,
+        };
+        Ok(CertificatePage { certificates, end_height })
     }
 
     /// Stores verified `blocks`, which must fit in one segment.

@@ -81,3 +81,20 @@ fn tree_starts_after_a_gap_and_its_paths_survive_a_later_repair() {
     [301, 511, 512, 900].into_iter().for_each(|height| assert_path_verifies(&restored, &headers[height - 1]));
     assert_eq!(restored.objects.network.verify_kept(&headers[299], None), Ok(()));
 }
+
+#[test]
+fn restore_needs_no_segment_before_the_newest_stored_tree_of_its_chain() {
+    let fixture = Fixture::new();
+    let (headers, segments) = fixture.store_chain(800);
+    let expected = fixture.archive.build_header_tree(&headers[370..]).unwrap();
+    fixture.store_trees(fixture.open_restored(None), 801);
+    let fork = BlockHeader { ledger_time_ms: 1, ..headers[766].clone() };
+    let fork_tree = fixture
+        .archive
+        .build_header_tree(&[&headers[370..766], std::slice::from_ref(&fork)].concat())
+        .unwrap();
+    assert_eq!((fork_tree.first_height, fork_tree.last.header_hash), (Height(1), fork.compute_hash()));
+
+    segments[..3].iter().for_each(|id| std::fs::remove_file(fixture.get_segment_path(*id)).unwrap());
+    assert_eq!(fixture.archive.build_header_tree(&headers[370..]).unwrap(), expected);
+}

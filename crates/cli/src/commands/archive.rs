@@ -96,6 +96,7 @@ fn take_snapshot(
             archived_restores: None,
             max_discarded_block_count: 0,
             max_missing_validator_count: 0,
+            allows_imbalance: false,
             excluded_validators: Vec::new(),
             source: None,
         };

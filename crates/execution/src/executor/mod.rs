@@ -11,6 +11,7 @@ mod orders;
 mod proposals;
 mod retirement;
 mod snapshots;
+mod transit;
 
 use std::collections::BTreeSet;
 use std::ops::Range;

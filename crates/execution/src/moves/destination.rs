@@ -278,6 +278,14 @@ impl MigrationDestination {
         size_bytes
     }
 
+    pub fn list_parked_receipts(&self, state: &State) -> Vec<Receipt> {
+        let keys = self.moves.iter().flat_map(|(id, incoming)| {
+            (incoming.applied_count..incoming.parked_count)
+                .map(|index| RowKey::for_parked_receipt(*id, index))
+        });
+        keys.filter_map(|key| state.rows.get_uncached(key)).map(|row| decode_row(&row)).collect()
+    }
+
     /// Returns the next message that waited for the handoff of move `id`, once that is executed.
     pub fn take_parked_message(&mut self, state: &mut State, id: MoveId) -> Option<ParkedMessage> {
         let incoming = self.moves.get_mut(&id)?;

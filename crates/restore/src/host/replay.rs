@@ -8,7 +8,8 @@ use anyhow::{Context, Result};
 use mojave_archive::{Archive, ArchivedInputs};
 use mojave_execution::{CacheConfig, Executor};
 use mojave_recovery::{
-    Generations, Origin, PlanEnvironment, PlanError, ReplayedCommit, build_first_rows, replay_shard,
+    Generations, Origin, PlanEnvironment, PlanError, ReplayedCommit, ShardChain, ShardSources,
+    build_first_rows, replay_shard,
 };
 use mojave_sync::StateStore;
 use mojave_types::{Certificate, Network, ShardId};
@@ -78,7 +79,8 @@ impl<'a> HostReplay<'a> {
     ) -> Result<()> {
         let (inputs, mut rng) =
             (ArchivedInputs::new(self.archive, shard), ChaCha20Rng::from_seed(rand::random()));
-        let cut = replay_shard(self.generations, (shard, &[&inputs]), self, &mut rng)?;
+        let chain = ShardChain::open(self.generations, shard, ShardSources::from_archive(&inputs), &mut rng)?;
+        let cut = replay_shard(&chain, self, &mut rng)?;
         check_state(cut.replay.get_executor())?;
         let certificate = lock(&self.certificates).remove(&shard);
         let rows = build_first_rows(self.network, cut, certificate)

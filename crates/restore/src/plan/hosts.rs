@@ -6,16 +6,13 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
-use mojave_archive::Archive;
 use mojave_crypto::{Digest, Signature};
 use mojave_network::{CallClient, Endpoint, EndpointConfig, Identity, Limits};
-use mojave_recovery::{Generations, InputSource};
+use mojave_recovery::{CertificatePage, InputSource, SourceTip};
 use mojave_types::archive::ArchiveError;
 use mojave_types::checkpoint::{CertifiedCheckpoint, ManifestPage};
 use mojave_types::volume::{ProvenPages, VolumeKey};
-use mojave_types::{Certificate, ClientCredential, Height, Network, ValidatorId};
-use rand::SeedableRng;
-use rand_chacha::ChaCha20Rng;
+use mojave_types::{ClientCredential, Height, Network, ValidatorId};
 
 use crate::host_calls::HostCalls;
 use crate::progress::RestoreProgress;
@@ -202,26 +199,6 @@ pub struct Survivor<'a> {
 }
 
 impl Survivor<'_> {
-    /// Returns whether it has a certified block that contradicts `archive`, as after a start of all hosts from old disks.
-    pub fn has_fork(&self, generations: &Generations, archive: &Archive) -> Result<bool> {
-        let Some(last) = &self.summary.certificate else { return Ok(false) };
-        let height = archive.find_last_height(self.id.shard)?.min(last.header.height);
-        let archived =
-            crate::entry_replay::blocks::read_blocks(archive, self.id.shard, height.max(Height(1)))?;
-        let Some(archived) = archived.first().map(|block| block.certificate.header.compute_id()) else {
-            return Ok(false);
-        };
-        let is_contradiction = |certificate: &Certificate| {
-            let header = &certificate.header;
-            let hash = if header.height == archived.height { header.compute_hash() } else { header.parent };
-            header.shard == archived.shard
-                && (archived.height..=archived.height + 1).contains(&header.height)
-                && hash != archived.header_hash
-                && generations.verify_certificate(certificate, &mut ChaCha20Rng::from_seed(rand::random()))
-        };
-        Ok(self.read_certificates(archived.height)?.first().is_some_and(is_contradiction))
-    }
-
     fn read_records(&self, request: &HostRequest) -> Result<Vec<Vec<u8>>, ArchiveError> {
         let HostReply::Records(records) = self.hosts.call_one(self.id, request)? else {
             return Ok(Vec::new());
@@ -234,11 +211,6 @@ impl Survivor<'_> {
         self.read_records(&HostRequest::GetBlocks { first_height })
     }
 
-    pub fn read_certificates(&self, first_height: Height) -> Result<Vec<Certificate>, ArchiveError> {
-        let reply = self.hosts.call_one(self.id, &HostRequest::GetCertificates { first_height })?;
-        Ok(if let HostReply::Certificates(certificates) = reply { certificates } else { Vec::new() })
-    }
-
     pub fn read_volume_nodes(&self, root: Digest, key: VolumeKey) -> Result<Vec<ProvenPages>, ArchiveError> {
         let reply = self.hosts.call_one(self.id, &HostRequest::GetVolumeNodes { root, key })?;
         Ok(if let HostReply::VolumeNodes(nodes) = reply { nodes } else { Vec::new() })
@@ -246,6 +218,18 @@ impl Survivor<'_> {
 }
 
 impl InputSource for Survivor<'_> {
+    fn read_tip(&self) -> Result<SourceTip, ArchiveError> {
+        Ok(SourceTip { certificate: self.summary.certificate.clone(), ..SourceTip::default() })
+    }
+
+    fn read_certificates(&self, first_height: Height) -> Result<CertificatePage, ArchiveError> {
+        let reply = self.hosts.call_one(self.id, &HostRequest::GetCertificates { first_height })?;
+        let certificates =
+            if let HostReply::Certificates(certificates) = reply { certificates } else { Vec::new() };
+        let end_height = certificates.last().map_or(Height::MAX, |last| last.header.height.saturating_add(1));
+        Ok(CertificatePage { certificates, end_height })
+    }
+
     fn list_checkpoints(&self) -> Result<Vec<CertifiedCheckpoint>, ArchiveError> {
         Ok(self.summary.disk.iter().filter_map(|disk| disk.checkpoint.clone()).collect())
     }

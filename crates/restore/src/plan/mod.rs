@@ -1,30 +1,34 @@
 //! `mojave restore plan`: finds the cut by executing the commits of the archive and of the survivors, and has the hosts
 //! install it.
 
+mod archive_gaps;
+mod cut_search;
 mod hosts;
 mod publication;
 mod recorder;
 mod report;
+mod request_lists;
+mod undone_restores;
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use mojave_archive::{Archive, ArchiveLocation, ArchivedInputs};
 use mojave_node::deployment::HostDirectory;
-use mojave_recovery::{Generations, InputSource, ShardCut};
+use mojave_recovery::{Generations, ShardCut};
 use mojave_types::{
-    Change, ClientCredential, Genesis, Governance, HeaderTree, Height, Network, Proposal, Restore,
-    RestoreNonce, ShardAddition, ShardManifest, ShardStart, SignedProposal, ValidatorId,
+    Change, ClientCredential, Genesis, Governance, HeaderTree, Network, Proposal, Restore, RestoreNonce,
+    ShardAddition, ShardManifest, ShardStart, SignedProposal, ValidatorId,
 };
-use rand::SeedableRng;
-use rand_chacha::ChaCha20Rng;
 
+use self::cut_search::{find_cut, list_sources};
 use self::hosts::{Hosts, Survivor};
 use self::publication::ShardPublication;
 use self::recorder::{Recorder, Recording};
 pub use self::report::{PlanReport, PlannedShard};
+use self::undone_restores::{list_restores, require_known_generations, undo_unstarted_restores};
 use crate::disk_reserve::DiskReserve;
 use crate::generations::{
     ArchivedRestores, adopt_restores, find_unused_generation, load_host_network, open_archive,
@@ -36,8 +40,6 @@ use crate::scratch_stores::ScratchStores;
 
 /// The subdirectory for the plan's temporary files. A host's restore may run in the same directory.
 const WORKSPACE_NAME: &str = "restore-plan";
-/// A running archiver stores the blocks on which its last ones depend within this time.
-const ARCHIVER_DELAY: Duration = Duration::from_secs(15);
 
 /// The network whose ledger a new one copies.
 pub struct SourceNetwork {
@@ -52,6 +54,8 @@ pub struct PlanOptions {
     pub archived_restores: Option<ArchivedRestores>,
     /// With more known blocks after the cut, nothing is changed.
     pub max_discarded_block_count: u64,
+    /// Whether the cut may have value in flight that is on no channel.
+    pub allows_imbalance: bool,
     /// Per committee.
     pub max_missing_validator_count: usize,
     /// They take no part, whatever they answer. At most f per committee.
@@ -59,82 +63,23 @@ pub struct PlanOptions {
     pub source: Option<SourceNetwork>,
 }
 
-/// The result of a planning run.
-struct PlannedCut<'a> {
-    cuts: Vec<ShardCut>,
-    recorder: Recorder<'a>,
-    report: PlanReport,
-}
-
-fn list_sources<'a>(
-    inputs: &'a ArchivedInputs<'a>,
-    survivors: &'a [Survivor<'a>],
-) -> Vec<&'a dyn InputSource> {
-    [inputs as &dyn InputSource].into_iter().chain(survivors.iter().map(|survivor| survivor as _)).collect()
-}
-
-fn read_last_heights(archive: &Archive, network: &Network) -> Result<Vec<Height>> {
-    network.shards().map(|shard| Ok(archive.find_last_height(shard)?)).collect()
-}
-
-/// Without survivors the network may be running. If the run then ends before a block that was archived at its start, it is
-/// repeated once.
-fn find_cut<'a>(
-    generations: &Generations,
-    (archive, survivors): (&'a Archive, &[Vec<Survivor<'_>>]),
+fn create_recorder<'a>(
+    options: &PlanOptions,
+    (network, archive): (&Network, &'a Archive),
     recording: Recording,
     workspace: &'a Workspace,
     progress: &'a RestoreProgress,
-) -> Result<PlannedCut<'a>> {
-    let network = generations.get_newest();
-    let (stores, records) =
-        (ScratchStores::new(workspace), network.shards().map(|_| Default::default()).collect());
-    let archived_heights = read_last_heights(archive, network)?;
-    let recorder = Recorder { archive, recording, archived_heights, stores, progress, records };
-    let run_planner = || {
-        progress.set_stage("Replaying all shards to find the cut")?;
-        let inputs: Vec<_> = network.shards().map(|shard| ArchivedInputs::new(archive, shard)).collect();
-        let sources: Vec<_> =
-            inputs.iter().zip(survivors).map(|(inputs, survivors)| list_sources(inputs, survivors)).collect();
-        let result = mojave_recovery::plan_restore(
-            generations,
-            &sources,
-            &recorder,
-            &mut ChaCha20Rng::from_seed(rand::random()),
-        );
-        let mut cuts = result.map_err(|error| match error {
-            mojave_recovery::PlanError::NoCheckpoint(_) if !mojave_recovery::can_start_from_genesis(generations) => anyhow::anyhow!(
-                "{error}. If the network has not run protocol 5, restore it with --nonces, as docs/restore-before-protocol-5.md describes"
-            ),
-            error => error.into(),
-        })?;
-        // A running network has always certified blocks that are not archived yet.
-        cuts.iter_mut().filter(|_| recording != Recording::Missing).for_each(|cut| {
-            let archived_heights = &recorder.archived_heights;
-            cut.next_dependencies
-                .iter_mut()
-                .for_each(|id| id.height = id.height.min(archived_heights[id.shard.index()]));
-        });
-        anyhow::Ok((PlanReport::new(generations, &cuts, &recorder.archived_heights, survivors), cuts))
-    };
-    let (mut report, mut cuts) = run_planner()?;
-    if recording != Recording::Missing && report.discarded_block_count > 0 {
-        progress.set_stage("Waiting for the archiver, in case it runs")?;
-        std::thread::sleep(ARCHIVER_DELAY);
-        if read_last_heights(archive, network)? != recorder.archived_heights {
-            drop(cuts);
-            (report, cuts) = run_planner()?;
-        }
+) -> Recorder<'a> {
+    Recorder {
+        archive,
+        recording,
+        allows_imbalance: options.allows_imbalance,
+        generation: network.get_generation(),
+        known_heights: Vec::new(),
+        stores: ScratchStores::new(workspace),
+        progress,
+        records: network.shards().map(|_| Default::default()).collect(),
     }
-    let governance = cuts[0].replay.get_executor().get_governance();
-    let [actual, expected] =
-        [&network.governance, governance].map(|governance| governance.count_shard_changes());
-    ensure!(
-        actual == expected,
-        "{expected} shards were added or retired up to the cut, but genesis.json has {actual}; use one in which \
-             `mojave proposal install` has written exactly those"
-    );
-    Ok(PlannedCut { cuts, recorder, report })
 }
 
 fn create_publications<'a>(
@@ -166,16 +111,26 @@ fn run_in_workspace<T>(directory: &Path, run: impl FnOnce(&mut Workspace) -> Res
 pub fn rehearse_restore(options: &PlanOptions, progress: &RestoreProgress) -> Result<PlanReport> {
     let own = load_host_network(&options.directory)?;
     let lost = adopt_restores(&options.archive, &own, options.archived_restores)?;
-    let (archive, generations) = (open_archive(&options.archive, &lost)?, Generations::new(&lost));
-    archive.probe_reading()?;
+    open_archive(&options.archive, &lost)?.probe_reading()?;
     let survivors: Vec<_> = lost.shards().map(|_| Vec::new()).collect();
+    let generations = undo_unstarted_restores(&options.archive, &lost, &survivors)?;
+    let archive = open_archive(&options.archive, generations.get_newest())?;
     run_in_workspace(&options.directory.0, |workspace| {
         workspace.reserve = DiskReserve::find(&options.directory.0)?.map(Arc::new);
-        let PlannedCut { cuts, recorder, mut report } =
-            find_cut(&generations, (&archive, &survivors), Recording::Nothing, workspace, progress)?;
+        let mut recorder = create_recorder(
+            options,
+            (generations.get_newest(), &archive),
+            Recording::Headers,
+            workspace,
+            progress,
+        );
+        let (cuts, mut report) = find_cut(&generations, &survivors, &mut recorder)?;
+        progress.set_stage("Reading the headers and the volumes")?;
         for (publication, shard) in
             create_publications(&generations, (&cuts, &recorder), &survivors).iter().zip(&mut report.shards)
         {
+            // A plan reads the same objects.
+            publication.build_header_tree()?;
             shard.missing_volumes = publication.store_volumes(None)?;
         }
         Ok(PlanReport { generation: find_unused_generation(&archive, &lost)?, ..report })
@@ -240,38 +195,21 @@ fn derive_governance(genesis: &Genesis, own: &Network, cuts: &[ShardCut]) -> Res
     Ok(Governance::clone(source).into_copy(genesis, &additions))
 }
 
-/// Fails if a host knows a restore that the plan does not.
-fn require_known_generations(hosts: &Hosts, generations: &Generations) -> Result<()> {
-    for (id, summary) in &hosts.summaries {
-        let (generation, generation_id) = summary.generation;
-        ensure!(
-            generations
-                .find_network(generation as usize)
-                .is_some_and(|network| network.compute_generation_id() == generation_id),
-            "the host of validator {id} has restore {generation}, which this genesis.json lacks; use the genesis.json of that host, or --exclude if it is faulty"
-        );
-    }
-    Ok(())
-}
-
 /// Returns the restore that ends at the cuts of `publications`.
 fn build_restore(
     publications: &mut [ShardPublication<'_>],
     hosts: &Hosts,
-    recorder: &Recorder<'_>,
-    credential: &ClientCredential,
+    recording: Recording,
 ) -> Result<Restore> {
     let mut restore = Restore { ledger_time_ms: u64::MAX, ..Restore::default() };
     for publication in publications {
         let (shard, header) = (publication.shard, publication.cut.get_header());
-        let kept_headers = if recorder.recording == Recording::Copy {
+        let kept_headers = if recording == Recording::Copy {
             restore.uncertified_blocks.extend(publication.remove_signatures());
             HeaderTree::new(header)
         } else {
             restore.uncertified_blocks.extend(publication.collect_certificates()?);
-            publication.store_earlier_blocks(credential, recorder.archived_heights[shard.index()])?;
-            let headers = Some(&publication.record.headers[..]).filter(|headers| !headers.is_empty());
-            recorder.archive.build_header_tree(headers.unwrap_or(std::slice::from_ref(header)))?
+            publication.build_header_tree()?
         };
         let members = hosts.summaries.iter().filter(|(id, _)| id.shard == shard);
         let nonces =
@@ -320,48 +258,49 @@ pub fn restore_network(
         (options.max_missing_validator_count, &options.excluded_validators),
         progress,
     )?;
-    let generations = Generations::new(&lost);
     let mut survivors: Vec<_> = lost.shards().map(|_| Vec::new()).collect();
-    let mut forked_validators = Vec::new();
     if new_genesis.is_none() {
-        require_known_generations(&hosts, &generations)?;
+        require_known_generations(&hosts, &lost)?;
         archive.require_writable()?;
-        for survivor in hosts.list_survivors() {
-            match survivor.has_fork(&generations, &archive)? {
-                true => forked_validators.push(survivor.id),
-                false => survivors[survivor.id.shard.index()].push(survivor),
-            }
-        }
+        hosts.list_survivors().for_each(|survivor| survivors[survivor.id.shard.index()].push(survivor));
     }
+    let generation = find_unused_generation(&archive, &lost)?;
+    let generations = undo_unstarted_restores(location, &lost, &survivors)?;
+    let (lost, archive) = (generations.get_newest(), open_archive(location, generations.get_newest())?);
     let recording = if new_genesis.is_some() { Recording::Copy } else { Recording::Missing };
     let (plan, mut report) = run_in_workspace(&options.directory.0, |workspace| {
-        let PlannedCut { cuts, recorder, mut report } =
-            find_cut(&generations, (&archive, &survivors), recording, workspace, progress)?;
+        let mut recorder = create_recorder(options, (lost, &archive), recording, workspace, progress);
+        let (cuts, mut report) = find_cut(&generations, &survivors, &mut recorder)?;
         let governance = match &new_genesis {
             Some(genesis) => derive_governance(genesis, &own, &cuts)?,
             None => Governance::clone(cuts[0].replay.get_executor().get_governance()),
         };
         let governance = (governance.get_version() > 0).then_some(governance);
-        report.generation = find_unused_generation(&archive, &lost)?;
-        report.discarded_block_count =
-            report.discarded_block_count.saturating_add((!forked_validators.is_empty()).into());
-        report.forked_validators = forked_validators;
+        report.generation = generation;
         if recording == Recording::Missing {
-            report.list_discarded_requests(&options.directory.0, &archive, &cuts)?;
+            report.list_affected_requests(
+                &options.directory.0,
+                &generations,
+                (&archive, &survivors),
+                &cuts,
+            )?;
         }
         if report.discarded_block_count > options.max_discarded_block_count {
             return Ok((None, report));
         }
         progress.set_stage("Completing the archive")?;
         let mut publications = create_publications(&generations, (&cuts, &recorder), &survivors);
-        let restore = build_restore(&mut publications, &hosts, &recorder, credential)?;
-        // A generation that has started without an archived block keeps none.
-        let mut restores = [&lost.genesis.restores[..], std::slice::from_ref(&restore)].concat();
-        restores.resize(report.generation, Restore { uncertified_blocks: Vec::new(), ..restore });
+        for (publication, shard) in
+            publications.iter().zip(&mut report.shards).filter(|_| recording == Recording::Missing)
+        {
+            shard.missing_heights = publication.store_earlier_blocks(credential)?;
+        }
+        let restores =
+            list_restores(&generations, build_restore(&mut publications, &hosts, recording)?, generation);
         let mut genesis = Genesis { restores: restores.clone(), ..lost.build_current_genesis() };
         genesis
             .handovers
-            .extend(publications.iter().filter_map(|publication| publication.find_last_handover(&lost)));
+            .extend(publications.iter().filter_map(|publication| publication.find_last_handover(lost)));
         let restored = Network::new(genesis)?;
         let describe_end = |cut: &ShardCut| ShardEnd {
             header: cut.get_header().clone(),
@@ -399,23 +338,34 @@ pub fn restore_network(
             publication.store_inputs(
                 &destination,
                 credential,
-                &list_sources(&inputs, &survivors[shard.shard.index()]),
+                &list_sources(&inputs, &survivors[shard.shard.index()]).list_all(),
             )?;
             shard.missing_volumes = publication.store_volumes(Some(&destination))?;
         }
         destination.record_start()?;
         report.generation_id = Some(network.compute_generation_id().to_string());
-        Ok((Some(plan), report))
+        Ok((Some((plan, network)), report))
     })?;
-    let Some(plan) = plan else { return Ok(report) };
+    let Some((plan, restored)) = plan else { return Ok(report) };
     let mut failures = hosts.install_plan(&plan, credential, progress)?;
-    // The operator has consented to the missing hosts, which are at most f per committee, but to no failure.
-    report.is_restored = failures.is_empty();
-    failures.extend(
-        own.live_validators()
-            .filter(|id| !hosts.summaries.contains_key(id))
-            .map(|id| (id, "its host is missing".to_owned())),
-    );
+    let mut absences = BTreeMap::new();
+    for id in own.live_validators() {
+        let [key, restored_key] =
+            [&own, &restored].map(|network| network.get_validator(id).map(|info| info.public_key));
+        if key != restored_key {
+            failures.remove(&id);
+            absences.insert(
+                id,
+                "the restore undoes its handover, so the former member takes its place".to_owned(),
+            );
+        } else if !hosts.summaries.contains_key(&id) {
+            absences.insert(id, "its host is missing".to_owned());
+        }
+    }
+    // The operator has consented to at most f absent members per committee, but to no failure.
+    let has_quorum = |shard| absences.keys().filter(|id| id.shard == shard).count() <= max_faulty;
+    report.is_restored = failures.is_empty() && own.shards().all(has_quorum);
+    failures.extend(absences);
     report.unrestored_validators = failures.into_iter().map(|(id, cause)| (id.to_string(), cause)).collect();
     Ok(report)
 }

@@ -1,22 +1,23 @@
 //! Completes the archive up to the cut, so that hosts, readers and later restores need no survivor.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use anyhow::{Context, Result};
 use borsh::BorshDeserialize;
 use mojave_archive::{Archive, ArchivedInputs};
 use mojave_crypto::Digest;
 use mojave_recovery::{Generations, InputSource, ShardCut, Sources};
-use mojave_types::archive::ArchiveReader;
+use mojave_types::archive::{ArchiveError, ArchiveReader};
 use mojave_types::volume::{ProvenPages, SharedVolumeStore, VolumeKey};
 use mojave_types::{
-    BlockHeader, BlockId, CertifiedBlock, ClientCredential, Handover, Height, MAX_CERTIFICATE_DESCENDANTS,
-    Network, ShardEvent, ShardId, decode, encode,
+    BlockHeader, BlockId, CertifiedBlock, ClientCredential, Handover, HeaderTree, Height,
+    MAX_CERTIFICATE_DESCENDANTS, Network, ShardEvent, ShardId, decode, encode,
 };
 use mojave_volume::{Extent, read_pages};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
+use super::cut_search::list_sources;
 use super::hosts::Survivor;
 use super::recorder::{ShardRecord, create_unsigned_certificate};
 
@@ -51,10 +52,11 @@ impl ShardPublication<'_> {
         self.record.headers.get(height.0.checked_sub(first_height.0)? as usize)
     }
 
-    /// Gives each block to store a certificate: its own from a survivor, or that of a descendant. Returns those that have none.
+    /// Gives each block to store a certificate: its own from any source, or that of a descendant. Returns those that have none.
     pub fn collect_certificates(&mut self) -> Result<Vec<BlockId>> {
         let mut rng = ChaCha20Rng::from_seed(rand::random());
-        for survivor in self.survivors {
+        let inputs = ArchivedInputs::new(self.source, self.shard);
+        for source in list_sources(&inputs, self.survivors).list_all() {
             let mut start_height = Height(0);
             while let Some(&height) = self
                 .record
@@ -63,13 +65,13 @@ impl ShardPublication<'_> {
                 .map(|(height, _)| height)
                 .find(|height| !self.record.certificates.contains_key(height))
             {
-                let certificates = survivor.read_certificates(height)?;
-                let Some(last) = certificates.last() else { break };
-                start_height = last.header.height.max(height).saturating_add(1);
-                for certificate in certificates {
+                let page = source.read_certificates(height)?;
+                start_height = page.end_height.max(height + 1);
+                for certificate in page.certificates {
                     let height = certificate.header.height;
                     if !self.record.certificates.contains_key(&height)
                         && self.find_header(height) == Some(&certificate.header)
+                        && !self.generations.is_named_by_undone_restore(&certificate)
                         && self.generations.verify_certificate(&certificate, &mut rng)
                     {
                         self.record.certificates.insert(height, certificate);
@@ -113,43 +115,21 @@ impl ShardPublication<'_> {
             Some(self.cut.get_header().clone())
                 .filter(|header| headers.is_empty() && header.height > Height(0)),
         );
-        let ids = headers.iter().map(BlockHeader::compute_id).collect();
+        // An undone restore has named the other unsigned commits.
+        let unsigned = self.record.commits.iter().map(|archived| &archived.certificate);
+        let undone = unsigned.filter(|certificate| self.generations.is_named_by_undone_restore(certificate));
+        let ids = BTreeSet::from_iter(
+            undone.map(|certificate| &certificate.header).chain(&headers).map(BlockHeader::compute_id),
+        );
         self.record.certificates =
             headers.into_iter().map(|header| (header.height, create_unsigned_certificate(header))).collect();
-        ids
+        Vec::from_iter(ids)
     }
 
-    /// Copies the survivors' blocks between `archived_height` and the start of the replay into the source archive.
-    pub fn store_earlier_blocks(&self, credential: &ClientCredential, archived_height: Height) -> Result<()> {
-        let last_height = self.cut.checkpoint.as_ref().map_or(Height(0), |(root, _)| root.height);
-        let (mut height, mut rng) = (archived_height + 1, ChaCha20Rng::from_seed(rand::random()));
-        while height <= last_height {
-            let (mut blocks, mut next_height) = (BTreeMap::new(), last_height + 1);
-            for survivor in self.survivors {
-                let stored = survivor.read_blocks(height)?.into_iter();
-                for (block, bytes) in
-                    stored.filter_map(|bytes| Some((decode::<CertifiedBlock>(&bytes).ok()?, bytes)))
-                {
-                    let header = &block.certificate.header;
-                    if (height..=last_height).contains(&header.height)
-                        && !blocks.contains_key(&header.height)
-                        && header.shard == self.shard
-                        && block.verify_contents().is_ok()
-                        && self.generations.verify_certificate(&block.certificate, &mut rng)
-                    {
-                        next_height = next_height.min(header.height);
-                        blocks.insert(header.height, bytes);
-                    }
-                }
-                if next_height == height {
-                    break;
-                }
-            }
-            let run: Vec<_> = (next_height.0..).map_while(|height| blocks.remove(&Height(height))).collect();
-            self.source.store_blocks(credential, (self.shard, next_height), &run)?;
-            height = next_height + run.len() as u64;
-        }
-        Ok(())
+    /// Returns the tree of all kept headers that the archive has or the replay has made.
+    pub fn build_header_tree(&self) -> Result<HeaderTree> {
+        let headers = Some(&self.record.headers[..]).filter(|headers| !headers.is_empty());
+        self.source.build_header_tree(headers.unwrap_or(std::slice::from_ref(self.cut.get_header())))
     }
 
     /// Stores what the replay has read or made, unless `destination` has it. `sources` are those of the replay.
@@ -193,11 +173,16 @@ impl ShardPublication<'_> {
         }) {
             inputs.store_commits(run)?;
         }
-        let encode_block = |(height, body): (Height, Vec<u8>)| {
-            (height, [encode(&self.record.certificates[&height]), body].concat())
-        };
-        let mut blocks: BTreeMap<_, _> =
-            std::mem::take(&mut self.record.block_bodies).into_iter().map(encode_block).collect();
+        let mut blocks = BTreeMap::new();
+        for (height, body) in std::mem::take(&mut self.record.block_bodies) {
+            let certificate = &self.record.certificates[&height];
+            let bytes = [encode(certificate), body].concat();
+            if certificate.signatures.is_empty() {
+                destination.store_unsigned_block(credential, &decode::<CertifiedBlock>(&bytes)?)?;
+            } else {
+                blocks.insert(height, bytes);
+            }
+        }
         while let Some(first_height) = blocks.keys().next().copied() {
             let run: Vec<_> = (first_height.0..).map_while(|height| blocks.remove(&Height(height))).collect();
             destination.store_blocks(credential, (self.shard, first_height), &run)?;
@@ -210,8 +195,10 @@ impl ShardPublication<'_> {
             self.volumes.as_ref().and_then(|volumes| read_pages(&**volumes, &root, key, Extent::Node));
         let mut nodes = match built {
             Some(node) => vec![node],
-            None if self.source.has_volume(root)? => self.source.read_nodes(&root, key)?,
-            None => Vec::new(),
+            None => match self.source.read_nodes(&root, key) {
+                Err(ArchiveError::Damaged(_)) => Vec::new(),
+                result => result?,
+            },
         };
         for survivor in self.survivors {
             if nodes.is_empty() {
@@ -227,14 +214,14 @@ impl ShardPublication<'_> {
         Ok(nodes.into())
     }
 
-    /// Returns the live volumes that no source has. With a `destination`, it stores there the others that it lacks.
+    /// Returns the live volumes that no source has in full. With a `destination`, it stores there the others that it lacks.
     pub fn store_volumes(&self, destination: Option<&Archive>) -> Result<Vec<Digest>> {
         let mut missing_roots = Vec::new();
         for root in
             self.cut.replay.get_executor().borrow_sealed().get_volumes().iter().map(|volume| volume.root)
         {
             let mut nodes = VecDeque::new();
-            let mut fetch_pages = |key| {
+            let fetch_pages = |key| {
                 if nodes.is_empty() {
                     nodes = self.fetch_nodes(root, key)?;
                 }
@@ -243,7 +230,14 @@ impl ShardPublication<'_> {
             let result = match destination {
                 _ if destination.unwrap_or(self.source).has_volume(root)? => Ok(()),
                 Some(destination) => destination.store_volume(root, fetch_pages),
-                None => fetch_pages(VolumeKey::MIN).map(drop),
+                None if self
+                    .volumes
+                    .as_ref()
+                    .is_some_and(|volumes| volumes.get_size_bytes(&root).is_some()) =>
+                {
+                    Ok(())
+                }
+                None => Err(MissingPages.into()),
             };
             match result {
                 Err(error) if error.is::<MissingPages>() => missing_roots.push(root),

@@ -38,7 +38,8 @@ pub struct ShardRecord {
 /// Which of its results the run keeps.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Recording {
-    Nothing,
+    /// Only the headers, for a rehearsal.
+    Headers,
     /// What the archive that it reads lacks.
     Missing,
     /// What another archive needs: all commits, and the last blocks.
@@ -48,8 +49,11 @@ pub enum Recording {
 pub struct Recorder<'a> {
     pub archive: &'a Archive,
     pub recording: Recording,
-    /// The last block of each shard that the archive had before the run.
-    pub archived_heights: Vec<Height>,
+    pub allows_imbalance: bool,
+    /// The number of the restores that are final.
+    pub generation: usize,
+    /// The last block of each shard that the sources had before the run.
+    pub known_heights: Vec<Height>,
     pub stores: ScratchStores<'a>,
     pub progress: &'a RestoreProgress,
     pub records: Vec<Mutex<ShardRecord>>,
@@ -66,16 +70,23 @@ impl PlanEnvironment for Recorder<'_> {
     }
 
     fn find_target_height(&self, shard: ShardId) -> Option<Height> {
-        (self.recording == Recording::Nothing).then(|| self.archived_heights[shard.index()])
+        (self.recording == Recording::Headers).then(|| self.known_heights[shard.index()])
+    }
+
+    fn allows_imbalance(&self) -> bool {
+        self.allows_imbalance
     }
 
     fn observe_commit(&self, shard: ShardId, replayed: ReplayedCommit<'_>) -> Result<(), PlanError> {
-        let ReplayedCommit { previous_height, commit, mut bucket_roots, origin, blocks } = replayed;
+        let ReplayedCommit { previous_height, commit, mut bucket_roots, origin, blocks, are_blocks_archived } =
+            replayed;
         let Some(header) = blocks.last().map(|block| &block.header) else { return Ok(()) };
-        let (mut record, archived_height) =
-            (lock(&self.records[shard.index()]), self.archived_heights[shard.index()]);
-        self.progress.set_height(shard, header.height, archived_height).map_err(convert_error)?;
-        if self.recording == Recording::Nothing {
+        let mut record = lock(&self.records[shard.index()]);
+        self.progress
+            .set_height(shard, header.height, self.known_heights[shard.index()])
+            .map_err(convert_error)?;
+        record.headers.extend(blocks.iter().map(|block| block.header.clone()));
+        if self.recording == Recording::Headers {
             return Ok(());
         }
         bucket_roots.sort_unstable();
@@ -83,14 +94,17 @@ impl PlanEnvironment for Recorder<'_> {
         bucket_roots
             .iter()
             .for_each(|root| _ = record.buckets.entry(*root).or_insert_with(|| header.clone()));
-        record.headers.extend(blocks.iter().map(|block| block.header.clone()));
         let certificate =
             if let Origin::Archived { certificate, .. } = origin { Some(*certificate) } else { None };
+        // Only an undone restore has named an unsigned block of this generation, so the new one must name it again.
+        let certificate = certificate.filter(|certificate| {
+            !certificate.signatures.is_empty() || header.epoch.get_generation() < self.generation
+        });
         let is_missing = certificate.is_none() || self.recording == Recording::Copy;
         if self.recording == Recording::Copy {
             record.block_bodies.clear();
         }
-        if is_missing || header.height > archived_height {
+        if is_missing || !are_blocks_archived {
             for block in &blocks {
                 let body = [&encode(&(&block.events, block.entries.len() as u32)), block.entries.as_bytes()]
                     .concat();

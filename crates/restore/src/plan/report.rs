@@ -1,19 +1,15 @@
 //! What a plan keeps and what it discards.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::ops::RangeInclusive;
+use std::path::PathBuf;
 
-use anyhow::Result;
-use mojave_archive::Archive;
 use mojave_crypto::Digest;
-use mojave_recovery::{Generations, ShardCut};
-use mojave_types::{Height, ShardId, ValidatorId};
-use rand::SeedableRng;
-use rand_chacha::ChaCha20Rng;
+use mojave_recovery::{Cut, Generations, ShardChain, ShardCut};
+use mojave_types::{CONTROL_SHARD, Height, ShardId, ValidatorId, Value};
 use serde::Serialize;
 
 use super::hosts::Survivor;
-use crate::discarded_requests::RequestList;
 
 #[derive(Debug, Serialize)]
 pub struct PlannedShard {
@@ -23,10 +19,24 @@ pub struct PlannedShard {
     pub ledger_time_ms: u64,
     /// Where the replay starts. Genesis is 0.
     pub checkpoint_height: Height,
+    pub checkpoint_time_ms: u64,
+    /// False if missing blocks separate that checkpoint from the archived ones, so that nothing proves them to be of one chain.
+    pub is_linked: bool,
     /// The last block that the archive has had.
     pub archived_height: Height,
-    /// The last block whose certificate any source has.
+    /// The last block of the kept chain that any source shows.
     pub known_height: Height,
+    /// Whether the shard has certified two blocks of one height.
+    pub has_fork: bool,
+    /// Those of the known blocks of the other chain.
+    pub fork_heights: Option<RangeInclusive<Height>>,
+    pub discarded_block_count: u64,
+    /// The discarded blocks of which no source has the requests.
+    pub unlisted_heights: Vec<RangeInclusive<Height>>,
+    /// The kept blocks that the plan has found in no source.
+    pub missing_heights: Vec<RangeInclusive<Height>>,
+    /// The last blocks of committees that the restore discards, with their handovers.
+    pub undone_handovers: Vec<Height>,
     /// Whether a source has the next commit, which depends on a block that another shard has lost.
     pub is_blocked: bool,
     /// The validators whose directories have everything that they have signed.
@@ -47,77 +57,99 @@ pub struct PlanReport {
     pub generation_id: Option<String>,
     pub shards: Vec<PlannedShard>,
     pub discarded_block_count: u64,
-    /// Those with certified blocks that contradict the archive. Their disks are not used, and count as one discarded block.
+    /// Those with certified blocks that contradict the kept chain. Their logs are not used.
     pub forked_validators: Vec<ValidatorId>,
-    /// Those in the discarded blocks that the archive can return.
+    /// The numbers of the proposals that genesis.json has, and the cut has not.
+    pub undone_proposals: Vec<usize>,
+    /// The number of the last restores in genesis.json after which no block was certified. The plan starts before them.
+    pub undone_restore_count: usize,
+    /// What is in flight but on no channel in the longest cut. Without `--allow-imbalance`, the plan's cut has none.
+    pub missing_value: Value,
+    /// Those in the discarded blocks that a source can return.
     pub discarded_request_count: u64,
     /// The later hops of requests in those blocks. Their first hops may be recovered.
     pub discarded_receipt_count: u64,
     /// One line of JSON for each of those requests and hops, if there is one.
     pub discarded_requests_path: Option<PathBuf>,
+    /// One line of JSON for each receipt that is in transit at the cut, if there is one.
+    pub receipts_path: Option<PathBuf>,
     /// The validators that have not installed the plan, each with the cause.
     pub unrestored_validators: BTreeMap<String, String>,
 }
 
+impl PlannedShard {
+    fn new(
+        generations: &Generations,
+        (cut, chain): (&ShardCut, &ShardChain<'_>),
+        survivors: &[Survivor<'_>],
+    ) -> Self {
+        let (network, header, discarded) = (generations.get_newest(), cut.get_header(), &cut.discarded);
+        let forked_indexes = chain.list_forked_survivors();
+        // A directory without a block may have been initialized in place of a lost one.
+        let is_intact = |(index, survivor): &(usize, &Survivor<'_>)| {
+            let disk = survivor.summary.disk.as_ref();
+            disk.is_some_and(|disk| disk.is_intact && disk.generation == network.get_generation() as u64)
+                && survivor.summary.certificate.is_some()
+                && !forked_indexes.contains(index)
+        };
+        let intact_validators =
+            Vec::from_iter(survivors.iter().enumerate().filter(is_intact).map(|(_, survivor)| survivor.id));
+        let handover_ids =
+            network.iter_handovers(&[]).map(|handover| handover.certificate.header.compute_id());
+        let undone_ids = handover_ids.filter(|id| {
+            id.shard == header.shard && (id.height > header.height || discarded.fork_ids.contains(id))
+        });
+        let start = cut.checkpoint.as_ref().map(|(_, checkpoint)| &checkpoint.certificate.header);
+        Self {
+            shard: header.shard,
+            height: header.height,
+            ledger_time_ms: header.ledger_time_ms,
+            checkpoint_height: start.map_or(Height(0), |start| start.height),
+            checkpoint_time_ms: start.map_or(0, |start| start.ledger_time_ms),
+            is_linked: cut.is_linked,
+            archived_height: chain.get_archived_height(),
+            known_height: discarded.known_height,
+            has_fork: discarded.has_fork,
+            fork_heights: discarded.get_fork_heights(),
+            discarded_block_count: discarded.count_blocks(header.height),
+            unlisted_heights: Vec::new(),
+            missing_heights: Vec::new(),
+            undone_handovers: undone_ids.map(|id| id.height).collect(),
+            is_blocked: !cut.next_dependencies.is_empty(),
+            may_have_later_blocks: intact_validators.len() < network.committee_size.weak_quorum()
+                && !network.is_retired(header.shard),
+            intact_validators,
+            missing_volumes: Vec::new(),
+        }
+    }
+}
+
 impl PlanReport {
-    /// All slices are indexed by shard.
+    /// `chains` and `survivors` are indexed by shard.
     pub(super) fn new(
         generations: &Generations,
-        cuts: &[ShardCut],
-        archived_heights: &[Height],
+        (cut, chains): (&Cut, &[ShardChain<'_>]),
         survivors: &[Vec<Survivor<'_>>],
     ) -> Self {
-        let (network, mut rng) = (generations.get_newest(), ChaCha20Rng::from_seed(rand::random()));
-        let describe_shard = |(shard, cut): (ShardId, &ShardCut)| {
-            let (header, survivors) = (cut.get_header(), &survivors[shard.index()]);
-            let certificates = survivors.iter().filter_map(|survivor| survivor.summary.certificate.as_ref());
-            let stored_ids = certificates
-                .filter(|certificate| generations.verify_certificate(certificate, &mut rng))
-                .map(|certificate| certificate.header.compute_id());
-            let known_ids =
-                stored_ids.chain(cuts.iter().flat_map(|cut| cut.next_dependencies.iter().copied()));
-            let archived_height = archived_heights[shard.index()];
-            let known_heights = known_ids.filter(|id| id.shard == shard).map(|id| id.height);
-            let is_intact =
-                |survivor: &&Survivor<'_>| {
-                    survivor.summary.disk.as_ref().is_some_and(|disk| {
-                        disk.is_intact && disk.generation == network.get_generation() as u64
-                    })
-                };
-            let intact_validators: Vec<_> =
-                survivors.iter().filter(is_intact).map(|survivor| survivor.id).collect();
-            PlannedShard {
-                shard,
-                height: header.height,
-                ledger_time_ms: header.ledger_time_ms,
-                checkpoint_height: cut.checkpoint.as_ref().map_or(Height(0), |(root, _)| root.height),
-                archived_height,
-                known_height: known_heights.fold(archived_height.max(header.height), Height::max),
-                is_blocked: !cut.next_dependencies.is_empty(),
-                may_have_later_blocks: intact_validators.len() < network.committee_size.weak_quorum()
-                    && !network.is_retired(shard),
-                intact_validators,
-                missing_volumes: Vec::new(),
-            }
-        };
-        let shards: Vec<_> = network.shards().zip(cuts).map(describe_shard).collect();
-        let discarded_block_count =
-            shards.iter().map(|shard| shard.known_height - shard.height).fold(0, u64::saturating_add);
-        Self { shards, discarded_block_count, ..Self::default() }
-    }
-
-    /// Writes the archived hops after `cuts` to a file in `directory`.
-    pub(super) fn list_discarded_requests(
-        &mut self,
-        directory: &Path,
-        archive: &Archive,
-        cuts: &[ShardCut],
-    ) -> Result<()> {
-        let mut list = RequestList::new(directory, self.generation);
-        cuts.iter().try_for_each(|cut| list.add_requests(archive, cut.get_header(), Height(0)).map(drop))?;
-        (self.discarded_request_count, self.discarded_receipt_count) =
-            (list.request_count, list.receipt_count);
-        self.discarded_requests_path = list.file.finish()?;
-        Ok(())
+        let undone_restore_count = generations.get_undone_restores().len();
+        let mut report = Self { missing_value: cut.missing_value, undone_restore_count, ..Self::default() };
+        for ((cut, chain), survivors) in cut.shards.iter().zip(chains).zip(survivors) {
+            report.shards.push(PlannedShard::new(generations, (cut, chain), survivors));
+            let forked_indexes = chain.list_forked_survivors().into_iter().filter(|_| cut.discarded.has_fork);
+            report.forked_validators.extend(forked_indexes.map(|index| survivors[index].id));
+        }
+        let kept_digests =
+            &cut.shards[CONTROL_SHARD.index()].replay.get_executor().get_governance().applied_digests;
+        let known_digests = generations.get_newest().governance.applied_digests.iter().enumerate();
+        report.undone_proposals = known_digests
+            .filter(|(number, digest)| kept_digests.get(*number) != Some(digest))
+            .map(|(number, _)| number)
+            .collect();
+        // Some block has applied those, although no source may show its height.
+        let count = &mut report.shards[CONTROL_SHARD.index()].discarded_block_count;
+        *count = (*count).max((!report.undone_proposals.is_empty()).into());
+        report.discarded_block_count =
+            report.shards.iter().map(|shard| shard.discarded_block_count).fold(0, u64::saturating_add);
+        report
     }
 }

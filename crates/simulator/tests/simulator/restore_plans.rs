@@ -7,7 +7,8 @@ use mojave_consensus::Commit;
 use mojave_crypto::Digest;
 use mojave_execution::CacheConfig;
 use mojave_recovery::{
-    ArchivedCommit, Generations, InputSource, PlanEnvironment, PlanError, ReplayedCommit, plan_restore,
+    ArchivedCommit, Generations, InputSource, PlanEnvironment, PlanError, ReplayedCommit, ShardSources,
+    open_chains, plan_restore,
 };
 use mojave_simulator::{Counter, Fault, Scenario, World};
 use mojave_storage::memory::MemoryDisk;
@@ -138,6 +139,19 @@ fn read_disks(world: &World, indexes: &[usize]) -> Vec<Vec<TestSource>> {
     world.get_network().shards().map(read_shard).collect()
 }
 
+fn run_planner(
+    network: &Arc<Network>,
+    sources: &[Vec<TestSource>],
+    environment: &TestEnvironment,
+) -> Vec<mojave_recovery::ShardCut> {
+    let (generations, rng) = (Generations::new(network), &mut ChaCha20Rng::seed_from_u64(0));
+    let sources = sources
+        .iter()
+        .map(|sources| ShardSources::from_survivors(sources.iter().map(|source| source as _).collect()));
+    let chains = open_chains(&generations, sources.collect(), rng).expect("no source fails");
+    plan_restore(&chains, environment, rng).expect("each shard has a start").shards
+}
+
 fn plan_cut(world: &World, sources: &[Vec<TestSource>]) -> (Vec<ShardCut>, History) {
     plan_cut_in(TestEnvironment::default(), world, sources)
 }
@@ -148,13 +162,7 @@ fn plan_cut_in(
     world: &World,
     sources: &[Vec<TestSource>],
 ) -> (Vec<ShardCut>, History) {
-    let sources: Vec<Vec<_>> = sources
-        .iter()
-        .map(|sources| sources.iter().map(|source| source as &dyn InputSource).collect())
-        .collect();
-    let generations = Generations::new(world.get_network());
-    let cuts = plan_restore(&generations, &sources, &environment, &mut ChaCha20Rng::seed_from_u64(0))
-        .expect("each shard has a start");
+    let cuts = run_planner(world.get_network(), sources, &environment);
     for (sender, receiver) in
         cuts.iter().flat_map(|sender| cuts.iter().map(move |receiver| (sender, receiver)))
     {
@@ -342,13 +350,7 @@ fn build_installed_network(world: &World) -> Arc<Network> {
 
 /// Returns each shard's last header in the cut, and whether it has executed the retirement.
 fn plan_retirement(world: &World, sources: &[Vec<TestSource>]) -> Vec<(mojave_types::BlockHeader, bool)> {
-    let sources = Vec::from_iter(
-        sources.iter().map(|sources| Vec::from_iter(sources.iter().map(|source| source as &dyn InputSource))),
-    );
-    let (generations, environment) =
-        (Generations::new(&build_installed_network(world)), TestEnvironment::default());
-    let cuts = plan_restore(&generations, &sources, &environment, &mut ChaCha20Rng::seed_from_u64(0))
-        .expect("each shard has a start");
+    let cuts = run_planner(&build_installed_network(world), sources, &TestEnvironment::default());
     let summarize_cut = |cut: mojave_recovery::ShardCut| {
         (cut.get_header().clone(), cut.replay.get_executor().get_network().is_retired(RETIRED_SHARD))
     };

@@ -65,6 +65,10 @@ impl Replay {
         &self.executor
     }
 
+    pub fn into_executor(self) -> Executor {
+        self.executor
+    }
+
     /// Returns the moves whose bucket the next commit needs, each with the root of its manifest if that is certified.
     pub fn list_missing_buckets(&self) -> Vec<(MoveId, Option<Digest>)> {
         let roots = self.executor.get_checkpoint_status(ValidatorIndex(0)).staged_roots;

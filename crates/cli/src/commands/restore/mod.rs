@@ -59,6 +59,9 @@ pub struct Arguments {
     /// Restore even if this many certified blocks are discarded, with their payments
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     max_discarded_blocks: u64,
+    /// Restore a ledger on which `mojave audit` has failed before, although value in flight is on no channel
+    #[arg(long, conflicts_with = "nonces")]
+    allow_imbalance: bool,
     /// Plan without this many validators of each committee, at most f, once they have been silent for 10 s
     #[arg(long, value_name = "COUNT", default_value_t = 0, conflicts_with = "nonces")]
     max_missing_validators: usize,
@@ -150,6 +153,7 @@ impl Arguments {
             archive,
             archived_restores: self.archived_restores.as_deref().map(parse_action),
             max_discarded_block_count: self.max_discarded_blocks,
+            allows_imbalance: self.allow_imbalance,
             max_missing_validator_count: self.max_missing_validators,
             excluded_validators: Vec::from_iter(std::collections::BTreeSet::from_iter(self.exclude.clone())),
         })
@@ -162,6 +166,7 @@ impl Arguments {
     fn run_host(&self, options: &PlanOptions) -> Result<()> {
         ensure!(
             (self.max_discarded_blocks, self.max_missing_validators) == (0, 0)
+                && !self.allow_imbalance
                 && self.exclude.is_empty()
                 && self.archived_restores.is_none()
                 && self.as_new_network.is_none(),

@@ -1,9 +1,16 @@
 //! The text and the exit status of a plan.
 
+use std::ops::RangeInclusive;
+
 use anyhow::{Result, ensure};
 use mojave_restore::{PlanReport, PlannedShard};
+use mojave_types::{Height, Value};
 
 use crate::standard_output::format_time;
+
+fn describe_heights(heights: &RangeInclusive<Height>) -> String {
+    format!("blocks {} to {}", heights.start(), heights.end())
+}
 
 fn describe_shard(report: &PlannedShard) -> Vec<String> {
     let PlannedShard { shard, height, checkpoint_height, known_height, .. } = *report;
@@ -11,6 +18,9 @@ fn describe_shard(report: &PlannedShard) -> Vec<String> {
     let mut lines = vec![format!(
         "Shard {shard}: the last block recovered is {height}, of {time}; replayed from block {checkpoint_height}"
     )];
+    if !report.is_linked {
+        lines.push(format!("  no source links block {checkpoint_height} to the archived blocks before it, so they may be of two chains"));
+    }
     if known_height > height {
         let cause = match report.is_blocked {
             true => "depends on a block that another shard has lost",
@@ -19,11 +29,31 @@ fn describe_shard(report: &PlannedShard) -> Vec<String> {
             }
         };
         lines.push(format!(
-            "  discards blocks {} to {known_height}: block {} {cause}",
-            height + 1,
+            "  discards {}: block {} {cause}",
+            describe_heights(&(height + 1..=known_height)),
             height + 1
         ));
     }
+    if report.has_fork {
+        let blocks = report.fork_heights.as_ref().map_or("blocks".to_owned(), describe_heights);
+        lines.push(format!(
+            "  discards {blocks} of a second chain, as validators certify after a start from old disks"
+        ));
+    }
+    let describe_handover =
+        |height| format!("  undoes the handover in block {height}, so the former members return");
+    lines.extend(report.undone_handovers.iter().map(describe_handover));
+    let describe_unlisted = |heights| {
+        format!(
+            "  cannot list the requests of the discarded {}, which no source has",
+            describe_heights(heights)
+        )
+    };
+    lines.extend(report.unlisted_heights.iter().map(describe_unlisted));
+    let describe_missing = |heights| {
+        format!("  the archive keeps a gap at {}, which no survivor has", describe_heights(heights))
+    };
+    lines.extend(report.missing_heights.iter().map(describe_missing));
     lines.extend(
         report
             .missing_volumes
@@ -33,17 +63,49 @@ fn describe_shard(report: &PlannedShard) -> Vec<String> {
     lines
 }
 
-pub fn describe_plan(report: &PlanReport) -> String {
-    let mut lines: Vec<_> = report.shards.iter().flat_map(describe_shard).collect();
-    lines.extend(report.forked_validators.iter().map(|id| {
+/// Describes what concerns all shards.
+fn describe_cut(report: &PlanReport) -> Vec<String> {
+    let mut lines = Vec::from_iter(report.forked_validators.iter().map(|id| {
         format!("Validator {id} has certified blocks that contradict the archive. The restore keeps the archive's, and discards those.")
     }));
+    let start_time_ms = report.shards.iter().map(|shard| shard.checkpoint_time_ms).max().unwrap_or(0);
+    if report.shards.len() > 1 && start_time_ms > 0 && report.shards.iter().any(|shard| shard.has_fork) {
+        lines.push(format!(
+            "The replay starts as late as {}. Of what a shard has received from a second chain before that, it checks only the totals.",
+            format_time(start_time_ms)
+        ));
+    }
+    if report.missing_value != Value::default() {
+        lines.push(format!(
+            "The longest cut has money {} and {} tickets in flight but on no channel. Only --allow-imbalance keeps that cut.",
+            report.missing_value.money.cast_signed(),
+            report.missing_value.tickets.cast_signed()
+        ));
+    }
+    lines.extend(report.undone_proposals.iter().map(|number| {
+        format!("The restore discards proposal {number}, so the keys and settings that it has replaced are valid again. Repeat it after the start.")
+    }));
+    if report.undone_restore_count > 0 {
+        lines.push("No block was certified after the last restore in genesis.json, so its cut does not limit this one.".to_owned());
+    }
+    lines
+}
+
+pub fn describe_plan(report: &PlanReport) -> String {
+    let mut lines: Vec<_> =
+        report.shards.iter().flat_map(describe_shard).chain(describe_cut(report)).collect();
     if let Some(path) = &report.discarded_requests_path {
         lines.push(format!(
             "{} lists {} discarded requests, and {} discarded later hops of requests.",
             path.display(),
             report.discarded_request_count,
             report.discarded_receipt_count
+        ));
+    }
+    if let Some(path) = &report.receipts_path {
+        lines.push(format!(
+            "{} lists the requests that are in transit. One that had ended in a lost block may now end differently.",
+            path.display()
         ));
     }
     let Some(generation_id) = &report.generation_id else { return lines.join("\n") };

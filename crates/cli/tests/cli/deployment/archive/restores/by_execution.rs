@@ -9,7 +9,7 @@ use super::*;
 
 pub(super) const ARCHIVE_OPTION: &str = "--archive storage/bucket/ledger";
 /// Checkpoints and seals then come every few seconds.
-const FREQUENT_SNAPSHOTS: &str = "[parameters]\nsnapshot_interval_ms = 300";
+pub(super) const FREQUENT_SNAPSHOTS: &str = "[parameters]\nsnapshot_interval_ms = 300";
 
 impl Fixture {
     pub(super) fn start_command(&self, line: &str) -> std::process::Child {

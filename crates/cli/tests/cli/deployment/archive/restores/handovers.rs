@@ -6,7 +6,7 @@ use super::*;
 
 impl Fixture {
     /// Replaces the validators of `host` by those of `host + 4`, with one command per party. Returns the new host.
-    fn replace_host(&self, host: usize, staying_hosts: &[usize]) -> HostProcess {
+    pub(super) fn replace_host(&self, host: usize, staying_hosts: &[usize]) -> HostProcess {
         let start = |line: String| Background::start(&self.get_path(""), &split_words(&line));
         let (new_host, index, exchange) = (host + 4, host - 1, format!("--exchange exchange-{host}"));
         let address = format!("{}.{new_host}", self.deployment.subnet);

@@ -26,6 +26,9 @@ struct Operator {
 
 impl Operator {
     fn connect(fixture: &Fixture) -> Self {
+        // The cleanup process of a killed restore holds the lock for a moment.
+        let is_unlocked = || fs::File::open(fixture.get_path("h1")).unwrap().try_lock().is_ok();
+        wait_until("no restore runs", is_unlocked);
         let host =
             fixture.start_script("restore", &format!(r#"exec "$0" restore {ARCHIVE_OPTION} --directory h1"#));
         let network = fixture.client.network().clone();
