@@ -70,7 +70,7 @@ impl Node {
         if peer.shard != self.id().shard || self.awaits_handover() {
             return Some(network.get_validator(peer)?.public_key);
         }
-        let term = network.get_first_term(peer.shard).iter_terms().nth(self.term_index as usize)?;
+        let term = network.get_first_term(peer.shard).iter_terms().nth(self.peer_term_index as usize)?;
         Some(term.committee.validators.get(peer.index.index())?.public_key)
     }
 }

@@ -31,6 +31,8 @@ pub struct Node {
     pub is_retired: bool,
     /// Of the term that its last process has run.
     pub term_index: u32,
+    /// Of the term whose members that process has taken as its peers.
+    pub peer_term_index: u32,
     pub has_synced: bool,
     pub was_wiped: bool,
     /// Whether its disk was wiped since the last restore.
@@ -86,6 +88,7 @@ impl Node {
             is_stopped: false,
             is_retired: false,
             term_index: 0,
+            peer_term_index: 0,
             has_synced: false,
             was_wiped: false,
             has_lost_log: false,
@@ -124,6 +127,7 @@ impl Node {
             self.behavior.map(|behavior| Adversary::new(behavior, &config, self.coalition.clone()));
         self.initial_clock_lag = self.clock_lag;
         let process = Process::start(config, &self.disk, adversary, self.get_local_time(agenda));
+        self.peer_term_index = process.validator.get_peer_term().index;
         (self.term_index, self.process) = (process.validator.get_term().index, Some(process));
         self.wake(agenda);
     }
@@ -270,6 +274,7 @@ impl Node {
             forbid_blocking_reads(|| process.run_turn(&mut self.usage, agenda.now, local_time));
         process.busy_until = agenda.now + self.cpu_slowdown.unwrap_or(1) * (process.busy_until - agenda.now);
         self.term_index = process.validator.get_term().index;
+        self.peer_term_index = process.validator.get_peer_term().index;
         let (node, incarnation) = (self.index, self.incarnation);
         if let Some(time) = deadline {
             self.poll_timer.request(time.max(agenda.now + TURN_DURATION), Event::PollNode(node), agenda);

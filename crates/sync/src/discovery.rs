@@ -143,6 +143,10 @@ impl Discovery {
 
     /// `may_progress` tells whether execution may still end this search. It can if a peer has no checkpoint above `above`,
     /// and so keeps the log from there.
+    pub fn forget_reply(&mut self, peer: ValidatorId) {
+        self.replies.remove(&peer);
+    }
+
     pub fn choose_checkpoint(
         &self,
         may_progress: bool,

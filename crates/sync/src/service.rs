@@ -276,6 +276,12 @@ impl SyncService {
         }
     }
 
+    /// Drops the unconfirmed claims of `peer`, whose index now belongs to another key.
+    pub fn forget_peer(&mut self, peer: ValidatorId) {
+        self.state_sync.forget_peer(peer);
+        self.downloader.forget_peer(peer);
+    }
+
     /// Counts the incomplete frames of sources as progress for [`Self::poll_snapshot_stall`].
     pub fn observe_partial_frames(&mut self, get_read_time: impl Fn(ValidatorId) -> Option<Micros>) {
         self.downloader.observe_partial_frames(get_read_time);

@@ -120,6 +120,10 @@ impl StateSync {
         self.has_leases = true;
     }
 
+    pub fn forget_peer(&mut self, peer: ValidatorId) {
+        self.discovery.iter_mut().for_each(|discovery| discovery.forget_reply(peer));
+    }
+
     pub fn handle_offer(&mut self, from: ValidatorId, search_id: u64, offer: Option<Box<Offer>>) {
         if let Some(discovery) = self.discovery.as_mut().filter(|discovery| discovery.search_id == search_id)
         {

@@ -22,7 +22,7 @@ pub fn load_governance(network: Arc<Network>, data_directory: &Path) -> Arc<Netw
         let (generation, governance): (usize, Governance) = read_json(&path, Access::Public)?;
         let is_newer = generation == network.get_generation()
             && governance.get_version() > network.governance.get_version();
-        let genesis = || mojave_types::Genesis { governance: Some(governance), ..network.genesis.clone() };
+        let genesis = || network.genesis.with_governance(&governance);
         Ok(is_newer.then(genesis).map(Network::new).transpose()?)
     };
     match path.exists().then(load) {
@@ -55,7 +55,7 @@ impl GovernanceWatch {
         if std::mem::replace(&mut self.shard_change_count, network.governance.count_shard_changes())
             != self.shard_change_count
         {
-            endpoint.set_network(Arc::new(network.pin_term(config.id.shard, validator.get_term())));
+            endpoint.set_network(Arc::new(network.pin_term(config.id.shard, validator.get_peer_term())));
             dial_regular_peers(endpoint, network, config.id);
         }
         if std::mem::replace(&mut self.stored_version, governance.get_version()) != self.stored_version {

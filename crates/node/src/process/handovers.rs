@@ -107,7 +107,7 @@ impl HandoverWatch {
             self.next_reload_at = now + KEY_RELOAD_INTERVAL;
             self.reload_coin_secrets(validator);
         }
-        let (config, term) = (validator.get_config(), validator.get_term());
+        let (config, term) = (validator.get_config(), validator.get_peer_term());
         if self.term_index.replace(term.index) != Some(term.index) {
             endpoint.set_network(Arc::new(config.network.pin_term(config.id.shard, term)));
         }

@@ -2,6 +2,7 @@
 
 use mojave_simulator::{Counter, Fault, Scenario, World};
 use mojave_types::{Height, Micros, ShardEvent, ShardId, ValidatorId};
+use mojave_validator::PeerMessage;
 use rayon::prelude::*;
 
 use crate::support::{SECOND, Script, TestResult, get_validator_id};
@@ -109,6 +110,27 @@ fn member_that_has_missed_the_last_block_gets_it_with_the_help_of_the_leaving_on
     script.run_for(5 * SECOND)?;
     script.inject_fault(Fault::SetStopped(2, false))?;
     complete_replacement(&mut script)?;
+    script.transfer(0, 1, 1)?;
+    script.finish()
+}
+
+/// No checkpoint of the new committee is certified, so the member needs the word of the new one, whose key it refused.
+#[test]
+fn member_that_has_missed_the_last_block_gets_it_from_the_new_one_once_the_former_has_stopped() -> TestResult
+{
+    let mut script = Script::start_quiet(1)?;
+    script.transfer(0, 1, 1)?;
+    script.inject_fault(Fault::SetStopped(3, true))?;
+    script.transfer(0, 1, 1)?;
+    script.start_replacement(&[get_validator_id(0, 0)]);
+    script.run_until("the handover", |world| find_last_height(world, 0).is_some())?;
+    script.set_filter(|from, _, message| from.index.0 != 0 || !matches!(message, PeerMessage::Consensus(_)));
+    script.run_until("the new member's sync", |world| world.get_count(Counter::StateSyncs) == 1)?;
+    [0, 2].into_iter().try_for_each(|node| script.inject_fault(Fault::SetStopped(node, true)))?;
+    script.set_filter(|_, _, _| true);
+    script.run_for(5 * SECOND)?;
+    assert_eq!(Some(script.get_height(ShardId(0))), find_last_height(&script, 0));
+    script.inject_fault(Fault::SetStopped(3, false))?;
     script.transfer(0, 1, 1)?;
     script.finish()
 }

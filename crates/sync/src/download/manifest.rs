@@ -110,6 +110,10 @@ impl ManifestAssembler {
         }
     }
 
+    pub fn forget_source(&mut self, source: ValidatorId) {
+        self.listings.remove(&source);
+    }
+
     pub fn handle_unavailable(&mut self, from: ValidatorId, retry_at: Micros) {
         if let Some(listing) = self.listings.get_mut(&from) {
             (listing.has_scan, listing.request_timer.deadline) = (false, Some(retry_at));

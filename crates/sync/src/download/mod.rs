@@ -115,6 +115,10 @@ impl Downloader {
         self.transfers.entry(subject).and_modify(|transfer| transfer.add_backup_sources(ids, is_urgent));
     }
 
+    pub fn forget_peer(&mut self, peer: ValidatorId) {
+        self.transfers.values_mut().for_each(|transfer| transfer.forget_source(peer));
+    }
+
     /// Reports that this shard has certified the root of the manifest of `subject`.
     pub fn set_root(&mut self, subject: Subject, root: Digest) {
         self.transfers

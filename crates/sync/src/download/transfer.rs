@@ -200,6 +200,13 @@ impl Transfer {
         self.sources.get_mut(&id).or(relay)
     }
 
+    pub fn forget_source(&mut self, id: ValidatorId) {
+        self.manifest.forget_source(id);
+        self.sources
+            .entry(id)
+            .and_modify(|source| *source = Source { is_backup: source.is_backup, ..Source::default() });
+    }
+
     pub fn set_refusing(&mut self, id: ValidatorId, is_refusing: bool) {
         self.sources.entry(id).and_modify(|source| source.is_refusing = is_refusing);
     }

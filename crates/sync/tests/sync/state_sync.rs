@@ -229,3 +229,29 @@ fn peers_that_leased_different_snapshots_offer_their_newest_without_waiting_for_
     cluster.run_for(30 * SECOND);
     assert_eq!(cluster.get_node(laggard).flushed_height, Height(5));
 }
+
+/// Peer 1 answers, a handover takes its index, and then peer 2 answers. The two are of different committees.
+#[test]
+fn an_offer_or_a_manifest_of_a_replaced_peer_does_not_count() {
+    for (is_manifest, is_replaced) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (mut cluster, laggard) = create_cluster(4, create_tuning(), 1);
+        let [first, second, third] = [1, 2, 3].map(|index| get_id(DESTINATION, index));
+        cluster.silent_ids.insert(third);
+        if is_manifest { &mut cluster.withholding_ids } else { &mut cluster.silent_ids }.insert(second);
+        start_sync(&mut cluster, laggard);
+        cluster.run_for(2 * SECOND);
+        cluster.silent_ids.insert(first);
+        cluster.run_for(SECOND);
+        if is_replaced {
+            cluster.call(laggard, |service, _| service.forget_peer(first));
+        }
+        cluster.silent_ids.remove(&second);
+        cluster.withholding_ids.clear();
+        cluster.run_for(20 * SECOND);
+        let has_chosen = !cluster.get_node(laggard).chosen_heights.is_empty();
+        assert_eq!(has_chosen, is_manifest || !is_replaced);
+        if is_manifest {
+            assert_eq!(cluster.count_chunks_sent_to(laggard) > 0, !is_replaced);
+        }
+    }
+}

@@ -1,7 +1,8 @@
 //! Which committee of its shard this validator runs, and the start of consensus under the next one.
 //!
 //! A member leaves a term once it has flushed that term's last block, so it never needs that consensus again. Until then it
-//! keeps the old members as its peers, since f+1 of those have the last block, and the leaving one may be among them.
+//! keeps the old members as its peers, since f+1 of those have the last block, and the leaving one may be among them. If it
+//! makes no progress, it alternates between the old and the next members, since the leaving one may have stopped.
 
 use std::sync::Arc;
 
@@ -26,6 +27,8 @@ use crate::prepared_batch::compute_batch_weight;
 
 /// The certificate timeouts without a new block after which a member that lacks its committee's last one seeks a snapshot.
 const SYNC_DELAY_FACTOR: u64 = 3;
+/// How often the time with each committee as peers doubles, from `Tuning::stall_timeout`.
+const MAX_ROTATION_DOUBLING_COUNT: u32 = 6;
 
 pub(super) struct Terms {
     /// Of the term that consensus runs.
@@ -38,9 +41,22 @@ pub(super) struct Terms {
     pub previous_consensus: Option<Consensus>,
     /// While the committee has ended above it: the executed height, and since when it is unchanged.
     stall: Option<(Height, Micros)>,
+    peer_rotation: Option<PeerRotation>,
+    /// Per shard, the term whose members have sent the replies that `SyncService` counts.
+    peer_term_indexes: Vec<u32>,
     /// The earliest time to propose the handovers of other shards again.
     next_order_at: Micros,
     pub gossip: HandoverGossip,
+}
+
+/// The state of a member that lacks the last block of an ended committee.
+struct PeerRotation {
+    /// The executed height at the last progress.
+    height: Height,
+    /// The time of that progress, or of the last switch.
+    started_at: Micros,
+    /// While it is odd, the peers are the members of the next committee.
+    switch_count: u32,
 }
 
 /// Returns the term that the member with `key` runs on a store at `flushed_height`, or `None` if it is in no known one.
@@ -109,6 +125,8 @@ impl Terms {
             decided_round: get_decided_round(term.index),
             previous_consensus: None,
             stall: None,
+            peer_rotation: None,
+            peer_term_indexes: Vec::new(),
             next_order_at: 0,
             gossip: HandoverGossip::new(id, config.tuning.certificate_timeout),
         };
@@ -126,6 +144,21 @@ impl Terms {
     pub fn get_term<'a>(&self, config: &'a Config) -> &'a Term {
         let mut terms = config.network.get_first_term(config.id.shard).iter_terms();
         terms.find(|term| term.index == self.index).expect("a network never forgets a term")
+    }
+
+    fn get_peer_term<'a>(&self, config: &'a Config) -> &'a Term {
+        let term = self.get_term(config);
+        let is_switched = self.peer_rotation.as_ref().is_some_and(|rotation| rotation.switch_count % 2 == 1);
+        term.get_successor().filter(|_| is_switched).unwrap_or(term)
+    }
+
+    /// Returns whether the transport's key for `peer` is not that of its index in the running consensus.
+    fn is_successor_peer(&self, config: &Config, peer: ValidatorId) -> bool {
+        let get_key =
+            |term: &Term| term.committee.validators.get(peer.index.index()).map(|info| info.public_key);
+        self.peer_rotation.is_some()
+            && peer.shard == config.id.shard
+            && get_key(self.get_peer_term(config)) != get_key(self.get_term(config))
     }
 
     pub fn get_start(&self, config: &Config) -> Option<Height> {
@@ -161,9 +194,14 @@ fn create_consensus_config(
 }
 
 impl Validator {
-    /// Returns the term whose members are this validator's peers on its own shard.
+    /// Returns the term that consensus runs.
     pub fn get_term(&self) -> &Term {
         self.terms.get_term(&self.config)
+    }
+
+    /// Returns the term whose members are this validator's peers on its own shard. It changes only in [`Self::poll`].
+    pub fn get_peer_term(&self) -> &Term {
+        self.terms.get_peer_term(&self.config)
     }
 
     /// Returns this validator's share of the coin of [`Self::get_term`].
@@ -209,6 +247,8 @@ impl Validator {
     }
 
     /// Returns `None` for a frame that does not decode, or that is for the consensus of another term.
+    ///
+    /// A member of only the next committee may help with a state sync, but has no vote in this one.
     pub fn decode_peer_frame(&mut self, from: ValidatorId, frame: &[u8], now: Micros) -> Option<PeerMessage> {
         let (term_index, bytes) = split_term_prefix(frame);
         let message =
@@ -217,7 +257,11 @@ impl Validator {
             self.terms.gossip.start_exchange(from, now);
             return None;
         }
-        Some(message)
+        let needs_membership = !matches!(
+            message,
+            PeerMessage::Sync(_) | PeerMessage::Certificate(_) | PeerMessage::Handovers(_)
+        );
+        (!needs_membership || !self.terms.is_successor_peer(&self.config, from)).then_some(message)
     }
 
     /// Records the handover in a block that is about to be published. A shell stores it before it runs the block's flush.
@@ -245,6 +289,8 @@ impl Validator {
             allow_blocking_reads(|| self.start_term(term, &coin_secret, now));
         }
         self.reach_last_block(&config, now);
+        self.rotate_peers(&config, now);
+        self.forget_former_peers(&config);
         self.order_handovers(&config, now);
         self.terms.gossip.poll(&config.network, &mut self.outbox, now);
     }
@@ -266,6 +312,7 @@ impl Validator {
         consensus.set_protocol_version(self.pipeline.executor().get_system_config().protocol_version);
         self.terms.previous_consensus = Some(std::mem::replace(&mut self.consensus, consensus));
         (self.terms.index, self.terms.decided_round) = (term.index, Round(0));
+        self.terms.peer_rotation = None;
         self.terms.gossip.restart_exchanges(&self.config.network, now);
         self.outbox.discard_consensus_messages();
         self.peer_queue = PeerQueue::new();
@@ -305,6 +352,60 @@ impl Validator {
             && self.outbox.poll_timer(stalled_at.saturating_add(delay), now)
         {
             self.sync.start_state_sync(height.max(next.first_height - 2), now);
+        }
+    }
+
+    /// Alternates the peers between an ended committee and the next, while the last block of the former is missing.
+    ///
+    /// Either may be the only one with f+1 members that have that block: a new member needs the state first, and a former
+    /// one may have stopped.
+    fn rotate_peers(&mut self, config: &Config, now: Micros) {
+        let height = self.pipeline.get_decided_height();
+        let next = self.terms.get_term(config).get_successor();
+        if self.is_retired() || next.is_none_or(|next| height + 1 >= next.first_height) {
+            self.terms.peer_rotation = None;
+            return;
+        }
+        let rotation =
+            self.terms.peer_rotation.get_or_insert(PeerRotation { height, started_at: now, switch_count: 0 });
+        if std::mem::replace(&mut rotation.height, height) != height {
+            rotation.started_at = now;
+        }
+        let doubling_count = (rotation.switch_count / 2).min(MAX_ROTATION_DOUBLING_COUNT);
+        let interval = config.tuning.stall_timeout.saturating_mul(1 << doubling_count);
+        if self.outbox.poll_timer(rotation.started_at.saturating_add(interval), now) {
+            (rotation.started_at, rotation.switch_count) = (now, rotation.switch_count + 1);
+            self.outbox.schedule_poll(Some(now));
+            let term = self.terms.get_peer_term(config).index;
+            tracing::info!(term, "the last block of a committee is missing; asking the members of this term");
+        }
+    }
+
+    /// A claim needs f+1 members of one committee, so it drops what an index has sent under another key.
+    fn forget_former_peers(&mut self, config: &Config) {
+        let network = &config.network;
+        for shard in network.shards() {
+            let is_own = shard == config.id.shard;
+            let term = if is_own { self.terms.get_peer_term(config) } else { network.get_newest_term(shard) };
+            let Some(index) = self.terms.peer_term_indexes.get_mut(shard.index()) else {
+                self.terms.peer_term_indexes.push(term.index);
+                continue;
+            };
+            let previous_index = std::mem::replace(index, term.index);
+            if previous_index == term.index {
+                continue;
+            }
+            let previous =
+                network.get_first_term(shard).iter_terms().find(|term| term.index == previous_index);
+            let members = term.committee.to_members();
+            for index in
+                previous.iter().flat_map(|term| term.committee.list_replaced_indexes(&members).iter())
+            {
+                self.sync.forget_peer(ValidatorId { shard, index });
+            }
+            if is_own {
+                self.peer_queue = PeerQueue::new();
+            }
         }
     }
 
