@@ -15,6 +15,4 @@ If none has it within 3 s, it asks for a checkpoint at once.
 
 CI has no test, because the difference is one of timing. `scripts/test-promises EXECUTABLE --schedule operations` covers it.
 
-## Open
-
-A faulty holder that sends the first page and then nothing still costs 30 s whenever it is chosen.
+A faulty holder that sent the first page and then nothing still cost 30 s, until [each chunk came from any holder](moves-stopped-the-backup.md).

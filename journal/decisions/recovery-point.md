@@ -24,6 +24,8 @@ None of these was measured; they were rejected by the cases in the second column
 So a thread of its own asks the validators for their heights, and takes the one that f+1 have reached. It measures waits with the monotonic clock, and adds the span of ledger time among the waiting blocks, which covers an outage before its start.
 If fewer than f+1 answer, the lag grows, since blocks may be waiting.
 
+With a segment every 8 s, samples of the lag at light load reached 7.87 s, and the fetch and the write come on top of the interval. So the intervals are now 2.5 and 7.5 s, for up to a fifth more writes.
+
 ## Limits
 
 - The archiver executes nothing. Only a rehearsal proves the height.

@@ -27,6 +27,7 @@ const MAX_OBJECT_BYTES: u64 = 2 * MAX_REPLY_FRAME_BYTES as u64;
 const GROUP_HEIGHTS: u64 = 16_384;
 /// Per generation. A restore needs an older one only if all of these are unusable.
 const MAX_LISTED_CHECKPOINTS: usize = 16;
+const LINK_PREFIX: &str = "link-";
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
@@ -62,11 +63,13 @@ pub struct ArchivedInputs<'a> {
     shard: ShardId,
     /// The objects of commits by generation and group, as first listed.
     commit_ids: Mutex<BTreeMap<(usize, u64), Vec<ObjectId>>>,
+    /// By root, as first listed.
+    linked_keys: Mutex<BTreeMap<Digest, Vec<Digest>>>,
 }
 
 impl<'a> ArchivedInputs<'a> {
     pub fn new(archive: &'a Archive, shard: ShardId) -> Self {
-        Self { archive, shard, commit_ids: Mutex::default() }
+        Self { archive, shard, commit_ids: Mutex::default(), linked_keys: Mutex::default() }
     }
 
     fn get_directory(&self, kind: Kind, generation: usize) -> String {
@@ -169,6 +172,40 @@ impl<'a> ArchivedInputs<'a> {
     pub(crate) fn record_row_use(&self, (generation, height): (usize, Height), root: Digest) -> Result<()> {
         let id = ObjectId { start: height, end: height, digest: root };
         self.archive.objects.write(&self.get_name(Kind::Roots, generation, id), Default::default())
+    }
+
+    /// Makes readers take the chunks that the rows `root` lack from the export `key`, which the block at `height` of
+    /// `generation` then needs too. Returns how many of its first chunks exist.
+    pub(crate) fn link_export(
+        &self,
+        (generation, height): (usize, Height),
+        root: Digest,
+        key: Digest,
+    ) -> Result<usize> {
+        let objects = &self.archive.objects;
+        self.record_row_use((generation, height), key)?;
+        objects.write_and_read_back(
+            &format!("{}/{LINK_PREFIX}{key}", self.get_rows_directory(root)),
+            Default::default(),
+        )?;
+        // Another archiver may have deleted them before that use was recorded.
+        let indexes =
+            objects.list_objects(&self.get_rows_directory(key), |name, _| name.parse::<usize>().ok())?;
+        Ok(BTreeSet::from_iter(indexes)
+            .into_iter()
+            .enumerate()
+            .take_while(|(expected, index)| expected == index)
+            .count())
+    }
+
+    /// Returns the keys of the exports that have chunks of the rows `root`.
+    fn list_linked_keys(&self, root: Digest) -> Result<Vec<Digest>> {
+        let mut linked_keys = self.linked_keys.lock().unwrap_or_else(PoisonError::into_inner);
+        if let Entry::Vacant(entry) = linked_keys.entry(root) {
+            let parse_key = |name: &str, _| name.strip_prefix(LINK_PREFIX)?.parse().ok();
+            entry.insert(self.archive.objects.list_objects(&self.get_rows_directory(root), parse_key)?);
+        }
+        Ok(linked_keys[&root].clone())
     }
 
     pub(crate) fn store_page(&self, root: Digest, index: usize, page: &ManifestPage) -> Result<()> {
@@ -346,6 +383,9 @@ impl<'a> ArchivedInputs<'a> {
         let next_commits =
             self.read_runs(newest, height)?.into_iter().filter_map(|run| run.into_iter().next());
         let mut kept_roots: BTreeSet<_> = next_commits.flat_map(|archived| archived.bucket_roots).collect();
+        for root in kept_roots.clone() {
+            kept_roots.extend(self.list_linked_keys(root)?);
+        }
         // A checkpoint goes before its rows, and those before the object that names them.
         for kind in [Kind::Checkpoints, Kind::Commits, Kind::Roots] {
             for generation in (0..=newest).rev() {
@@ -414,7 +454,16 @@ impl InputSource for ArchivedInputs<'_> {
             (size_bytes <= MAX_REPLY_FRAME_BYTES)
                 .then(|| lz4_flex::block::decompress(body, size_bytes).ok())?
         };
-        Ok(self.read_row_object(root, &format!("{index:08}"))?.and_then(decompress))
+        let file_name = format!("{index:08}");
+        let mut chunk = self.read_row_object(root, &file_name)?.and_then(decompress);
+        if chunk.is_none() {
+            let keys = self.archive.report_error(self.list_linked_keys(root))?;
+            let read_linked = |key| {
+                self.read_row_object(key, &file_name).map(|bytes| bytes.and_then(decompress)).transpose()
+            };
+            chunk = keys.into_iter().find_map(read_linked).transpose()?;
+        }
+        Ok(chunk)
     }
 
     fn read_commits(

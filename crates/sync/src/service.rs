@@ -5,11 +5,11 @@ use std::sync::Arc;
 use mojave_crypto::Digest;
 use mojave_types::archive::SnapshotChunk;
 use mojave_types::checkpoint::{
-    CertifiedCheckpoint, CheckpointStatus, ManifestPage, RootProof, find_certified_root,
+    CertifiedCheckpoint, CheckpointStatus, ChunkInfo, ManifestPage, RootProof, find_certified_root,
 };
 use mojave_types::planted_bugs::{self, PlantedBug};
 use mojave_types::storage::{Job, LogPosition};
-use mojave_types::{Certificate, Height, Micros, MoveTask, ShardEvent, ValidatorId};
+use mojave_types::{Certificate, Height, Micros, MoveId, MoveTask, ShardEvent, ShardId, ValidatorId};
 
 use crate::catalog::{Catalog, RootedRows};
 use crate::checkpoint::{ServedRows, Snapshot};
@@ -241,6 +241,20 @@ impl SyncService {
             }
         };
         served.prepare_chunk_read(self.server.request_manifest(rows, &self.catalog)?, index)
+    }
+
+    /// Returns the exports that an archiver should copy while their destinations stage them.
+    pub fn list_large_exports(&self) -> Vec<(MoveId, ShardId)> {
+        self.server.list_large_exports()
+    }
+
+    pub fn list_export_entries(&self, id: MoveId, first_index: usize) -> Vec<ChunkInfo> {
+        self.server.list_export_entries(id, first_index)
+    }
+
+    /// Like [`Self::start_chunk_read`], for the export of move `id`.
+    pub fn start_export_read(&self, id: MoveId, index: usize) -> Option<Job<Option<Vec<u8>>>> {
+        self.server.prepare_export_read(id, index, &self.catalog)
     }
 
     fn lease_rooted_rows(&mut self, manifest_root: Digest, now: Micros) -> Option<RootedRows> {

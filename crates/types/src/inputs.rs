@@ -3,11 +3,13 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::Digest;
 
-use crate::Height;
-use crate::checkpoint::{CertifiedCheckpoint, ManifestPage};
+use crate::checkpoint::{CertifiedCheckpoint, ChunkInfo, ManifestPage};
+use crate::{Height, MoveId, ShardId};
 
 /// The first wire version with these messages.
 pub const MIN_INPUTS_WIRE_VERSION: u16 = 4;
+/// The first wire version with the messages about exports.
+pub const MIN_EXPORTS_WIRE_VERSION: u16 = 5;
 /// The most commits in one reply.
 pub const MAX_REPLY_COMMIT_COUNT: usize = 512;
 
@@ -31,6 +33,17 @@ pub enum InputRequest {
         root: Digest,
         index: u32,
     },
+    /// Asks for the large buckets that the validator is exporting. From [`MIN_EXPORTS_WIRE_VERSION`], like the next two.
+    ListExports,
+    /// Asks for entries of the manifest of an export, as far as the validator has scanned it.
+    GetExportEntries {
+        id: MoveId,
+        first_index: u32,
+    },
+    GetExportChunk {
+        id: MoveId,
+        index: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -45,4 +58,7 @@ pub enum InputReply {
     Checkpoint(Box<CertifiedCheckpoint>),
     Page(ManifestPage),
     Chunk(Vec<u8>),
+    /// Each move with its destination.
+    Exports(Vec<(MoveId, ShardId)>),
+    ExportEntries(Vec<ChunkInfo>),
 }

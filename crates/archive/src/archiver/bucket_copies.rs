@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::{Result, anyhow};
 use mojave_crypto::Digest;
 use mojave_types::Height;
+use mojave_types::checkpoint::ChunkInfo;
 
 use super::input_client::InputClient;
 use super::row_download::{RowDownload, RowDownloader};
@@ -34,10 +35,19 @@ fn store_bucket(
     height: Height,
 ) -> Result<()> {
     let inputs = ArchivedInputs::new(&context.archive, context.shard);
-    inputs.record_row_use((context.get_network().get_generation(), height), root)?;
+    let use_id = (context.get_network().get_generation(), height);
+    inputs.record_row_use(use_id, root)?;
+    let (was_stored, linked_key) = {
+        let progress = context.lock_inputs();
+        (progress.stored_buckets.contains_key(&root), progress.linked_exports.get(&root).copied())
+    };
+    linked_key.filter(|_| was_stored).map(|key| inputs.record_row_use(use_id, key)).transpose()?;
+    let link_chunks = |chunks: &[ChunkInfo]| {
+        let Some((key, chunk_count)) = context.lock_inputs().link_export(root, chunks) else { return Ok(0) };
+        inputs.link_export(use_id, root, key).map(|stored_count| stored_count.min(chunk_count))
+    };
     let download = RowDownload::new(downloader, root, (&[], usize::MAX), ABSENCE_TIMEOUT);
-    let was_stored = context.lock_inputs().stored_buckets.contains_key(&root);
-    if was_stored || download.copy_rows(&inputs)?.is_some() {
+    if was_stored || download.copy_rows(&inputs, link_chunks)?.is_some() {
         context.lock_inputs().record_stored_bucket(root, height);
         return Ok(());
     }

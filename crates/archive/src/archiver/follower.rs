@@ -16,11 +16,12 @@ use super::shard::ShardContext;
 use crate::restores::OutdatedGenesis;
 
 /// It decides the cost of the requests. A longer one costs less, but leaves more blocks without a backup.
-const SEGMENT_INTERVAL: Duration = Duration::from_secs(3);
+/// `docs/restore.md` promises 3 s and 8 s, of which both intervals leave 500 ms for the fetch and the write of the commits.
+const SEGMENT_INTERVAL: Duration = Duration::from_millis(2500);
 /// The time of a rebuild follows the number of segments. So a segment below this size
 /// waits longer, but less than validators wait for an announcement.
 const SMALL_SEGMENT_BYTES: usize = 128 << 10;
-const SMALL_SEGMENT_INTERVAL: Duration = Duration::from_secs(8);
+const SMALL_SEGMENT_INTERVAL: Duration = Duration::from_millis(7500);
 /// The pause after a page that reached the newest block. Larger pages take less CPU on both sides.
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A page below both limits has reached the newest block.

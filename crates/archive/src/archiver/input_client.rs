@@ -37,13 +37,44 @@ fn decode_reply(bytes: &[u8]) -> Option<(InputRequest, InputReply)> {
 
 impl InputClient {
     pub fn connect(context: &ShardContext, emulation: Option<LinkEmulation>) -> Result<Arc<Self>> {
+        Self::connect_from_version(context, emulation, MIN_INPUTS_WIRE_VERSION)
+    }
+
+    /// It sends nothing to a member below `min_wire_version`.
+    pub fn connect_from_version(
+        context: &ShardContext,
+        emulation: Option<LinkEmulation>,
+        min_wire_version: u16,
+    ) -> Result<Arc<Self>> {
         let network = context.get_network().clone();
         let endpoint = create_endpoint(network.clone(), Some(context.credential.clone()), emulation)?;
         Ok(Arc::new(Self {
-            calls: CallClient::start(endpoint, MIN_INPUTS_WIRE_VERSION, decode_reply)?,
+            calls: CallClient::start(endpoint, min_wire_version, decode_reply)?,
             members: network.validators().filter(|id| id.shard == context.shard).collect(),
             network,
         }))
+    }
+
+    /// Sends the small `request` to all members, and waits only briefly for those after the first 2f+1.
+    pub fn collect_replies(self: &Arc<Self>, request: InputRequest) -> BTreeMap<ValidatorId, InputReply> {
+        let (calls, mut replies) = (CallGroup::new(self.clone()), BTreeMap::new());
+        let (mut deadline, mut resend_at) = (calls.started_at + REPLY_TIMEOUT, calls.started_at);
+        while replies.len() < self.members.len() && Instant::now() < deadline {
+            if resend_at <= Instant::now() {
+                calls.send_request(
+                    self.members.iter().copied().filter(|id| !replies.contains_key(id)),
+                    request,
+                );
+                resend_at = Instant::now() + RESEND_INTERVAL;
+            }
+            let timeout = deadline.min(resend_at).saturating_duration_since(Instant::now());
+            if let Some((from, reply)) = calls.receive_reply(timeout)
+                && replies.insert(from, reply).is_none()
+            {
+                deadline = calls.compute_deadline(replies.len());
+            }
+        }
+        replies
     }
 
     /// Returns the newest verified checkpoint of the current generation above `above` that a member offers, and those
@@ -52,21 +83,8 @@ impl InputClient {
         self: &Arc<Self>,
         above: Option<Height>,
     ) -> Option<(CheckpointRoot, CertifiedCheckpoint, Vec<ValidatorId>)> {
-        let (calls, size) = (CallGroup::new(self.clone()), self.network.committee_size);
-        let (mut offers, mut awaited) = (BTreeMap::new(), self.members.clone());
-        let (mut deadline, mut resend_at) = (calls.started_at + REPLY_TIMEOUT, calls.started_at);
-        while !awaited.is_empty() && Instant::now() < deadline {
-            if resend_at <= Instant::now() {
-                calls.send_request(awaited.iter().copied(), InputRequest::GetCheckpoint { above });
-                resend_at = Instant::now() + RESEND_INTERVAL;
-            }
-            let timeout = deadline.min(resend_at).saturating_duration_since(Instant::now());
-            let Some((from, reply)) = calls.receive_reply(timeout).filter(|(from, _)| awaited.contains(from))
-            else {
-                continue;
-            };
-            awaited.retain(|id| *id != from);
-            deadline = calls.compute_deadline(size.0 - awaited.len());
+        let (mut offers, size) = (BTreeMap::new(), self.network.committee_size);
+        for (from, reply) in self.collect_replies(InputRequest::GetCheckpoint { above }) {
             if let InputReply::Checkpoint(checkpoint) = reply
                 && checkpoint.certificate.header.epoch.get_generation() == self.network.get_generation()
                 && let Ok(root) = checkpoint.verify(&self.network, from.shard, &mut rand::rng())

@@ -7,6 +7,7 @@ use std::sync::{Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::{Duration, Instant};
 
 use mojave_crypto::Digest;
+use mojave_types::checkpoint::ChunkInfo;
 use mojave_types::{Height, Network, ShardId};
 
 /// Inputs stay for this long after a later checkpoint, so that a dry run or a drill can finish with them.
@@ -39,6 +40,10 @@ pub struct ShardInputs {
     pub pending_buckets: BTreeMap<Digest, RangeInclusive<Height>>,
     /// The stored buckets, each with the height of the object that keeps it from being deleted.
     pub stored_buckets: BTreeMap<Digest, Height>,
+    /// The digests of the chunks that are stored of each export to this shard, and when that was last listed. By its key.
+    pub exports: BTreeMap<Digest, (Instant, Vec<Digest>)>,
+    /// The key of the export that has the first chunks of a bucket, by the bucket's root.
+    pub linked_exports: BTreeMap<Digest, Digest>,
     /// The rows that are being deleted, which must not be stored meanwhile.
     pub deleted_root: Option<Digest>,
     /// The complete checkpoints since the last gap, each with the time at which it was stored.
@@ -87,6 +92,7 @@ impl ShardInputs {
         self.record_gap(self.stored_height.max(height) - 1);
         self.min_recovery_height = self.min_recovery_height.min(height - 1);
         self.stored_buckets.clear();
+        self.exports.clear();
     }
 
     /// The commit that ends with block `height` needs the bucket `root`.
@@ -108,9 +114,24 @@ impl ShardInputs {
         }
     }
 
+    /// Returns the key of the export that has the most of the first `chunks` of the bucket `root`, and their number.
+    pub fn link_export(&mut self, root: Digest, chunks: &[ChunkInfo]) -> Option<(Digest, usize)> {
+        let count_matches = |digests: &[Digest]| {
+            digests.iter().zip(chunks).take_while(|(digest, chunk)| **digest == chunk.digest).count()
+        };
+        let counts = self.exports.iter().map(|(key, (_, digests))| (*key, count_matches(digests)));
+        let (key, chunk_count) = counts.max_by_key(|(_, count)| *count).filter(|(_, count)| *count > 0)?;
+        self.linked_exports.insert(root, key);
+        Some((key, chunk_count))
+    }
+
     /// Returns whether the rows `root` may be deleted now. They are not stored again until the next call.
     pub fn start_deletion(&mut self, root: Digest) -> bool {
-        let is_used = self.pending_buckets.contains_key(&root) || self.stored_buckets.contains_key(&root);
+        let is_needed =
+            |root| self.pending_buckets.contains_key(root) || self.stored_buckets.contains_key(root);
+        let is_used = is_needed(&root)
+            || self.exports.contains_key(&root)
+            || self.linked_exports.iter().any(|(linked_root, key)| *key == root && is_needed(linked_root));
         self.deleted_root = (!is_used).then_some(root);
         !is_used
     }

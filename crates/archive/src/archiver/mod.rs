@@ -1,7 +1,7 @@
 //! The archiver. Per shard, one thread follows the blocks, another stores whatever validators report as unarchived, a third
 //! scrubs the stored blocks, a fourth fills gaps, a fifth stores uncertified blocks, and a sixth the trees of headers. It
 //! keeps no state outside the archive.
-//! Three more threads per shard store the inputs of execution, and one reports the recovery point.
+//! Four more threads per shard store the inputs of execution, and one reports the recovery point.
 
 mod announcer;
 mod block_repairs;
@@ -10,6 +10,7 @@ mod chain;
 mod commit_fetcher;
 mod commit_follower;
 pub(crate) mod committee;
+mod export_copies;
 mod follower;
 mod gap_repairs;
 mod input_client;
@@ -32,6 +33,7 @@ use mojave_client::{Client, ClientConfig};
 use mojave_monitor::{ServiceStatus, Task};
 use mojave_network::{LinkEmulation, read_wall_clock};
 use mojave_types::archive::Announcement;
+use mojave_types::inputs::MIN_EXPORTS_WIRE_VERSION;
 use mojave_types::{ClientCredential, CredentialError, Height, ShardId};
 
 use self::announcer::Announcer;
@@ -39,6 +41,7 @@ use self::block_repairs::BlockRepairs;
 use self::bucket_copies::BucketCopies;
 use self::commit_follower::CommitFollower;
 use self::committee::RECEIVING_LOG_INTERVAL;
+use self::export_copies::ExportCopies;
 use self::follower::BlockFollower;
 use self::gap_repairs::GapRepairs;
 use self::input_client::InputClient;
@@ -275,6 +278,10 @@ fn start_shard(
         (add_task("store_checkpoints", Duration::MAX), InputClient::connect(context, emulation)?);
     let mut rows = RowCopies::new(context.clone(), row_client.clone());
     start_worker("checkpoints", task.clone(), Box::new(record_successes(task, move || rows.run_round())))?;
+    let task = add_task("store_exports", Duration::MAX);
+    let export_client = InputClient::connect_from_version(context, emulation, MIN_EXPORTS_WIRE_VERSION)?;
+    let mut exports = ExportCopies::new(context.clone(), export_client);
+    start_worker("exports", task.clone(), Box::new(record_successes(task, move || exports.run_round())))?;
     let (task, mut buckets) =
         (add_task("store_buckets", Duration::MAX), BucketCopies::new(context.clone(), row_client));
     start_worker("buckets", task.clone(), Box::new(record_successes(task, move || buckets.run_round())))

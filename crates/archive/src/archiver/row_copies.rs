@@ -135,7 +135,7 @@ impl RowCopies {
             (&holders, SOURCE_COUNT),
             self.hashing_timeout,
         );
-        let size_bytes = download.copy_rows(&self.get_inputs())?;
+        let size_bytes = download.copy_rows(&self.get_inputs(), |_| Ok(0))?;
         self.hashing_timeout =
             size_bytes.map_or(2 * self.hashing_timeout, |_| HASHING_TIMEOUTS.0).min(HASHING_TIMEOUTS.1);
         let size_bytes = size_bytes

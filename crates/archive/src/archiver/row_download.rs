@@ -62,6 +62,7 @@ impl RowDownloader {
 
 pub struct RowDownload<'a> {
     downloader: &'a RowDownloader,
+    /// The root of the manifest, or the key of an export. It names the directory of the chunks.
     root: Digest,
     /// All members, of which the first `source_count` are asked.
     members: Vec<ValidatorId>,
@@ -135,7 +136,9 @@ impl<'a> RowDownload<'a> {
             }
             let Some((source, reply)) = calls.receive_reply(POLL_TIMEOUT) else { continue };
             if let Some(part) = verify_reply(reply) {
-                if let (InputRequest::GetChunk { .. }, Some(time)) = (request, request_times.get(&source)) {
+                if let (InputRequest::GetChunk { .. } | InputRequest::GetExportChunk { .. }, Some(time)) =
+                    (request, request_times.get(&source))
+                {
                     lock_ignoring_poison(ranking).record_success(source, time.elapsed(), 1);
                 }
                 return Some(part);
@@ -147,18 +150,24 @@ impl<'a> RowDownload<'a> {
         None
     }
 
-    /// Returns false if one of `chunks` is unobtainable.
-    fn copy_chunks(&self, inputs: &ArchivedInputs<'_>, chunks: &[ChunkInfo]) -> Result<bool> {
+    /// Stores `chunks`, which are those from `first_index` on. Returns false if one is unobtainable.
+    pub fn copy_chunks(
+        &self,
+        inputs: &ArchivedInputs<'_>,
+        (first_index, chunks): (usize, &[ChunkInfo]),
+        build_request: impl Fn(u32) -> InputRequest + Sync,
+    ) -> Result<bool> {
         let next_index = AtomicUsize::new(0);
         let copy_remaining_chunks = || -> Result<bool> {
-            while let index = next_index.fetch_add(1, Ordering::Relaxed)
-                && let Some(chunk) = chunks.get(index)
+            while let offset = next_index.fetch_add(1, Ordering::Relaxed)
+                && let Some(chunk) = chunks.get(offset)
             {
+                let index = first_index + offset;
                 let verify_reply = |reply| match reply {
                     InputReply::Chunk(bytes) if chunk.matches(&bytes) => Some(bytes),
                     _ => None,
                 };
-                let request = InputRequest::GetChunk { root: self.root, index: index as u32 };
+                let request = build_request(index as u32);
                 let bytes = self.downloader.run_within_limit(|| self.fetch_part(request, verify_reply));
                 let result =
                     bytes.map(|bytes| inputs.store_chunk_with_retries(self.root, index, &bytes)).transpose();
@@ -199,10 +208,17 @@ impl<'a> RowDownload<'a> {
     }
 
     /// Returns the size of the rows, or `None` if a part is unobtainable. Their use must be recorded already.
-    pub fn copy_rows(self, inputs: &ArchivedInputs<'_>) -> Result<Option<usize>> {
+    /// `link_chunks` returns how many of the first chunks need no copy.
+    pub fn copy_rows(
+        self,
+        inputs: &ArchivedInputs<'_>,
+        link_chunks: impl FnOnce(&[ChunkInfo]) -> Result<usize>,
+    ) -> Result<Option<usize>> {
         let Some(pages) = self.fetch_pages() else { return Ok(None) };
         let chunks = Vec::from_iter(pages.iter().flat_map(|page| &page.chunks).cloned());
-        if !self.copy_chunks(inputs, &chunks)? {
+        let first_index = link_chunks(&chunks)?;
+        let build_request = |index| InputRequest::GetChunk { root: self.root, index };
+        if !self.copy_chunks(inputs, (first_index, &chunks[first_index..]), build_request)? {
             return Ok(None);
         }
         pages.iter().enumerate().try_for_each(|(index, page)| inputs.store_page(self.root, index, page))?;

@@ -122,6 +122,25 @@ fn deletion_keeps_exactly_what_a_replay_from_the_checkpoint_needs() {
 }
 
 #[test]
+fn linked_export_is_kept_exactly_as_long_as_its_bucket() {
+    let Fixture { archive, network, directory: _directory } = Fixture::new();
+    archive.prepare_writing().unwrap();
+    let get_inputs = || ArchivedInputs::new(&archive, SHARD);
+    get_inputs().store_commits(&build_commits(&network, 1..12)).unwrap();
+    let (manifest, key) = (TestRows(1).build_manifest(), hash_bulk(b"export"));
+    get_inputs().record_row_use((0, Height(1)), key).unwrap();
+    get_inputs().store_chunk_with_retries(key, 0, &[1]).unwrap();
+    get_inputs().record_row_use((0, Height(2)), manifest.get_root()).unwrap();
+    assert_eq!(get_inputs().link_export((0, Height(2)), manifest.get_root(), key).unwrap(), 1);
+    get_inputs().store_page(manifest.get_root(), 0, &manifest.get_page(0).unwrap()).unwrap();
+
+    get_inputs().delete_inputs_before(Height(5), |_| true).unwrap();
+    assert!(download_rows::<ArchiveError>(&[&get_inputs()], manifest.get_root(), |_| Ok(())).unwrap());
+    get_inputs().delete_inputs_before(Height(8), |_| true).unwrap();
+    assert_eq!(get_inputs().read_chunk(key, 0).unwrap(), None);
+}
+
+#[test]
 fn reading_back_finds_the_first_block_that_a_lost_or_damaged_object_makes_unreachable() {
     let [checkpoint_root, bucket_root] = [2, 1].map(|byte| TestRows(byte).build_manifest().get_root());
     for (prefix, expected) in [

@@ -32,6 +32,8 @@ pub struct MockLedger {
     pub checkpoint: Option<CertifiedCheckpoint>,
     /// The chunks of checkpoints and staged buckets, by the root of their manifest.
     pub rows: BTreeMap<Digest, Vec<Vec<u8>>>,
+    /// The rows that the shard exports, to itself.
+    pub export_root: Option<Digest>,
     /// The members that answer nothing.
     pub silent_indexes: BTreeSet<usize>,
     /// The members that answer everything but requests for the contents of commits and for chunks.
@@ -147,6 +149,18 @@ impl MockLedger {
                     contents: commits.iter().filter(|_| has_contents).map(encode).collect(),
                 })
             }
+            InputRequest::ListExports => {
+                Some(InputReply::Exports(self.export_root.iter().map(|_| (MoveId(1), SHARD)).collect()))
+            }
+            InputRequest::GetExportEntries { first_index, .. } => self.export_root.map(|root| {
+                // The scan has not reached the last chunk.
+                let manifest = build_manifest(&self.rows[&root]);
+                let entries = manifest.get_chunks().split_last().unwrap().1;
+                InputReply::ExportEntries(entries.iter().skip(first_index as usize).cloned().collect())
+            }),
+            InputRequest::GetExportChunk { index, .. } => {
+                self.export_root.map(|root| InputReply::Chunk(self.rows[&root][index as usize].clone()))
+            }
             InputRequest::GetCheckpoint { .. } => {
                 self.checkpoint.clone().map(|checkpoint| InputReply::Checkpoint(checkpoint.into()))
             }
@@ -259,6 +273,7 @@ impl InputFixture {
             time_ms: 0,
             checkpoint: None,
             rows: BTreeMap::new(),
+            export_root: None,
             silent_indexes: BTreeSet::new(),
             withholding_indexes: BTreeSet::new(),
             withholds_chunks: false,

@@ -63,3 +63,19 @@ fn released_bucket_is_replaced_by_a_checkpoint() {
     fixture.lock_ledger().add_checkpoint(1);
     fixture.wait_for_recovery_height(4);
 }
+
+#[test]
+fn bucket_is_copied_from_its_export_before_a_commit_needs_it() {
+    let fixture = InputFixture::new(4);
+    let root = fixture.lock_ledger().add_rows(300);
+    fixture.lock_ledger().export_root = Some(root);
+    fixture.start_archiver();
+    let is_at_end = |_, request| matches!(request, InputRequest::GetExportEntries { first_index: 299, .. });
+    fixture.wait_until("the export is copied", || fixture.count_requests(is_at_end) > 0);
+
+    fixture.lock_ledger().add_commit(vec![root]);
+    fixture.wait_for_recovery_height(1);
+    let is_repeated = |_, request| matches!(request, InputRequest::GetChunk { index: ..299, .. });
+    assert_eq!(fixture.count_requests(is_repeated), 0);
+    assert_eq!(fixture.verify_archive().recovery_height.map(|height| height.0), Some(1));
+}

@@ -2,16 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use mojave_types::storage::{Partition, Watermarks};
+use mojave_types::checkpoint::{ChunkInfo, MAX_PAGE_CHUNK_COUNT};
+use mojave_types::storage::{Job, Partition, Watermarks};
 use mojave_types::{Attestation, Height, ManifestId, MoveId, MoveTask, ShardId};
 
+use super::Server;
 use crate::catalog::Catalog;
 use crate::checkpoint::ServedRows;
-use crate::chunk::Selection;
+use crate::chunk::{KeyRange, Selection};
 use crate::output::{Outbox, Output};
 
 /// An exporter attests before it scans, and destinations confirm each entry of the manifest themselves.
 const UNKNOWN_MANIFEST: ManifestId = ManifestId { digest: mojave_crypto::Digest([0; 32]), size_bytes: 0 };
+/// An archiver requests a smaller bucket in one round trip, after it is staged.
+const MIN_LARGE_CHUNK_COUNT: usize = 16;
 
 struct Export {
     destination: ShardId,
@@ -24,6 +28,38 @@ struct Export {
     has_attested: bool,
     needs_loss_report: bool,
     has_reported_loss: bool,
+}
+
+/// What an archiver may read of the exports. It starts no scan and takes no lease, so no move waits for it.
+impl Server {
+    pub fn list_large_exports(&self) -> Vec<(MoveId, ShardId)> {
+        let is_large = |id| self.scanner.get_move_entries(id).len() >= MIN_LARGE_CHUNK_COUNT;
+        let exports = self.exports.0.iter().filter(|(id, export)| export.is_listed && is_large(**id));
+        exports.map(|(id, export)| (*id, export.destination)).collect()
+    }
+
+    pub fn list_export_entries(&self, id: MoveId, first_index: usize) -> Vec<ChunkInfo> {
+        self.scanner
+            .get_move_entries(id)
+            .iter()
+            .skip(first_index)
+            .take(MAX_PAGE_CHUNK_COUNT)
+            .cloned()
+            .collect()
+    }
+
+    pub fn prepare_export_read(
+        &self,
+        id: MoveId,
+        index: usize,
+        catalog: &Catalog,
+    ) -> Option<Job<Option<Vec<u8>>>> {
+        let entries = Some(self.scanner.get_move_entries(id)).filter(|entries| index < entries.len())?;
+        let (rows, start_key) =
+            (self.exports.find_rows(id, catalog)?, KeyRange::for_chunk(entries, index).start);
+        let chunk_bytes = self.config.tuning.chunk_bytes;
+        Some(Box::new(move || Some(rows.read_chunk(start_key, chunk_bytes)?.bytes)))
+    }
 }
 
 #[derive(Default)]

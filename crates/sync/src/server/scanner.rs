@@ -113,6 +113,11 @@ impl Scanner {
         self.scans.get(&Subject::Move(id)).is_some_and(|scan| scan.is_damaged)
     }
 
+    /// Returns the entries that the scan of move `id` has found so far.
+    pub fn get_move_entries(&self, id: MoveId) -> &[ChunkInfo] {
+        self.scans.get(&Subject::Move(id)).map_or(&[], |scan| &scan.manifest)
+    }
+
     /// Makes sure that the bucket of move `id` has a scan, which starts with the entries in `manifest`.
     pub fn open_move(&mut self, id: MoveId, manifest: &[ChunkInfo]) {
         self.scans

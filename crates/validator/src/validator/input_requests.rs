@@ -1,4 +1,4 @@
-//! Serves commits, checkpoints and staged buckets to the archiver.
+//! Serves commits, checkpoints, staged buckets and exports to the archiver.
 
 use mojave_types::archive::ArchiveReply;
 use mojave_types::inputs::{InputReply, InputRequest};
@@ -47,6 +47,17 @@ impl Validator {
                 if can_start_job
                     && let Some(read_chunk) = self.sync.start_chunk_read(root, index as usize, now)
                 {
+                    let job = move || read_chunk().map(InputReply::Chunk);
+                    return self.start_input_job(JobQueue::Bulk, (client, request), job);
+                }
+                None
+            }
+            InputRequest::ListExports => Some(InputReply::Exports(self.sync.list_large_exports())),
+            InputRequest::GetExportEntries { id, first_index } => {
+                Some(InputReply::ExportEntries(self.sync.list_export_entries(id, first_index as usize)))
+            }
+            InputRequest::GetExportChunk { id, index } => {
+                if can_start_job && let Some(read_chunk) = self.sync.start_export_read(id, index as usize) {
                     let job = move || read_chunk().map(InputReply::Chunk);
                     return self.start_input_job(JobQueue::Bulk, (client, request), job);
                 }
