@@ -12,7 +12,7 @@ import mojave_ledger as mojave
 from support.real_network import FAST_DRAIN_PARAMETERS, Network
 from support.script import IS_CONTROL, SETUP_TIMEOUT_S, print_step, require, run_script
 
-EXPECTED_FAILURE = r"has discarded"
+EXPECTED_FAILURE = r"has discarded|the restore is refused"
 
 # A shard that has sealed a record retires only once that has expired.
 PARAMETERS = FAST_DRAIN_PARAMETERS | {"record_retention_ms": 90_000}
