@@ -1,18 +1,19 @@
 //! The plan's calls to the hosts. No timeout ends a call while its host is connected, and a late reply counts.
 
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use mojave_network::CallClient;
-use mojave_types::ValidatorId;
+use mojave_network::{CallClient, Endpoint, EndpointConfig, Identity, Limits};
+use mojave_types::{ClientCredential, Network, ValidatorId};
 
 use crate::progress::{RestoreProgress, lock};
-use crate::protocol::{HostReply, HostRequest, SUMMARY_CALL_ID, encode_frame};
+use crate::protocol::{HostReply, HostRequest, SUMMARY_CALL_ID, decode_reply, encode_frame};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const SUMMARY_TIMEOUT: Duration = Duration::from_secs(5);
 /// A request is repeated after this time, which then doubles. A survivor may have to hash its checkpoint before it answers.
 const RESEND_TIMEOUT: Duration = Duration::from_secs(60);
 /// A host has ended if no connection succeeds within this time, plus that of the round trips of a handshake.
@@ -28,8 +29,33 @@ pub struct HostCalls<'a> {
 }
 
 impl<'a> HostCalls<'a> {
-    pub fn new(client: CallClient<u64, HostReply>, progress: &'a RestoreProgress) -> Self {
-        Self { client, progress, next_call_id: (SUMMARY_CALL_ID + 1).into(), max_latency: Mutex::default() }
+    pub fn connect(
+        network: &Arc<Network>,
+        credential: &ClientCredential,
+        progress: &'a RestoreProgress,
+    ) -> Result<Self> {
+        let endpoint = Endpoint::new(EndpointConfig {
+            network: network.clone(),
+            identity: Identity::Client(Some(credential.clone())),
+            listener: None,
+            emulation: None,
+            limits: Limits::default(),
+        })?;
+        let client = CallClient::start(endpoint, 0, decode_reply)?;
+        Ok(Self {
+            client,
+            progress,
+            next_call_id: (SUMMARY_CALL_ID + 1).into(),
+            max_latency: Mutex::default(),
+        })
+    }
+
+    /// Asks the hosts of `ids` for their summaries. A reply that comes after [`SUMMARY_TIMEOUT`] counts for the next call.
+    pub fn poll_summaries(&self, ids: &[ValidatorId]) -> Vec<(ValidatorId, HostReply)> {
+        let frame = encode_frame(SUMMARY_CALL_ID, &HostRequest::GetSummary);
+        self.client
+            .call_all(ids.iter().map(|id| (*id, SUMMARY_CALL_ID, frame.clone())), SUMMARY_TIMEOUT)
+            .collect()
     }
 
     /// Sends `request` once. Returns `None` after `timeout`, or as soon as there is no connection.

@@ -8,6 +8,7 @@ mod generations;
 mod host;
 mod host_calls;
 mod installation;
+mod other_members;
 mod plan;
 mod progress;
 pub mod protocol;

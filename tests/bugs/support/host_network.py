@@ -376,7 +376,7 @@ class Network:
         """Runs steps 2 and 3 of docs/restore.md. Returns the plan's result."""
         processes = self.start_host_restores(hosts, host_archive)
         result = self.run_command(*self.list_plan_arguments(*options), timeout_s=timeout_s)
-        wait_until(lambda: result.returncode != 0 or all(process.poll() is not None for process in processes))
+        # A host that has installed the plan ends by itself, and that of a former member keeps waiting.
         for process in processes:
             self.stop_process(process)
         return result

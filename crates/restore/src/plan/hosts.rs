@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
 use mojave_crypto::{Digest, Signature};
-use mojave_network::{CallClient, Endpoint, EndpointConfig, Identity, Limits};
 use mojave_recovery::{CertificatePage, InputSource, SourceTip};
 use mojave_types::archive::ArchiveError;
 use mojave_types::checkpoint::{CertifiedCheckpoint, ManifestPage};
@@ -15,15 +14,12 @@ use mojave_types::volume::{ProvenPages, VolumeKey};
 use mojave_types::{ClientCredential, Height, Network, ValidatorId};
 
 use crate::host_calls::HostCalls;
+use crate::other_members::OtherMembers;
 use crate::progress::RestoreProgress;
-use crate::protocol::{
-    HostOutcome, HostReply, HostRequest, Plan, SUMMARY_CALL_ID, ValidatorSummary, compute_plan_message,
-    decode_reply, encode_frame,
-};
+use crate::protocol::{HostOutcome, HostReply, HostRequest, Plan, ValidatorSummary, compute_plan_message};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-const POLL_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long after the last new host it waits for the validators that may be missing.
+/// How long after the last new host it waits for the validators that may be missing, and for [`OtherMembers`].
 const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(10);
 /// A part of the plan fits in a client's frame.
 const PLAN_PART_BYTES: usize = 48 << 10;
@@ -35,6 +31,7 @@ pub struct Hosts<'a> {
     calls: HostCalls<'a>,
     /// The validators that take part.
     pub summaries: BTreeMap<ValidatorId, ValidatorSummary>,
+    other_members: Vec<OtherMembers<'a>>,
 }
 
 fn join_ids<'a>(ids: impl IntoIterator<Item = &'a ValidatorId>) -> String {
@@ -62,21 +59,31 @@ impl<'a> Hosts<'a> {
             );
         }
         let ids = Vec::from_iter(network.live_validators().filter(|id| !excluded_ids.contains(id)));
-        let (identity, limits) = (Identity::Client(Some(credential.clone())), Limits::default());
-        let endpoint = Endpoint::new(EndpointConfig {
-            network: network.clone(),
-            identity,
-            listener: None,
-            emulation: None,
-            limits,
-        })?;
-        let (calls, mut last_arrival_at) = (CallClient::start(endpoint, 0, decode_reply)?, Instant::now());
+        let (calls, mut last_arrival_at) =
+            (HostCalls::connect(network, credential, progress)?, Instant::now());
+        let mut other_members = OtherMembers::connect_all(network, &ids, credential, progress)?;
         let mut summaries = BTreeMap::<_, ValidatorSummary>::new();
         loop {
-            let frame = encode_frame(SUMMARY_CALL_ID, &HostRequest::GetSummary);
-            let requests = ids.iter().map(|id| (*id, SUMMARY_CALL_ID, frame.clone()));
+            let (replies, other_replies) = std::thread::scope(|scope| {
+                let threads = Vec::from_iter(
+                    other_members.iter().map(|group| scope.spawn(|| group.calls.poll_summaries(&group.ids))),
+                );
+                (
+                    calls.poll_summaries(&ids),
+                    Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap_or_default())),
+                )
+            });
+            for (group, replies) in other_members.iter_mut().zip(other_replies) {
+                for (id, reply) in replies {
+                    if let HostReply::Summary(summary) = reply
+                        && group.add_summary(id, *summary)
+                    {
+                        last_arrival_at = Instant::now();
+                    }
+                }
+            }
             let (mut running_ids, mut installing_ids) = (BTreeSet::new(), BTreeSet::new());
-            for (id, reply) in calls.call_all(requests, POLL_TIMEOUT) {
+            for (id, reply) in replies {
                 match reply {
                     HostReply::Summary(summary) => {
                         if summaries.insert(id, *summary).is_none() {
@@ -88,7 +95,9 @@ impl<'a> Hosts<'a> {
                 }
             }
             let counts = network.count_handovers();
-            for summary in summaries.values() {
+            for summary in
+                summaries.values().chain(other_members.iter().flat_map(|group| group.summaries.values()))
+            {
                 summary
                     .handovers
                     .iter()
@@ -98,6 +107,7 @@ impl<'a> Hosts<'a> {
             // Another host may now answer for an index.
             if network.count_handovers() != counts {
                 summaries.clear();
+                other_members = OtherMembers::connect_all(network, &ids, credential, progress)?;
                 std::thread::sleep(POLL_INTERVAL);
                 continue;
             }
@@ -116,30 +126,32 @@ impl<'a> Hosts<'a> {
                 count_members(&missing_ids, shard)
                     <= max_missing_count.min(max_faulty - count_members(excluded_ids, shard))
             };
-            if missing_ids.is_empty()
+            let has_others = other_members.iter().all(|group| group.summaries.len() == group.ids.len());
+            if missing_ids.is_empty() && has_others
                 || last_arrival_at.elapsed() >= STRAGGLER_TIMEOUT && network.shards().all(has_enough)
             {
-                let calls = HostCalls::new(calls, progress);
-                return Ok(Self { network: network.clone(), calls, summaries });
+                return Ok(Self { network: network.clone(), calls, summaries, other_members });
             }
-            progress.set_stage(format!(
-                "Waiting for `mojave restore` on the hosts of the validators {}",
-                join_ids(&missing_ids)
-            ))?;
+            progress.set_stage(match missing_ids.is_empty() {
+                true => "Waiting briefly for the hosts of former and approved members".to_owned(),
+                false => format!(
+                    "Waiting for `mojave restore` on the hosts of the validators {}",
+                    join_ids(&missing_ids)
+                ),
+            })?;
             std::thread::sleep(POLL_INTERVAL);
         }
     }
 
-    fn call_one(&self, id: ValidatorId, request: &HostRequest) -> Result<HostReply, ArchiveError> {
-        self.calls.call_host(id, request).map_err(|error| ArchiveError::Unreachable(format!("{error:#}")))
-    }
-
     pub fn list_survivors(&self) -> impl Iterator<Item = Survivor<'_>> {
-        self.summaries.iter().map(|(id, summary)| Survivor {
-            hosts: self,
-            id: *id,
-            summary,
-            log_bytes: 0.into(),
+        let others = self.other_members.iter().map(|group| (&group.calls, &group.summaries));
+        [(&self.calls, &self.summaries)].into_iter().chain(others).flat_map(|(calls, summaries)| {
+            summaries.iter().map(move |(id, summary)| Survivor {
+                calls,
+                id: *id,
+                summary,
+                log_bytes: 0.into(),
+            })
         })
     }
 
@@ -191,7 +203,7 @@ impl<'a> Hosts<'a> {
 
 /// What one validator's host has left. A reply of the wrong kind counts as a lack of the data.
 pub struct Survivor<'a> {
-    hosts: &'a Hosts<'a>,
+    calls: &'a HostCalls<'a>,
     pub id: ValidatorId,
     pub summary: &'a ValidatorSummary,
     /// What it has sent of its log since the first record.
@@ -199,8 +211,14 @@ pub struct Survivor<'a> {
 }
 
 impl Survivor<'_> {
+    fn call_host(&self, request: &HostRequest) -> Result<HostReply, ArchiveError> {
+        self.calls
+            .call_host(self.id, request)
+            .map_err(|error| ArchiveError::Unreachable(format!("{error:#}")))
+    }
+
     fn read_records(&self, request: &HostRequest) -> Result<Vec<Vec<u8>>, ArchiveError> {
-        let HostReply::Records(records) = self.hosts.call_one(self.id, request)? else {
+        let HostReply::Records(records) = self.call_host(request)? else {
             return Ok(Vec::new());
         };
         Ok(records)
@@ -212,7 +230,7 @@ impl Survivor<'_> {
     }
 
     pub fn read_volume_nodes(&self, root: Digest, key: VolumeKey) -> Result<Vec<ProvenPages>, ArchiveError> {
-        let reply = self.hosts.call_one(self.id, &HostRequest::GetVolumeNodes { root, key })?;
+        let reply = self.call_host(&HostRequest::GetVolumeNodes { root, key })?;
         Ok(if let HostReply::VolumeNodes(nodes) = reply { nodes } else { Vec::new() })
     }
 }
@@ -223,7 +241,7 @@ impl InputSource for Survivor<'_> {
     }
 
     fn read_certificates(&self, first_height: Height) -> Result<CertificatePage, ArchiveError> {
-        let reply = self.hosts.call_one(self.id, &HostRequest::GetCertificates { first_height })?;
+        let reply = self.call_host(&HostRequest::GetCertificates { first_height })?;
         let certificates =
             if let HostReply::Certificates(certificates) = reply { certificates } else { Vec::new() };
         let end_height = certificates.last().map_or(Height::MAX, |last| last.header.height.saturating_add(1));
@@ -235,12 +253,12 @@ impl InputSource for Survivor<'_> {
     }
 
     fn read_manifest_page(&self, root: Digest, index: usize) -> Result<Option<ManifestPage>, ArchiveError> {
-        let reply = self.hosts.call_one(self.id, &HostRequest::GetPage { root, index: index as u64 })?;
+        let reply = self.call_host(&HostRequest::GetPage { root, index: index as u64 })?;
         Ok(if let HostReply::Page(page) = reply { page } else { None })
     }
 
     fn read_chunk(&self, root: Digest, index: usize) -> Result<Option<Vec<u8>>, ArchiveError> {
-        let reply = self.hosts.call_one(self.id, &HostRequest::GetChunk { root, index: index as u64 })?;
+        let reply = self.call_host(&HostRequest::GetChunk { root, index: index as u64 })?;
         Ok(if let HostReply::Chunk(bytes) = reply { bytes } else { None })
     }
 
