@@ -69,6 +69,17 @@ def test_added_shard_needs_a_quorum_of_a_control_committee_that_is_not_known_to_
     assert restored.verify_proof(bytes.fromhex(added["restored_proof"])).shard == 2
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the SDK accepts a shard on its approvals alone")
+def test_addition_that_the_ledger_has_not_applied_is_refused(gateway: Any) -> None:
+    """The gateway shows only the approvals, which an abandoned proposal has too, and no block of shard 0 with it."""
+    added = VECTORS["added_shard"]
+    handovers = [added["control_handover"], added["own_handover"]]
+    with mojave.Ledger(gateway.url, NETWORK.id) as ledger:
+        gateway.network_fields = {"handovers": handovers, "shard_additions": [added["addition"]]}
+        with pytest.raises(mojave.LedgerError, match="shard 2 is unknown"):
+            ledger.verify_proof(bytes.fromhex(added["proof"]))
+
+
 def test_addresses_of_an_added_shard_may_be_edited(tmp_path: Path) -> None:
     added = VECTORS["added_shard"]
     document = json.loads(added["restored_genesis_json"])
