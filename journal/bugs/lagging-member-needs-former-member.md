@@ -22,6 +22,7 @@ A member of only the next committee may send it the messages of a state sync, ce
 `member status` and `member replace` call a handover complete only once every member is ready.
 
 **Tests.** `member_that_has_missed_the_last_block_gets_it_from_the_new_one_once_the_former_has_stopped` in the simulator, and the script `handover_complete_with_unreachable_member`. Seed 2890 no longer reached the case in 0.2.0.
+On real processes with 5 million wallets, the former member and one other were killed just after the new member's sync. In one run each, 0.2.0 settled no payment in 56 s, and this code settled one after 17 s.
 
 **Cost.** In this case the shard still pauses for 10 s or more. `member replace` waits for as long as a member of a changed committee is down.
 

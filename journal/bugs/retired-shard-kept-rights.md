@@ -8,5 +8,11 @@
 | With one of two shards retired, 70 orders/s under a rate of 100/s were rejected as `oversubscribed` | A rate was divided by all shards that had ever existed | Protocol 6 divides it by the shards that own a bucket, which also leaves out a drained or newly added one | `shards_without_a_bucket_get_no_share_of_a_rate_from_protocol_6` |
 | Its running validators served their history to a credential that was revoked after the retirement. A replaced member did the same. | Revocations travel in epochs, which neither executes any longer | They ask shard 0, and refuse what f+1 of its validators refuse. The [decision](../decisions/unknown-peers.md) has the options. | The scripts `retired_shard_accepts_revoked_credential` and `former_member_accepts_revoked_credential` |
 
+The first version of the third fix missed two cases. A tester, a model, showed that a former member of shard 0 asked only its own committee, of which two more handovers left too few. It now takes the newest committee as its peers from the second handover on.
+Reading showed that a member that was down during its replacement never asked, and counted its refused connections as a quorum. A validator now starts the exchange of handovers on each connection from an unknown key.
+The script `returning_former_member_accepts_revoked_credential` has both cases.
+
+**Not covered.** A former member that returns after all the members that it knows were replaced, and a validator that was down for its shard's whole drain, hear of nothing until they get a current `genesis.json`.
+
 **Cost.** The first two need protocol 6. For the third, each validator of a draining or retired shard, and each replaced member, sends one small frame per second to each validator of shard 0, and may write `access-reports.json`.
 It needs this release on both ends. A revocation made while shard 0 is unreachable from such a validator takes effect once it is reachable, as on a live shard.

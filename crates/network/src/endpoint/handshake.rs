@@ -42,9 +42,7 @@ impl Endpoint {
                     self.attach_validator(token, key)
                 }
                 RemoteIdentity::UnknownPeer(key) if self.unknown_peer_frames.is_some() => {
-                    let role = Role::UnknownPeer { key, bytes_to_skip: 0 };
-                    self.sessions.establish_session(token, role, &mut *self.sockets, self.turn_start);
-                    self.read_unknown_peer(token);
+                    self.attach_unknown_peer(token, key)
                 }
                 RemoteIdentity::Validator(_) | RemoteIdentity::UnknownPeer(_) => {
                     return Err(ConnectionError::WrongKey);

@@ -28,6 +28,7 @@ impl Endpoint {
         self.unknown_peer_frames.get_or_insert_default();
     }
 
+    /// An empty frame precedes those of each connection, since an idle peer sends none.
     pub fn take_unknown_peer_frames(&mut self) -> Vec<(UnknownPeer, Vec<u8>)> {
         self.unknown_peer_frames.as_mut().map(std::mem::take).unwrap_or_default()
     }
@@ -44,6 +45,13 @@ impl Endpoint {
 
     pub(super) fn has_unknown_peer_frames(&self) -> bool {
         self.unknown_peer_frames.as_ref().is_some_and(|frames| !frames.is_empty())
+    }
+
+    pub(super) fn attach_unknown_peer(&mut self, token: Token, key: PublicKey) {
+        let role = Role::UnknownPeer { key, bytes_to_skip: 0 };
+        self.sessions.establish_session(token, role, &mut *self.sockets, self.turn_start);
+        self.unknown_peer_frames.get_or_insert_default().push((UnknownPeer { key, token }, Vec::new()));
+        self.read_unknown_peer(token);
     }
 
     /// Closes the connections whose keys are now those of validators, which then dial again.

@@ -99,9 +99,12 @@ fn unknown_peer_exchanges_small_frames_apart_from_validators_until_its_key_is_li
     let mut frames = Vec::new();
     poll_until([&mut dialer, &mut listener], |[_, listener]| {
         frames.extend(listener.endpoint.take_unknown_peer_frames());
-        frames.len() == 3
+        frames.len() == 4
     });
-    assert_eq!(Vec::from_iter(frames.iter().map(|(_, frame)| &frame[..])), [&b"first"[..], b"", b"last"]);
+    assert_eq!(
+        Vec::from_iter(frames.iter().map(|(_, frame)| &frame[..])),
+        [&b""[..], b"first", b"", b"last"]
+    );
     let (peer, key) = (frames[0].0, derive_key("impostor").public_key());
     assert_eq!((peer.key, listener.frames.len(), listener.connected.len()), (key, 0, 0));
     listener.endpoint.send_to_unknown_peer(peer, b"reply");

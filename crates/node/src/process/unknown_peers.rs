@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use mojave_crypto::PublicKey;
 use mojave_network::Endpoint;
 use mojave_types::{CONTROL_SHARD, Micros, Network, Term, decode, encode};
-use mojave_validator::{PeerMessage, Validator};
+use mojave_validator::{HandoverExchange, PeerMessage, Validator};
 
 use super::access_reports::AccessReport;
 
@@ -35,6 +35,11 @@ impl UnknownPeerServer {
     pub fn poll(&mut self, validator: &Validator, endpoint: &mut Endpoint, now: Micros) {
         let (config, mut closed_peers) = (validator.get_config(), Vec::new());
         for (peer, frame) in endpoint.take_unknown_peer_frames() {
+            // A member that was down during its replacement would otherwise take this connection for a peer's.
+            if frame.is_empty() {
+                let request = HandoverExchange::for_request(&config.network);
+                endpoint.send_to_unknown_peer(peer, &encode(&PeerMessage::Handovers(request.into())));
+            }
             let Ok(PeerMessage::Handovers(exchange)) = decode(&frame) else { continue };
             if closed_peers.contains(&peer) {
                 continue;

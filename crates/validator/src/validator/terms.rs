@@ -82,6 +82,11 @@ fn find_first_height(executor: &Executor, shard: ShardId) -> Option<Height> {
     executor.get_committees().find_record(shard).map(|record| record.first_height)
 }
 
+/// Returns whether `term` has this validator's key at its index.
+fn has_member(term: &Term, config: &Config) -> bool {
+    term.committee.validators[config.id.index.index()].public_key == config.secret_key.public_key()
+}
+
 fn get_term_start(term: &Term) -> Option<Height> {
     term.get_handover_record().map(|record| record.first_height)
 }
@@ -148,16 +153,23 @@ impl Terms {
 
     fn get_peer_term<'a>(&self, config: &'a Config) -> &'a Term {
         let term = self.get_term(config);
+        let Some(next) = term.get_successor() else { return term };
+        // After two handovers, a former member's own committee may have too few members left to report revocations.
+        let newest = next.get_newest();
+        if newest.index > next.index && !has_member(newest, config) {
+            return newest;
+        }
         let is_switched = self.peer_rotation.as_ref().is_some_and(|rotation| rotation.switch_count % 2 == 1);
-        term.get_successor().filter(|_| is_switched).unwrap_or(term)
+        if is_switched { next } else { term }
     }
 
     /// Returns whether the transport's key for `peer` is not that of its index in the running consensus.
     fn is_successor_peer(&self, config: &Config, peer: ValidatorId) -> bool {
         let get_key =
             |term: &Term| term.committee.validators.get(peer.index.index()).map(|info| info.public_key);
-        self.peer_rotation.is_some()
-            && peer.shard == config.id.shard
+        // This runs for each frame, and nearly always in the newest term.
+        peer.shard == config.id.shard
+            && config.network.get_newest_term(peer.shard).index != self.index
             && get_key(self.get_peer_term(config)) != get_key(self.get_term(config))
     }
 
@@ -199,7 +211,7 @@ impl Validator {
         self.terms.get_term(&self.config)
     }
 
-    /// Returns the term whose members are this validator's peers on its own shard. It changes only in [`Self::poll`].
+    /// Returns the term whose members are this validator's peers on its own shard. A shell adopts it after each [`Self::poll`].
     pub fn get_peer_term(&self) -> &Term {
         self.terms.get_peer_term(&self.config)
     }
@@ -211,10 +223,8 @@ impl Validator {
 
     /// Returns whether the newest known committee has another key at this validator's index.
     pub fn is_retired(&self) -> bool {
-        let Config { network, id, secret_key, .. } = &*self.config;
-        let newest = network.get_newest_term(id.shard);
-        newest.index != self.terms.index
-            && newest.committee.validators[id.index.index()].public_key != secret_key.public_key()
+        let newest = self.config.network.get_newest_term(self.config.id.shard);
+        newest.index != self.terms.index && !has_member(newest, &self.config)
     }
 
     fn find_next_term<'a>(&self, config: &'a Config) -> Option<&'a Term> {
