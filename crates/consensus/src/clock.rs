@@ -3,6 +3,9 @@
 //! Ledger time never decreases, so one block with a time far in the future would end every hold. A validator cannot tell
 //! such a clock from a long stop. It therefore follows a large jump only once another clock has confirmed it. Until then a
 //! running validator continues on its monotonic clock, and one that has just started knows no time, and signs nothing.
+//!
+//! A client's time passes no such guard, and an id may be any number. So neither moves the timestamps unless it is close to the
+//! wall clock.
 
 use mojave_flow::RetryTimer;
 use mojave_types::{CommitteeSize, Micros, ValidatorIndex, ValidatorSet};
@@ -38,8 +41,8 @@ pub(crate) struct Clock {
     accept_at: Micros,
     /// The newest time in the log.
     heartbeat_time_ms: u64,
-    /// The newest request id time that has contradicted the wall clock.
-    id_time_ms: u64,
+    /// The newest request id times that have contradicted the wall clock: far from the known time, and close to it.
+    id_times_ms: [u64; 2],
     /// The peers that have shown an earlier time since f+1 last did.
     contradicting_peers: ValidatorSet,
     query_timer: RetryTimer,
@@ -56,7 +59,7 @@ impl Clock {
             known_offset_us: i64::MIN,
             accept_at: 0,
             heartbeat_time_ms: 0,
-            id_time_ms: 0,
+            id_times_ms: [0; 2],
             contradicting_peers: ValidatorSet::default(),
             query_timer: RetryTimer::fire_at(0),
             has_warned: false,
@@ -95,7 +98,7 @@ impl Clock {
     /// Takes a time that was durable at the start.
     pub fn observe_start(&mut self, durable_time_ms: u64, now: Micros) {
         self.observe_logged_time(durable_time_ms);
-        self.id_time_ms = self.heartbeat_time_ms;
+        self.id_times_ms = [self.heartbeat_time_ms; 2];
         self.accept_at = now.saturating_add(self.confirmation_timeout);
         self.raise_known_offset(compute_offset(durable_time_ms, now));
     }
@@ -116,33 +119,47 @@ impl Clock {
         self.follow_wall_clock();
     }
 
-    /// Takes a time that has passed, but may be old. It confirms the wall clock if it is close to that, or later.
+    /// Takes a time from another validator, which has passed but may be old. It confirms the wall clock if it is close to that, or later.
     pub fn observe_past_time(&mut self, time_ms: u64, now: Micros) {
         self.raise_known_offset(compute_offset(time_ms, now).min(self.offset_us));
     }
 
+    /// Returns whether there is an unconfirmed jump, and a client's `time_ms` is within `max_jump` of the wall clock.
+    pub fn is_confirmed_by(&self, time_ms: u64, now: Micros) -> bool {
+        self.get_unconfirmed_jump() > 0
+            && compute_offset(time_ms, now).abs_diff(self.offset_us) <= self.max_jump
+    }
+
     pub fn observe_expiry_time(&mut self, time_ms: u64, now: Micros) {
-        if compute_offset(time_ms, now).abs_diff(self.offset_us) <= self.max_jump {
+        if self.is_confirmed_by(time_ms, now) {
             self.raise_known_offset(self.offset_us);
         }
     }
 
-    /// An id may be old too. But ids that advance with the known time are evidence against the wall clock.
+    /// An id may be old too. But ids that advance from the known time on are evidence against the wall clock.
     pub fn observe_id_time(&mut self, time_ms: u64, now: Micros) {
-        self.observe_past_time(time_ms, now);
+        self.observe_expiry_time(time_ms, now);
+        let offset_us = compute_offset(time_ms, now);
+        let is_close = offset_us.abs_diff(self.known_offset_us) <= self.max_jump;
         if self.get_unconfirmed_jump() > 0
-            && time_ms > self.id_time_ms
-            && compute_offset(time_ms, now).abs_diff(self.known_offset_us) <= self.max_jump
+            && time_ms > self.id_times_ms[usize::from(is_close)]
+            && (is_close || (self.known_offset_us..self.offset_us).contains(&offset_us))
         {
-            self.id_time_ms = time_ms;
+            self.id_times_ms[usize::from(is_close)] = time_ms;
             self.contradict_until(now.saturating_add(self.confirmation_timeout));
         }
     }
 
     /// Takes the current time of a client. It reports once per connection, so its contradiction does not time out.
     pub fn observe_client_clock(&mut self, time_ms: u64, now: Micros) {
-        self.observe_past_time(time_ms, now);
-        self.contradict_until(Micros::MAX);
+        self.observe_expiry_time(time_ms, now);
+        if compute_offset(time_ms, now) < self.offset_us {
+            // A wall clock that is corrected to this time then needs no second report.
+            if !self.is_known() {
+                self.observe_past_time(time_ms, now);
+            }
+            self.contradict_until(Micros::MAX);
+        }
     }
 
     /// Takes the current timestamp of `peer`. One of f+1 is right, so the known time is then good enough to sign with.
@@ -245,6 +262,39 @@ mod tests {
         let now = START + 2 * Timing::default().clock_confirmation_timeout;
         clock.set_offset(20 * MINUTE as i64, false, now);
         assert_eq!(clock.get_unconfirmed_jump(), 20 * MINUTE);
+    }
+
+    #[test]
+    fn time_of_a_client_moves_the_timestamps_only_if_it_is_close_to_the_wall_clock() {
+        let observers = [Clock::observe_id_time, Clock::observe_client_clock, Clock::observe_expiry_time];
+        let cases = [(5, 0), (50, 0), (89, 0), (91, 100), (109, 100), (111, 0), (3_000_000, 0)];
+        for (observe_time, (lead_minutes, expected_minutes)) in
+            observers.into_iter().flat_map(|observer| cases.map(|case| (observer, case)))
+        {
+            let mut clock = Clock::new(&Timing::default());
+            clock.observe_start(START / MICROS_PER_MS, START);
+            clock.set_offset(100 * MINUTE as i64, false, START);
+            observe_time(&mut clock, (START + lead_minutes * MINUTE) / MICROS_PER_MS, START);
+            assert_eq!(
+                clock.get_time(START),
+                START + expected_minutes * MINUTE,
+                "{lead_minutes} minutes ahead"
+            );
+        }
+    }
+
+    #[test]
+    fn id_in_the_future_does_not_keep_current_ids_from_postponing_the_timeout() {
+        let (mut clock, timeout) =
+            (Clock::new(&Timing::default()), Timing::default().clock_confirmation_timeout);
+        clock.observe_start(START / MICROS_PER_MS, START);
+        clock.set_offset(100 * timeout as i64, false, START);
+        clock.observe_id_time((START + 50 * timeout) / MICROS_PER_MS, START);
+        for now in (START..=START + 2 * timeout).step_by(MINUTE as usize) {
+            clock.observe_id_time(now / MICROS_PER_MS, now);
+            clock.poll_heartbeat(now);
+            assert_eq!(clock.get_time(now), now);
+        }
     }
 
     #[test]

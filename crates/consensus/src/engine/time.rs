@@ -27,6 +27,11 @@ impl Consensus {
         }
     }
 
+    /// Returns whether a client's `time_ms` would confirm a jump of the wall clock.
+    pub fn is_clock_confirmed_by(&self, time_ms: u64, now: Micros) -> bool {
+        self.clock.is_confirmed_by(time_ms, now)
+    }
+
     /// Reports the time in a request id, which may confirm or contradict a jump of the wall clock.
     pub fn observe_id_time(&mut self, time_ms: u64, now: Micros) {
         self.update_clock(now, |clock| clock.observe_id_time(time_ms, now));

@@ -1,8 +1,11 @@
 //! What confirms or contradicts the wall clock after a long stop, and what a committee does until then.
 
 use mojave_consensus::Message;
-use mojave_simulator::{Fault, get_account_id};
-use mojave_types::{ClientMessage, OverloadCause, Query, RejectCode, ServerMessage, ShardId, Status};
+use mojave_simulator::{Fault, get_account_id, get_key_name};
+use mojave_types::testing::derive_key;
+use mojave_types::{
+    ClientMessage, OverloadCause, Query, RejectCode, RequestId, ServerMessage, ShardId, Status,
+};
 use mojave_validator::PeerMessage;
 
 use crate::clock_steps::{MINUTE, hold_funds, read_held_amount, report_clock, stop_shard_for};
@@ -112,6 +115,37 @@ fn validators_whose_fast_clocks_are_contradicted_by_more_than_f_peers_keep_servi
         script.run_until("readiness", |world| (0..running_count).all(|node| world.is_ready(node)))?;
         assert_eq!(read_held_amount(&mut script)?, 7);
         script.settle(&capture)?;
+    }
+    Ok(())
+}
+
+#[test]
+fn request_with_a_distant_id_or_an_invalid_signature_confirms_no_jump() -> TestResult {
+    const DAY: u64 = 24 * 60 * MINUTE;
+    for (id_lead, is_signed) in [(2000 * DAY, true), (15 * DAY, true), (30 * DAY, false)] {
+        let mut script = Script::start_quiet(1)?;
+        script.transfer(0, 5, 1)?;
+        (0..4).try_for_each(|node| script.inject_fault(Fault::SetClockLead(node, 30 * DAY)))?;
+        let mut request = script.sign_transfer(0, 5, 1).request;
+        request.key.id = RequestId::new((script.get_time() + id_lead) / 1000, 0);
+        let mut signed = request.sign(script.get_network(), &derive_key(&get_key_name(0, 0)));
+        signed.signature.0[0] ^= u8::from(!is_signed);
+        for index in 0..4 {
+            script.send_raw(0, get_validator_id(0, index), &ClientMessage::Submit(signed.clone()));
+        }
+        script.run_for(2 * SECOND)?;
+        let header =
+            &script.get_blocks(ShardId(0)).last().expect("a transfer has settled").certificate.header;
+        assert!(
+            header.ledger_time_ms <= script.get_time() / 1000,
+            "an id {id_lead} us ahead has moved ledger time"
+        );
+        script.transfer(0, 5, 1)?;
+        assert!(
+            (0..4)
+                .filter_map(|node| script.get_status(node))
+                .all(|status| status.unconfirmed_clock_jump_ms > 0)
+        );
     }
     Ok(())
 }

@@ -257,7 +257,12 @@ impl Validator {
         }
         match &message {
             ClientMessage::Submit(signed) => {
-                self.consensus.observe_id_time(signed.request.key.id.timestamp_ms(), now)
+                let time_ms = signed.request.key.id.timestamp_ms();
+                // Admission verifies signatures later, and only under a known clock.
+                if !self.consensus.is_clock_confirmed_by(time_ms, now) || signed.verify(&self.config.network)
+                {
+                    self.consensus.observe_id_time(time_ms, now)
+                }
             }
             ClientMessage::FollowHandovers { counts } => {
                 let network = &self.config.network;
