@@ -9,9 +9,13 @@ after it was stopped. In the second case, a starved validator renewed its lease 
 commits once in 1,024 rounds. Of the leases, only those on staged buckets looked at the free space.
 
 **Fix.** Each validator measures what a checkpoint and what further snapshots would release of its own log, and orders those above a limit
-([decision](../decisions/log-size-limit.md)). Below 1.5 times the reserve, no lease of a peer or an archiver retains log, snapshots or buckets.
+([decision](../decisions/log-size-limit.md)). Just above the reserve, no lease of a peer or an archiver retains log, snapshots or buckets.
 
 **Result.** In the first case the logs peak at 73 MB, as under protocol 4, and shrink to 7 MB after the attack. In the second, the pressure stays at 1, and no transfer times out.
+
+**A regression on the way.** The first fix ended leases at 1.5 times the reserve, where a move stops. A tester of the fixes, a model, showed that a state sync on a slow link then never converged
+while its peers had 28% of their disks free and served normally: each checkpoint cut off the download. Leases now end an eighth of the reserve above it.
+Ending them at the reserve itself was rejected, because a validator that starts to refuse requests needs a quarter more to resume.
 
 **Cost.** No format or protocol changes. Under the attack, every snapshot may be a checkpoint. An idle shard takes up to two more snapshots after a burst of load.
 While its sources are that short of space, a state sync or the archiver's download may have to start again.

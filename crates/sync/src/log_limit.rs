@@ -42,7 +42,7 @@ impl LogExcess {
 }
 
 /// Returns the limit on each part of [`LogExcess`]. `interval_bytes` is that of the replicated schedule, and `spare_bytes`
-/// is `DiskBudget::optional_bytes`.
+/// is the free space that the log may still take.
 pub fn compute_log_limit(interval_bytes: u64, spare_bytes: u64) -> u64 {
     (spare_bytes / SPARE_SPACE_DIVISOR)
         .clamp(interval_bytes / MIN_INTERVAL_DIVISOR, interval_bytes.saturating_mul(MAX_INTERVAL_COUNT))

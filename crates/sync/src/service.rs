@@ -42,7 +42,8 @@ pub struct SyncService {
     has_received_tasks: bool,
     /// When the copies from before the start are released, unless a peer has renewed its lease.
     startup_release_at: Option<Micros>,
-    /// The last `DiskBudget::optional_bytes`.
+    /// Whether the last `DiskBudget::optional_bytes` was 0.
+    lacks_room_for_moves: bool,
     spare_disk_bytes: u64,
     /// Whether disk pressure has begun since the last release.
     needs_release: bool,
@@ -69,6 +70,7 @@ impl SyncService {
             tasks: Vec::new(),
             has_received_tasks: false,
             startup_release_at: None,
+            lacks_room_for_moves: false,
             spare_disk_bytes: u64::MAX,
             needs_release: false,
             has_leased_copies: false,
@@ -126,12 +128,20 @@ impl SyncService {
         self.stager.list_ids().filter_map(find_size_bytes).sum()
     }
 
-    /// Limits what downloads write from now until the next call. While `optional_bytes` is 0, leases retain nothing.
+    /// Limits what downloads write from now until the next call. While `optional_bytes` is 0, a peer's lease keeps no copy.
     pub fn set_disk_budget(&mut self, budget: DiskBudget) {
         self.downloader.set_disk_budget(budget, &mut self.outbox);
-        self.spare_disk_bytes = budget.optional_bytes;
+        self.lacks_room_for_moves = budget.optional_bytes == 0;
+        if self.lacks_room_for_moves && self.has_leased_copies {
+            self.outbox.schedule_poll(0);
+        }
+    }
+
+    /// Sets the free space that leases and the log may still take. While it is 0, leases retain nothing.
+    pub fn set_spare_disk_bytes(&mut self, spare_bytes: u64) {
+        self.spare_disk_bytes = spare_bytes;
         let has_pressure =
-            budget.optional_bytes == 0 && !planted_bugs::is_selected(PlantedBug::LeasesIgnoreDiskPressure);
+            spare_bytes == 0 && !planted_bugs::is_selected(PlantedBug::LeasesIgnoreDiskPressure);
         if !std::mem::replace(&mut self.server.has_disk_pressure, has_pressure) && has_pressure {
             self.needs_release = true;
             self.outbox.schedule_poll(0);
@@ -432,7 +442,8 @@ impl SyncService {
         self.server.poll_hasher(catalog, downloader.is_ingesting(), now, outbox);
         pacer.poll(now, outbox);
         let is_release_due = self.startup_release_at.take_if(|time| outbox.poll_timer(*time, now)).is_some();
-        if is_release_due || self.needs_release || (self.has_leased_copies && !self.server.has_leases()) {
+        if is_release_due || self.needs_release || (self.has_leased_copies && !self.may_keep_leased_copies())
+        {
             self.release_checkpoints(now);
         }
     }
@@ -464,9 +475,13 @@ impl SyncService {
         }
     }
 
+    fn may_keep_leased_copies(&self) -> bool {
+        self.server.has_leases() && !self.lacks_room_for_moves
+    }
+
     /// Uses the tasks as last observed, because `stager` lists none between an installation and the next tasks.
     fn release_checkpoints(&mut self, now: Micros) {
-        (self.has_leased_copies, self.needs_release) = (self.server.has_leases(), false);
+        (self.has_leased_copies, self.needs_release) = (self.may_keep_leased_copies(), false);
         let archiver_leases = Vec::from_iter(self.server.list_archiver_leases(now));
         self.catalog.release_copies(self.has_leased_copies, &archiver_leases, &self.config.tuning, now);
         self.server.release_unused(&mut self.catalog, now, &mut self.outbox);

@@ -6,6 +6,10 @@ use crate::message::PeerMessage;
 
 /// The reserve for the log, a flush and a volume, besides twice the state for compaction and state sync.
 const BASE_RESERVE_BYTES: u64 = 1 << 30;
+/// Leases stop this fraction of the reserve above it. Any more would keep state syncs from converging on disks that still serve.
+const LEASE_MARGIN_DIVISOR: u64 = 8;
+/// The margin on a small disk, up to half its reserve. It covers the batches that arrive before a release.
+const MIN_LEASE_MARGIN_BYTES: u64 = 16 << 20;
 
 /// The file system of the data directory.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -23,6 +27,14 @@ impl DiskSpace {
     /// Returns whether a further state of `state_bytes` leaves the reserve free.
     pub fn has_room_for_state(self, state_bytes: u64) -> bool {
         self.available_bytes >= state_bytes.saturating_add(self.compute_reserve_bytes(state_bytes))
+    }
+
+    /// Returns the free space that leases and a growing log may still take, without causing a refusal.
+    pub(crate) fn compute_spare_bytes(self, state_bytes: u64) -> u64 {
+        let reserve_bytes = self.compute_reserve_bytes(state_bytes);
+        let margin_bytes =
+            (reserve_bytes / LEASE_MARGIN_DIVISOR).max(MIN_LEASE_MARGIN_BYTES.min(reserve_bytes / 2));
+        self.available_bytes.saturating_sub(reserve_bytes + margin_bytes)
     }
 
     /// A move must leave half a reserve more than the state needs with its `incoming_bytes`, so that the shard keeps
@@ -106,6 +118,20 @@ impl DiskGuard {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn leases_last_through_most_of_the_warning_level_and_end_above_the_reserve() {
+        for (capacity_mib, lasting_mib, ending_mib) in
+            [(160, 49, 47), (1000, 230, 220), (100_000, 1200, 1100)]
+        {
+            let [lasting, ending] = [lasting_mib, ending_mib]
+                .map(|mib| DiskSpace { available_bytes: mib << 20, capacity_bytes: capacity_mib << 20 });
+            let mut guard = DiskGuard::default();
+            guard.update(ending, 0);
+            assert!(lasting.compute_spare_bytes(0) > 0, "{lasting:?}");
+            assert_eq!((ending.compute_spare_bytes(0), guard.pressure), (0, DiskPressure::Warning));
+        }
+    }
 
     #[test]
     fn move_that_uses_its_whole_budget_causes_no_refusal() {

@@ -8,10 +8,8 @@ use crate::checkpoints::{PARTITIONS, certify_checkpoint, flush_snapshots};
 use crate::cluster::{Cluster, SECOND, SOURCE, create_tuning, get_id};
 use crate::rows::Flush;
 
-fn set_spare_bytes(cluster: &mut Cluster, id: ValidatorId, optional_bytes: u64) {
-    cluster.call(id, |service, _| {
-        service.set_disk_budget(DiskBudget { optional_bytes, urgent_bytes: u64::MAX })
-    });
+fn set_spare_bytes(cluster: &mut Cluster, id: ValidatorId, spare_bytes: u64) {
+    cluster.call(id, |service, _| service.set_spare_disk_bytes(spare_bytes));
 }
 
 #[test]
@@ -32,6 +30,8 @@ fn leases_of_peers_and_archivers_retain_nothing_under_disk_pressure() {
     cluster.call(id, |service, now| assert!(service.get_manifest_page(root.manifest_root, 0, now).is_some()));
     certify_checkpoint(&mut cluster, &[id], &Flush::new(Height(5), &PARTITIONS, 50));
     flush_snapshots(&mut cluster, &[id], 6..8);
+    let budget = DiskBudget { optional_bytes: 0, urgent_bytes: u64::MAX };
+    cluster.call(id, |service, _| service.set_disk_budget(budget));
     assert_eq!(get_retention(&mut cluster), (vec![1, 3, 5, 6, 7], 0));
 
     set_spare_bytes(&mut cluster, id, 0);

@@ -14,6 +14,7 @@ impl Validator {
         self.disk.update(space, state_bytes);
         self.sync
             .set_disk_budget(space.compute_download_budget(state_bytes, self.sync.estimate_incoming_bytes()));
+        self.sync.set_spare_disk_bytes(space.compute_spare_bytes(state_bytes));
         self.sealed.volumes.may_repair = self.disk.pressure < DiskPressure::Refusing;
     }
 
