@@ -8,9 +8,10 @@ If all of them lost power, they certified that other block, and a proof that a c
 **Cause.** A commit sends as much more of a backlog as it has added to it. That count was not stored, since it was meant to be 0 between commits. Timeouts run after the backlog is sent, and so left it above 0.
 
 **Fix.** Protocol 6 clears the count at the end of every commit. Protocol 5 must replay as released, and a new replicated row would change the roots of its checkpoints.
-So a validator keeps the count in a local row beside the snapshot, and does not attest to a checkpoint that lacks it.
+So a validator keeps the count in a local row beside the snapshot, and does not attest to a checkpoint that needs it.
+At first that was any checkpoint with such a count, and a tester showed that a handover during the copy then never ended. The count is used only while the backlog is being sent.
 The executor's other unstored fields were read again: each is emptied or overwritten in every commit, or is loaded from a row of its own.
 
-**Cost.** Under protocol 5, such a checkpoint stays uncertified, and logs grow until the next one. A snapshot that release 0.2.0 wrote has no such row, so upgrade while no move is in progress.
+**Cost.** Under protocol 5, such a checkpoint stays uncertified, and logs grow until the next one; a new member waits for that too. A peer that syncs from a checkpoint whose very next commit starts sending the backlog still halts. A snapshot that release 0.2.0 wrote has no such row, so upgrade while no move is in progress.
 
 **Test.** `cart_timeout_during_the_catch_up_is_reproduced_from_a_snapshot`

@@ -22,6 +22,7 @@ use crate::long_polls::LongPolls;
 use crate::overview::{Freshness, Monitor};
 use crate::page_reads::{LightPageReads, LightReadSlot};
 use crate::routes::balance_sheet::SheetCache;
+use crate::routes::duplicates::ConfirmationSlots;
 use crate::signatures::SharedVerifier;
 
 /// Requests that need no slot in a window have clients of their own, since a client's backlog and a validator's limits
@@ -49,6 +50,7 @@ pub struct Services {
     pub client: Client,
     pub monitor: Arc<Monitor>,
     pub admission: Arc<Admission>,
+    pub confirmation_slots: Arc<ConfirmationSlots>,
     pub availability: AvailabilityCache,
     pub call_counts: Arc<CallCounts>,
     pub verifier: Arc<SharedVerifier>,
@@ -79,6 +81,7 @@ impl Services {
             client: clients[0].clone(),
             monitor,
             admission: Arc::new(Admission::new(max_connections)),
+            confirmation_slots: Arc::default(),
             availability: AvailabilityCache::default(),
             call_counts: Arc::default(),
             verifier: SharedVerifier::new(clients[0].network().clone()),

@@ -2,7 +2,7 @@
 //!
 //! A cart that times out can add to a move's backlog after the commit has sent its share of that. The next commit then sends
 //! as many bytes more. Adding that credit to a snapshot would change the released roots of checkpoints. So it is in a local
-//! row, which a restart reads, and a checkpoint that lacks it gets no attestation, so that no peer or restore starts from it.
+//! row, which a restart reads, and a checkpoint that needs it gets no attestation, so that no peer or restore starts from it.
 
 use std::collections::BTreeMap;
 
@@ -39,7 +39,7 @@ impl MigrationSource {
         let credit_bytes = self.list_credits();
         let is_incomplete = |height: &Height| {
             self.incomplete_checkpoint_height == Some(*height)
-                || (*height == header.height && !credit_bytes.is_empty())
+                || (*height == header.height && self.has_usable_credit())
         };
         let incomplete_checkpoint_height = pending_height.filter(is_incomplete);
         self.incomplete_checkpoint_height = incomplete_checkpoint_height;

@@ -144,6 +144,13 @@ impl MigrationSource {
         credits.filter(|(_, credit_bytes)| *credit_bytes > 0).collect()
     }
 
+    /// Returns whether a move that is sending its backlog has a credit. That of any other is dropped unused, unless its
+    /// `Ready` is in the very next commit.
+    pub fn has_usable_credit(&self) -> bool {
+        let is_sending = |outgoing: &&OutgoingMove| matches!(outgoing.phase, Phase::CatchingUp { .. });
+        self.moves.values().filter(is_sending).any(|outgoing| outgoing.new_backlog_bytes > 0)
+    }
+
     pub fn replace_credits(&mut self, credit_bytes: BTreeMap<MoveId, usize>) {
         for (id, outgoing) in &mut self.moves {
             outgoing.new_backlog_bytes = credit_bytes.get(id).copied().unwrap_or(0);

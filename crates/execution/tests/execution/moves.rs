@@ -418,7 +418,9 @@ fn large_backlog_is_sent_in_bounded_parts_under_traffic() {
 
 #[test]
 fn cart_timeout_during_the_catch_up_is_reproduced_from_a_snapshot() {
-    for protocol_version in [ProtocolVersion::V5, ProtocolVersion::LATEST] {
+    for (protocol_version, is_catching_up) in
+        [(ProtocolVersion::V5, true), (ProtocolVersion::V5, false), (ProtocolVersion::LATEST, true)]
+    {
         let mut test = TestNetwork::with_protocol(3, protocol_version);
         let [payee, buyer, _, _, to] = test.get_wallets();
         advance_to_ready(&mut test);
@@ -430,15 +432,15 @@ fn cart_timeout_during_the_catch_up_is_reproduced_from_a_snapshot() {
         let cart =
             test.sign(buyer, Operation::Cart { legs: vec![CartLeg::Payment { to: payee, amount: 1 }] });
         assert_eq!(test.submit(&cart).unwrap().status, Saved);
-        assert!(test.relay(2, 1));
+        assert!(!is_catching_up || test.relay(2, 1));
         test.now_ms += CART_TIMEOUT_MS;
         let height = test.get_executor(1).get_height();
         test.commit(1, vec![Item::Attestation(Attestation::CheckpointNeeded { above: height })]);
         assert_eq!(test.get_final_entry(cart.request.key).status, Status::Rejected(RejectCode::LegTimedOut));
         while test.shards[1].secondary.flush_snapshot() {}
 
-        // Only a checkpoint of protocol 6 has all that the next commit needs.
-        let is_complete = protocol_version != ProtocolVersion::V5;
+        // During the catch-up, only a checkpoint of protocol 6 has all that the next commit needs.
+        let is_complete = protocol_version != ProtocolVersion::V5 || !is_catching_up;
         if is_complete {
             test.sync_secondary(1)
         } else {

@@ -4,10 +4,24 @@ use std::time::Duration;
 
 use mojave_client::{Client, ClientError, PollTimer, RELEASED_REFERENCE_MESSAGE};
 use mojave_types::{AccountId, Reference, RejectCode};
+use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use super::submission::Resolution;
 use crate::error::{ApiError, Code, ErrorCode};
+
+const SENDER_GROUP_COUNT: usize = 16;
+const MAX_CONFIRMATIONS_PER_GROUP: usize = 64;
+
+/// Bounds the duplicates whose claims are being read, which have left the admission's windows. Others wait for a slot, and
+/// only behind the senders of their own group.
+pub struct ConfirmationSlots([Semaphore; SENDER_GROUP_COUNT]);
+
+impl Default for ConfirmationSlots {
+    fn default() -> Self {
+        Self(std::array::from_fn(|_| Semaphore::new(MAX_CONFIRMATIONS_PER_GROUP)))
+    }
+}
 
 struct RuntimeTimer;
 
@@ -25,7 +39,7 @@ pub fn is_duplicate(resolution: &Resolution) -> bool {
 
 /// Returns what the caller may be told of `duplicate`. `outage` resolves if the first request cannot finish.
 pub async fn confirm_duplicate(
-    client: &Client,
+    (client, slots): (&Client, &ConfirmationSlots),
     duplicate: Resolution,
     claim: (AccountId, Reference),
     counterparty: Option<AccountId>,
@@ -33,9 +47,13 @@ pub async fn confirm_duplicate(
 ) -> Resolution {
     let message =
         "timeout_ms passed while the first request with this reference was in transit; resend this one";
+    let confirm_claim = async {
+        let _slot = slots.0[claim.0.bucket().index() % SENDER_GROUP_COUNT].acquire().await;
+        client.confirm_claim(claim, counterparty, &RuntimeTimer).await
+    };
     let error = tokio::select! {
         biased;
-        result = timeout_at(deadline, client.confirm_claim(claim, counterparty, &RuntimeTimer)) => match result {
+        result = timeout_at(deadline, confirm_claim) => match result {
             Ok(Ok(true)) => return duplicate,
             Ok(Ok(false)) => {
                 let error = ApiError::new(Code::ReferenceReleased, RELEASED_REFERENCE_MESSAGE);

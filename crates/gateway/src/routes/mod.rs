@@ -6,7 +6,7 @@ pub(crate) mod balance_sheet;
 mod books;
 mod controls;
 mod draws;
-mod duplicates;
+pub(crate) mod duplicates;
 mod history;
 mod holdings;
 mod monitoring;

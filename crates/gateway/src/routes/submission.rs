@@ -16,7 +16,7 @@ use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
-use super::duplicates::{confirm_duplicate, is_duplicate};
+use super::duplicates::{ConfirmationSlots, confirm_duplicate, is_duplicate};
 use crate::access::CallerId;
 use crate::admission::{Admission, Completion, Effect, Permit, ProgressKey, Route, RouteSlot};
 use crate::error::{ApiError, Code};
@@ -272,6 +272,7 @@ impl Drop for Call {
 /// What the requests of one HTTP call have in common.
 struct Batch {
     admission: Arc<Admission>,
+    confirmation_slots: Arc<ConfirmationSlots>,
     monitor: Arc<Monitor>,
     verifier: Arc<SharedVerifier>,
     caller: CallerId,
@@ -425,7 +426,8 @@ impl Batch {
             tokio::time::sleep(UNMONITORED_WAIT).await;
             self.monitor.wait_for_outage(route.1.owner).await
         };
-        Ok(Box::pin(confirm_duplicate(client, resolution, claim, counterparty, (self.deadline, outage)))
+        let reader = (client, &*self.confirmation_slots);
+        Ok(Box::pin(confirm_duplicate(reader, resolution, claim, counterparty, (self.deadline, outage)))
             .await)
     }
 }
@@ -460,6 +462,7 @@ pub fn submit_requests(
     let [light_client, busy_client] = services.select_clients(requests.len());
     let batch = Arc::new(Batch {
         admission: services.admission.clone(),
+        confirmation_slots: services.confirmation_slots.clone(),
         monitor: services.monitor.clone(),
         verifier: services.verifier.clone(),
         caller,
