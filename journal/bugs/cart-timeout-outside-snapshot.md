@@ -9,9 +9,11 @@ If all of them lost power, they certified that other block, and a proof that a c
 
 **Fix.** Protocol 6 clears the count at the end of every commit. Protocol 5 must replay as released, and a new replicated row would change the roots of its checkpoints.
 So a validator keeps the count in a local row beside the snapshot, and does not attest to a checkpoint that needs it.
-At first that was any checkpoint with such a count, and a tester showed that a handover during the copy then never ended. The count is used only while the backlog is being sent.
+The count is used only while the backlog is being sent.
 The executor's other unstored fields were read again: each is emptied or overwritten in every commit, or is loaded from a row of its own.
 
-**Cost.** Under protocol 5, such a checkpoint stays uncertified, and logs grow until the next one; a new member waits for that too. A peer that syncs from a checkpoint whose very next commit starts sending the backlog still halts. A snapshot that release 0.2.0 wrote has no such row, so upgrade while no move is in progress.
+**Cost.** Under protocol 5, such a checkpoint stays uncertified, and logs grow until the next one.
+Two cases still halt one validator under protocol 5. A tester showed the first: a new member starts from its handover's snapshot even without an attestation. The second is a sync from a checkpoint whose very next commit starts sending the backlog.
+A snapshot that release 0.2.0 wrote has no such row, so upgrade while no move is in progress.
 
 **Test.** `cart_timeout_during_the_catch_up_is_reproduced_from_a_snapshot`

@@ -16,7 +16,7 @@ A payout does not know the ids behind its indexes, so it waits until the channel
 | Read each skipped recipient, and report the closed ones | A row that was paid before its recipient closed would fail for good, and a closure can be queued ahead of the payment. It remains as the fallback if buckets have moved and an unrelated shard does not answer. |
 | Follow the claim in the SDKs | Programs with a released SDK, or with none, would keep the bug |
 
-A second tester then sent 20,000 duplicates of a request in transit, whose reads delayed other accounts. A gateway now follows at most 64 claims per sixteenth of the senders.
+A gateway follows at most 64 claims at a time per sixteenth of the senders. That bound is a precaution: a second tester's 20,000 waiting duplicates delayed no other account without it.
 That tester also found a remainder: if another operation claims a released reference and settles, a resend of the old duplicate gets `duplicate_reference`. The query does not return the claim's operation.
 
 **Cost.** A duplicate takes three more reads, or up to 15 rounds of reads after the record retention. A duplicate, and a payout with skipped rows, now need the recipients' shards.

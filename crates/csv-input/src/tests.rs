@@ -445,7 +445,9 @@ fn currency_sign_that_all_amounts_share_is_read() {
         assert_eq!(parse_payouts(text.as_bytes()).expect(&text), expected);
         assert_eq!(parse_with_total(&text, &form.replace('#', "1209.10")).expect(&text), expected);
     }
-    assert_eq!(parse_payouts(b"to,amount\na,$.50").unwrap()[0].1, 50);
+    for amount in ["$.50", "Rs..50", "S/..50"] {
+        assert_eq!(parse_payouts(format!("to,amount\na,{amount}").as_bytes()).unwrap()[0].1, 50, "{amount}");
+    }
     for amount in ["€5", "5", "-$5", "$-5", "($5)", "$(5)", "$5-", "$5k", "$5 M", "$5 €", "$"] {
         assert_eq!(list_refused_lines(&format!("to,amount\na,$1\nb,{amount}"), 2), [3], "{amount}");
     }

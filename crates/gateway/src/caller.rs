@@ -1,7 +1,7 @@
 //! One connection's use of the limits that all connections share.
 
 use std::net::IpAddr;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicIsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock, PoisonError};
 use std::time::Duration;
 
@@ -14,8 +14,8 @@ use crate::eviction::{EvictionPool, Lease};
 
 /// About the memory of an HTTP/2 stream without its head and bodies. The number of connections does not bound it.
 const STREAM_OVERHEAD_BYTES: usize = 2 << 10;
-/// What remains of a cancelled HTTP/2 stream while it is in the send queue.
-const CANCELLED_STREAM_BYTES: usize = 512;
+/// An HTTP/2 stream in the send queue whose response was cancelled, or is the library's own.
+const UNLEASED_STREAM_BYTES: usize = 512;
 
 struct Activity {
     call_count: usize,
@@ -23,8 +23,8 @@ struct Activity {
     progressed_at: Instant,
     /// Set while `call_count` is 0. A new connection may then replace this one.
     idle_lease: Option<Lease>,
-    /// Of the responses that were cancelled while the connection could not be written.
-    cancelled_lease: Option<Lease>,
+    /// Of the streams without a lease of their own, since the connection could last be written.
+    queue_lease: Option<Lease>,
 }
 
 pub struct Caller {
@@ -38,6 +38,8 @@ pub struct Caller {
     activity: Mutex<Activity>,
     /// Whether the last write of an HTTP/2 connection had to wait.
     is_write_blocked: AtomicBool,
+    /// The HTTP/2 calls that this poll of the connection has read, less those that it has passed to the guard.
+    unseen_call_count: AtomicIsize,
 }
 
 /// A complete call that the gateway works on. A connection without one is idle.
@@ -52,13 +54,7 @@ struct LeasedBuffer {
 impl Drop for LeasedBuffer {
     /// A blocked connection has not written it. h2 then keeps its stream queued, and no longer counts that toward its limit.
     fn drop(&mut self) {
-        let Caller { is_write_blocked, buffers, close_signal, .. } = &*self.caller;
-        if is_write_blocked.load(Ordering::Relaxed) {
-            let mut activity = self.caller.lock_activity();
-            let lease =
-                activity.cancelled_lease.get_or_insert_with(|| buffers.create_lease(close_signal.clone()));
-            lease.add_amount(CANCELLED_STREAM_BYTES);
-        }
+        self.caller.charge_queued_streams(1);
     }
 }
 
@@ -81,7 +77,7 @@ impl Caller {
             call_count: 0,
             progressed_at: Instant::now(),
             idle_lease,
-            cancelled_lease: None,
+            queue_lease: None,
         });
         let http_version = OnceLock::new();
         Self {
@@ -93,6 +89,7 @@ impl Caller {
             idle_connections,
             activity,
             is_write_blocked: AtomicBool::new(false),
+            unseen_call_count: AtomicIsize::new(0),
         }
     }
 
@@ -166,10 +163,25 @@ impl Caller {
         self.is_write_blocked.store(is_blocked, Ordering::Relaxed);
     }
 
-    /// Runs between polls of the connection. One whose last write has not waited has emptied the send queue.
-    pub fn release_cancelled_streams(&self) {
+    pub fn add_unseen_calls(&self, call_count: isize) {
+        self.unseen_call_count.fetch_add(call_count, Ordering::Relaxed);
+    }
+
+    fn charge_queued_streams(&self, stream_count: usize) {
+        if stream_count > 0 && self.is_write_blocked.load(Ordering::Relaxed) {
+            let mut activity = self.lock_activity();
+            let lease = activity
+                .queue_lease
+                .get_or_insert_with(|| self.buffers.create_lease(self.close_signal.clone()));
+            lease.add_amount(stream_count * UNLEASED_STREAM_BYTES);
+        }
+    }
+
+    /// Runs after each poll of the connection. One whose last write has not waited has emptied the send queue.
+    pub fn finish_poll(&self) {
+        self.charge_queued_streams(self.unseen_call_count.swap(0, Ordering::Relaxed).max(0) as usize);
         if !self.is_write_blocked.load(Ordering::Relaxed) {
-            self.lock_activity().cancelled_lease = None;
+            self.lock_activity().queue_lease = None;
         }
     }
 }

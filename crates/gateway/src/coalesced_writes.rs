@@ -8,6 +8,7 @@ use std::task::{Context, Poll};
 use tokio::io::{AsyncRead, AsyncWrite, BufWriter, ReadBuf};
 
 use crate::caller::Caller;
+use crate::head_counter::HeadCounter;
 
 const BUFFER_BYTES: usize = 32 << 10;
 
@@ -16,15 +17,21 @@ pub struct CoalescedWrites<S> {
     stream: BufWriter<S>,
     caller: Arc<Caller>,
     is_flush_pending: bool,
+    head_counter: HeadCounter,
 }
 
 impl<S: AsyncWrite + Unpin> CoalescedWrites<S> {
     pub fn new(stream: S, caller: Arc<Caller>) -> Self {
-        Self { stream: BufWriter::with_capacity(BUFFER_BYTES, stream), caller, is_flush_pending: false }
+        Self {
+            stream: BufWriter::with_capacity(BUFFER_BYTES, stream),
+            caller,
+            is_flush_pending: false,
+            head_counter: HeadCounter::default(),
+        }
     }
 
     fn record_write<T>(&self, result: Poll<T>) -> Poll<T> {
-        self.caller.set_write_blocked(self.caller.is_multiplexed() && result.is_pending());
+        self.caller.set_write_blocked(self.head_counter.is_http2() && result.is_pending());
         result
     }
 
@@ -40,11 +47,14 @@ impl<S: AsyncRead + AsyncWrite + Unpin> AsyncRead for CoalescedWrites<S> {
         context: &mut Context<'_>,
         buffer: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        self.caller.release_cancelled_streams();
         if self.is_flush_pending {
             self.is_flush_pending = Pin::new(&mut self.stream).poll_flush(context)?.is_pending();
         }
-        Pin::new(&mut self.stream).poll_read(context, buffer)
+        let start = buffer.filled().len();
+        let result = Pin::new(&mut self.stream).poll_read(context, buffer);
+        let head_count = self.head_counter.count_heads(&buffer.filled()[start..]);
+        self.caller.add_unseen_calls(head_count as isize);
+        result
     }
 }
 

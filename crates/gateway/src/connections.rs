@@ -1,7 +1,9 @@
 //! Accepts connections, and bounds the descriptors and buffers that their callers hold.
 
+use std::future::poll_fn;
 use std::io;
 use std::net::{SocketAddr, ToSocketAddrs};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -95,6 +97,7 @@ impl HttpServer {
     ) {
         let service = service_fn(|mut request: Request<Incoming>| {
             caller.http_version.get_or_init(|| request.version());
+            caller.add_unseen_calls(-1);
             // HTTP/2 has `:authority` instead of `Host`.
             let authority =
                 request.uri().authority().map(|authority| HeaderValue::from_str(authority.as_str()));
@@ -112,7 +115,13 @@ impl HttpServer {
         // A gateway that is behind reads calls together with their cancellations. By default, 21 close the connection.
         builder.http2().max_pending_accept_reset_streams(MAX_STREAMS_PER_CONNECTION as usize);
         let stream = TokioIo::new(CoalescedWrites::new(stream, caller.clone()));
-        run_connection(watcher.watch(builder.serve_connection(stream, service)), executor).await;
+        let mut connection = pin!(watcher.watch(builder.serve_connection(stream, service)));
+        let connection = poll_fn(|context| {
+            let result = connection.as_mut().poll(context);
+            caller.finish_poll();
+            result
+        });
+        run_connection(connection, executor).await;
     }
 
     async fn serve_connection(&self, stream: TcpStream, caller: &Arc<Caller>, watcher: Watcher) {

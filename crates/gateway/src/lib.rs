@@ -14,6 +14,7 @@ mod error;
 mod eviction;
 mod extract;
 mod guard;
+mod head_counter;
 mod long_polls;
 mod overview;
 mod page_reads;

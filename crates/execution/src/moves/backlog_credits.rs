@@ -2,7 +2,8 @@
 //!
 //! A cart that times out can add to a move's backlog after the commit has sent its share of that. The next commit then sends
 //! as many bytes more. Adding that credit to a snapshot would change the released roots of checkpoints. So it is in a local
-//! row, which a restart reads, and a checkpoint that needs it gets no attestation, so that no peer or restore starts from it.
+//! row, which a restart reads, and a checkpoint that needs it gets no attestation, so that no sync or restore chooses it.
+//! A new member still starts from the snapshot of its handover.
 
 use std::collections::BTreeMap;
 

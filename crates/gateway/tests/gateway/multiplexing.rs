@@ -194,7 +194,10 @@ fn unsent_responses_without_a_body_and_cancelled_ones_count_as_buffered_bytes() 
     let stall_timeout = Duration::from_secs(3600);
     let fixture =
         start_gateway(ConnectionLimits { max_buffered_bytes: 1 << 20, stall_timeout, ..Default::default() });
-    let cases: [(&[u8], _); 3] = [
+    // Each of its last bytes is a header of 60 bytes, so the library itself answers with status 431.
+    let oversized_head = [&b"\x82\x86\x01\x09localhost\x04\x07/health"[..], &[0x90; 300]].concat();
+    let cases: [(&[u8], _); 4] = [
+        (&oversized_head, (16_000, false)),
         (b"\x02\x04HEAD\x86\x01\x09localhost\x04\x07/health", (16_000, false)),
         (b"\x02\x04HEAD\x86\x01\x05other\x04\x05/v1/x", (16_000, false)),
         (b"\x82\x86\x01\x09localhost\x04\x07/health", (1_000_000, true)),
