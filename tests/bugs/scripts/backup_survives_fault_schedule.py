@@ -82,12 +82,12 @@ def list_control_keys() -> list[str]:
 
 
 def run_during_outage(run_operation: Callable[[], None]) -> None:
-    duration_s = generator.choice(OUTAGE_DURATIONS_S)
     network.kill_process(network.archiver)
-    end_time = time.time() + duration_s
+    # A handover ends only once the new member has read its missing blocks from the archive.
+    restart = threading.Timer(generator.choice(OUTAGE_DURATIONS_S), start_archiver)
+    restart.start()
     run_operation()
-    time.sleep(max(0, end_time - time.time()))
-    start_archiver()
+    restart.join()
 
 
 def run_with_silent_host(run_operation: Callable[[], None]) -> None:
