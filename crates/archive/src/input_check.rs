@@ -29,7 +29,7 @@ impl<'a> InputCheck<'a> {
         Self { archive, shard, intact_roots: BTreeSet::new(), fork_height: None }
     }
 
-    fn has_rows(&mut self, root: Digest) -> Result<bool> {
+    pub fn has_rows(&mut self, root: Digest) -> Result<bool> {
         let inputs = ArchivedInputs::new(self.archive, self.shard);
         if !self.intact_roots.contains(&root) && !download_rows::<ArchiveError>(&[&inputs], root, |_| Ok(()))?
         {

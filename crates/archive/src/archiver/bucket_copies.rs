@@ -13,6 +13,7 @@ use mojave_types::checkpoint::ChunkInfo;
 use super::input_client::InputClient;
 use super::row_download::{RowDownload, RowDownloader};
 use super::shard::ShardContext;
+use crate::input_check::InputCheck;
 use crate::inputs::ArchivedInputs;
 
 const WAIT_STEP: Duration = Duration::from_millis(10);
@@ -42,6 +43,8 @@ fn store_bucket(
         (progress.stored_buckets.contains_key(&root), progress.linked_exports.get(&root).copied())
     };
     linked_key.filter(|_| was_stored).map(|key| inputs.record_row_use(use_id, key)).transpose()?;
+    // Another archiver may have deleted them before this use was recorded.
+    let was_stored = was_stored && InputCheck::new(&context.archive, context.shard).has_rows(root)?;
     let link_chunks = |chunks: &[ChunkInfo]| {
         let Some((key, chunk_count)) = context.lock_inputs().link_export(root, chunks) else { return Ok(0) };
         inputs.link_export(use_id, root, key).map(|stored_count| stored_count.min(chunk_count))

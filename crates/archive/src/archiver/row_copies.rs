@@ -168,6 +168,22 @@ impl RowCopies {
         (self.checkpoint_height, self.volume_round_count) = (None, None);
     }
 
+    /// Another archiver deletes the inputs before its own checkpoint. Returns whether one from `lost_height` on reaches
+    /// `last_height`, and then relies on that.
+    fn adopt_later_checkpoint(&mut self, lost_height: Height, last_height: Height) -> Result<bool> {
+        let mut check = InputCheck::new(&self.context.archive, self.context.shard);
+        let Some(height) = check.find_checkpoint_height(lost_height)? else { return Ok(false) };
+        if check.follow_commits(height, last_height)? < last_height {
+            return Ok(false);
+        }
+        self.checkpoint_height = self.checkpoint_height.max(Some(height));
+        let mut inputs = self.context.lock_inputs();
+        if inputs.base_height.is_some() {
+            (inputs.base_height, inputs.checkpoints) = (Some(height), [(Instant::now(), height)].into());
+        }
+        Ok(true)
+    }
+
     fn check_inputs_if_due(&mut self) -> Result<()> {
         let (base_height, last_height) = {
             let inputs = self.context.lock_inputs();
@@ -188,7 +204,11 @@ impl RowCopies {
         };
         self.list_at = Instant::now() + LISTING_INTERVAL;
         self.check_at = if now < self.check_at { self.check_at } else { Instant::now() + CHECK_INTERVAL };
-        lost_height.into_iter().for_each(|height| self.record_loss(height));
+        if let Some(lost_height) = lost_height
+            && !self.adopt_later_checkpoint(lost_height, last_height)?
+        {
+            self.record_loss(lost_height);
+        }
         Ok(())
     }
 
@@ -201,7 +221,10 @@ impl RowCopies {
             return Ok(());
         };
         if !InputCheck::new(&context.archive, context.shard).has_checkpoint(height)? {
-            self.record_loss(height);
+            let last_height = context.lock_inputs().get_recovery_height();
+            if !self.adopt_later_checkpoint(height, last_height)? {
+                self.record_loss(height);
+            }
             return Ok(());
         }
         self.deletion_height = Some(height);

@@ -25,6 +25,7 @@ const RETRY_DELAY: Duration = Duration::from_secs(5);
 const MAX_ROUND_DURATION: Duration = Duration::from_secs(5);
 /// A restarted validator reports every volume, and one of an earlier release never stops.
 const MAX_ANNOUNCEMENTS_PER_ROUND: usize = 512;
+const MAX_CONCURRENT_MANIFEST_READS: usize = 32;
 /// The download of a volume may be this many index nodes, of 540 kB each, ahead of its upload.
 const MAX_PREFETCHED_NODES: usize = 12;
 
@@ -38,12 +39,14 @@ struct Check {
 pub struct VolumeCopies {
     context: Arc<ShardContext>,
     checks: BTreeMap<Digest, Check>,
+    /// Whether the store had the manifest of each volume, when this process first learned of that.
+    manifest_results: BTreeMap<Digest, bool>,
     scrub_at: Instant,
 }
 
 impl VolumeCopies {
     pub fn new(context: Arc<ShardContext>) -> Self {
-        Self { context, checks: BTreeMap::new(), scrub_at: Instant::now() }
+        Self { context, checks: BTreeMap::new(), manifest_results: BTreeMap::new(), scrub_at: Instant::now() }
     }
 
     pub fn run_round(
@@ -56,14 +59,21 @@ impl VolumeCopies {
         // A round without answers must not discard the checks.
         if backlogs.len() >= self.context.get_network().committee_size.quorum() {
             self.checks.retain(|root, _| roots.contains(root));
+            self.manifest_results.retain(|root, _| roots.contains(root));
         }
+        let mut result = self.read_manifests(&roots, deadline);
+        let missing_roots =
+            self.manifest_results.iter().filter(|(_, exists)| !**exists).map(|(root, _)| root);
         // Newest first, since after a restart the older ones are probably stored already.
         let reported_roots = backlogs.values().flat_map(|backlog| backlog.roots.iter().rev());
         let failed_roots = self.checks.iter().filter(|(_, check)| !check.is_archived).map(|(root, _)| root);
-        let mut pending_roots: Vec<_> =
-            reported_roots.chain(failed_roots).filter(|root| roots.contains(root)).copied().collect();
+        let mut pending_roots: Vec<_> = reported_roots
+            .chain(failed_roots)
+            .chain(missing_roots)
+            .filter(|root| roots.contains(root))
+            .copied()
+            .collect();
         pending_roots.sort_by_cached_key(|root| self.get_check_time(root));
-        let mut result = Ok(());
         for root in pending_roots.into_iter().take_while(|_| Instant::now() < deadline) {
             if self
                 .checks
@@ -76,16 +86,45 @@ impl VolumeCopies {
         self.announce_volumes(backlogs);
         let mut reported_roots =
             backlogs.values().flat_map(|backlog| &backlog.roots).filter(|root| roots.contains(root));
-        if backlogs.len() >= self.context.get_network().committee_size.weak_quorum()
-            && reported_roots.all(|root| self.checks.get(root).is_some_and(|check| check.is_archived))
+        let weak_quorum = self.context.get_network().committee_size.weak_quorum();
+        let find_check_result = |root: &Digest| self.checks.get(root).map(|check| check.is_archived);
+        let is_present =
+            |root| find_check_result(root).or(self.manifest_results.get(root).copied()) == Some(true);
+        if backlogs.len().min(committee.count_volume_lists()) >= weak_quorum
+            && reported_roots.all(|root| find_check_result(root) == Some(true))
+            && roots.iter().all(is_present)
         {
             self.context.complete_volume_round_count.fetch_add(1, Ordering::Relaxed);
+        } else if committee.count_volume_lists() < weak_quorum {
+            committee.send_to_all(ArchiveRequest::GetVolumes);
         }
         if self.scrub_at <= Instant::now() {
             committee.send_to_all(ArchiveRequest::GetVolumes);
             result = result.and(self.scrub_volumes(committee, roots, deadline));
         }
         result
+    }
+
+    /// Validators do not report a volume that an earlier archiver has announced, so only this shows that the store lacks one.
+    fn read_manifests(&mut self, roots: &BTreeSet<Digest>, deadline: Instant) -> Result<()> {
+        let new_roots = Vec::from_iter(roots.iter().filter(|root| !self.manifest_results.contains_key(root)));
+        let archive = &self.context.archive;
+        for roots in new_roots.chunks(MAX_CONCURRENT_MANIFEST_READS).take_while(|_| Instant::now() < deadline)
+        {
+            std::thread::scope(|scope| {
+                let read_manifest = |root| {
+                    ignore_damage(archive.has_volume(root).map(Some)).map(|exists| exists == Some(true))
+                };
+                let reads = Vec::from_iter(
+                    roots.iter().map(|root| (**root, scope.spawn(move || read_manifest(**root)))),
+                );
+                for (root, read) in reads {
+                    self.manifest_results.insert(root, read.join().expect("a read does not panic")?);
+                }
+                anyhow::Ok(())
+            })?;
+        }
+        Ok(())
     }
 
     /// Checks the volume whose last check is the oldest. After one loss more are likely, so it then continues.

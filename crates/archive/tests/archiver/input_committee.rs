@@ -41,6 +41,8 @@ pub struct MockLedger {
     /// Whether no member answers a request for a chunk.
     pub withholds_chunks: bool,
     pub withholds_volume_lists: bool,
+    /// The volumes that members list, but neither report as unarchived nor serve.
+    pub volume_roots: Vec<Digest>,
     /// Whether each member lacks the chunks whose index is its own, modulo 4.
     pub has_partial_rows: bool,
     /// Each request for an input, with the index of its member.
@@ -186,11 +188,14 @@ impl MockLedger {
                 ServerMessage::Archive(ArchiveReply::Backlog(backlog))
             }
             ClientMessage::Archive(ArchiveRequest::GetVolumes) if !self.withholds_volume_lists => {
-                ServerMessage::Archive(ArchiveReply::Volumes(Vec::new()))
+                ServerMessage::Archive(ArchiveReply::Volumes(self.volume_roots.clone()))
             }
             ClientMessage::GetBlocks { id, first_height } if first_height.0 <= self.get_height() => {
                 let blocks = self.list_commits_after(first_height - 1).iter().map(encode_block).collect();
                 ServerMessage::Blocks { id, blocks }
+            }
+            ClientMessage::Archive(ArchiveRequest::GetPages { root, key }) => {
+                ServerMessage::Archive(ArchiveReply::Pages { root, key, nodes: Vec::new() })
             }
             ClientMessage::GetStatus { id } => {
                 let status = ValidatorStatus {
@@ -278,6 +283,7 @@ impl InputFixture {
             withholding_indexes: BTreeSet::new(),
             withholds_chunks: false,
             withholds_volume_lists: false,
+            volume_roots: Vec::new(),
             has_partial_rows: false,
             requests: Vec::new(),
         }));

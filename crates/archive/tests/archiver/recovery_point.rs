@@ -89,3 +89,43 @@ fn verification_waits_for_slow_lists_of_volumes() {
         assert_eq!(verification.join().unwrap().certified_height, Height(1));
     });
 }
+
+#[test]
+fn checkpoint_does_not_count_while_the_store_lacks_a_volume_that_validators_take_for_archived() {
+    let fixture = InputFixture::new(4);
+    let mut ledger = fixture.lock_ledger();
+    ledger.add_commits(3);
+    ledger.add_checkpoint(1);
+    ledger.add_commits(1);
+    (ledger.released_height, ledger.volume_roots) = (3, vec![Default::default()]);
+    drop(ledger);
+    fixture.start_archiver();
+    fixture.wait_until("the last commit is stored", || fixture.has_commit(4));
+    // A checkpoint takes two rounds of volumes, each of at most 4 s.
+    std::thread::sleep(std::time::Duration::from_secs(15));
+    assert_eq!(fixture.read_metric("recovery_height"), 0.0);
+    fixture.lock_ledger().volume_roots.clear();
+    fixture.wait_for_recovery_height(4);
+}
+
+#[test]
+fn checkpoint_that_another_archiver_has_replaced_is_no_loss() {
+    let fixture = InputFixture::new(4);
+    fixture.lock_ledger().add_commits(2);
+    fixture.lock_ledger().add_checkpoint(1);
+    fixture.lock_ledger().add_commits(3);
+    fixture.start_archiver();
+    fixture.wait_until("the inputs are stored", || {
+        fixture.has_commit(5) && fixture.list_checkpoint_heights() == [2]
+    });
+    let list_paths = || fs::read_dir(fixture.get_path("inputs/0/checkpoints/000000/0000000000")).unwrap();
+    let first_path = list_paths().next().unwrap().unwrap().path();
+    fixture.lock_ledger().add_checkpoint(1);
+    fixture.start_archiver();
+    fixture
+        .wait_until("the other has stored its checkpoint", || fixture.list_checkpoint_heights().contains(&5));
+    fs::remove_file(first_path).unwrap();
+    // The first archiver lists its inputs every 30 s.
+    std::thread::sleep(std::time::Duration::from_secs(35));
+    assert_eq!(fixture.read_metric("losses_total"), 0.0);
+}
