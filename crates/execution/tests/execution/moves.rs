@@ -416,29 +416,34 @@ fn large_backlog_is_sent_in_bounded_parts_under_traffic() {
     test.verify_history();
 }
 
+/// Returns a network whose shard 1 has just timed a cart of the moving bucket out, and taken a checkpoint.
+fn time_out_cart_during_move(protocol_version: ProtocolVersion, is_catching_up: bool) -> TestNetwork {
+    let mut test = TestNetwork::with_protocol(3, protocol_version);
+    let [payee, buyer, _, _, to] = test.get_wallets();
+    advance_to_ready(&mut test);
+    for _ in 0..13 {
+        let requests = (0..3000).map(|_| test.sign(buyer, Operation::Transfer { to, amount: 1 }));
+        let items = requests.map(Item::Request).collect();
+        test.commit(1, items);
+    }
+    let cart = test.sign(buyer, Operation::Cart { legs: vec![CartLeg::Payment { to: payee, amount: 1 }] });
+    assert_eq!(test.submit(&cart).unwrap().status, Saved);
+    assert!(!is_catching_up || test.relay(2, 1));
+    test.now_ms += CART_TIMEOUT_MS;
+    let height = test.get_executor(1).get_height();
+    test.commit(1, vec![Item::Attestation(Attestation::CheckpointNeeded { above: height })]);
+    assert_eq!(test.get_final_entry(cart.request.key).status, Status::Rejected(RejectCode::LegTimedOut));
+    while test.shards[1].secondary.flush_snapshot() {}
+    test
+}
+
 #[test]
 fn cart_timeout_during_the_catch_up_is_reproduced_from_a_snapshot() {
     for (protocol_version, is_catching_up) in
         [(ProtocolVersion::V5, true), (ProtocolVersion::V5, false), (ProtocolVersion::LATEST, true)]
     {
-        let mut test = TestNetwork::with_protocol(3, protocol_version);
-        let [payee, buyer, _, _, to] = test.get_wallets();
-        advance_to_ready(&mut test);
-        for _ in 0..13 {
-            let requests = (0..3000).map(|_| test.sign(buyer, Operation::Transfer { to, amount: 1 }));
-            let items = requests.map(Item::Request).collect();
-            test.commit(1, items);
-        }
-        let cart =
-            test.sign(buyer, Operation::Cart { legs: vec![CartLeg::Payment { to: payee, amount: 1 }] });
-        assert_eq!(test.submit(&cart).unwrap().status, Saved);
-        assert!(!is_catching_up || test.relay(2, 1));
-        test.now_ms += CART_TIMEOUT_MS;
+        let mut test = time_out_cart_during_move(protocol_version, is_catching_up);
         let height = test.get_executor(1).get_height();
-        test.commit(1, vec![Item::Attestation(Attestation::CheckpointNeeded { above: height })]);
-        assert_eq!(test.get_final_entry(cart.request.key).status, Status::Rejected(RejectCode::LegTimedOut));
-        while test.shards[1].secondary.flush_snapshot() {}
-
         // During the catch-up, only a checkpoint of protocol 6 has all that the next commit needs.
         let is_complete = protocol_version != ProtocolVersion::V5 || !is_catching_up;
         if is_complete {
@@ -448,10 +453,19 @@ fn cart_timeout_during_the_catch_up_is_reproduced_from_a_snapshot() {
         }
         let status = test.shards[1].secondary.executor.get_checkpoint_status(ValidatorIndex(0));
         test.commit(1, vec![Item::Tick]);
-        assert_eq!((status.pending_height, status.needs_attestation), (Some(height + 1), is_complete));
+        assert_eq!((status.pending_height, status.needs_attestation), (Some(height), is_complete));
         test.drain();
         test.verify_history();
     }
+}
+
+/// A known issue: a new member installs the snapshot of its handover, attested or not.
+#[test]
+#[should_panic(expected = "write_set_hash")]
+fn cart_timeout_during_the_catch_up_of_protocol_5_is_reproduced_from_a_peers_snapshot() {
+    let mut test = time_out_cart_during_move(ProtocolVersion::V5, true);
+    test.sync_secondary(1);
+    test.commit(1, vec![Item::Tick]);
 }
 
 #[test]
