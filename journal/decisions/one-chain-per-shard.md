@@ -35,6 +35,7 @@ directories that it has written. Otherwise copies of the new restore take its nu
 
 - **The test's first runs had no checkpoint.** A checkpoint takes 48 rounds, and 120 seeds passed without using one. The test now fails unless its seeds reach each of seven states.
 - **One checkpoint had two proofs**, one from each chain, and the plan kept them in a map by root. Seed 1466 found the block that it did not count.
+  Of seeds 0 to 4,999, three failed before that fix, and all three pass with it.
 - **Merged logs of two chains can decide a commit of neither.** Where no certificate contradicts it, the plan keeps it as an uncertified block. It is a valid execution with verified dependencies, so the test allows it.
 - **The sum failed for a `genesis.json` that lacks an added shard**, and hid the message that names this. It is skipped for such a cut, which is refused anyway.
 

@@ -1,7 +1,7 @@
 //! The commits of one shard in one generation: the archived ones, those that the merged logs decide, and at most one
 //! tentative commit.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use mojave_consensus::{Commit, LogReplay};
 use mojave_crypto::Digest;
@@ -40,20 +40,14 @@ struct MergedLogs {
 pub(crate) struct CommitLimits {
     /// The archived commits that have not yielded the block of their certificate, each with the height before it.
     pub refuted_commits: BTreeSet<(Height, Digest)>,
-    /// Only the logs of survivors with a block from here on count.
-    min_survivor_height: Height,
-    /// No commit after a block at one of these heights is taken from logs.
-    unlogged_heights: BTreeSet<Height>,
+    /// How often the commit that the logs have given after a height was ruled out. Survivors without a later block may have
+    /// logged a fork, so from the first time on their logs count only up to that height. From the second, no log counts there.
+    logged_refutation_counts: BTreeMap<Height, usize>,
 }
 
 impl CommitLimits {
-    /// Rules out the commit that the logs have given after `height`. Survivors without a later block may have logged a fork,
-    /// so it first does without those.
     pub fn refute_logged_commit(&mut self, height: Height) {
-        if self.min_survivor_height > height {
-            self.unlogged_heights.insert(height);
-        }
-        self.min_survivor_height = self.min_survivor_height.max(height + 1);
+        *self.logged_refutation_counts.entry(height).or_default() += 1;
     }
 
     pub fn has_refuted_commit(&self, height: Height) -> bool {
@@ -72,8 +66,8 @@ pub(crate) struct CommitReader<'a, 's> {
 
 impl<'a, 's> CommitReader<'a, 's> {
     /// `network` is that of the commits' generation.
-    pub fn new(chain: &'a ShardChain<'s>, network: &'a Network, limits: &CommitLimits) -> Self {
-        let sources = chain.list_commit_sources(limits.min_survivor_height);
+    pub fn new(chain: &'a ShardChain<'s>, network: &'a Network) -> Self {
+        let sources = chain.list_commit_sources(Height(0));
         Self { chain, network, sources, logs: None, has_ended: false, queue: VecDeque::new() }
     }
 
@@ -84,7 +78,10 @@ impl<'a, 's> CommitReader<'a, 's> {
         limits: &CommitLimits,
         rng: &mut ChaCha20Rng,
     ) -> Result<Option<(VerifiedCommit, Origin)>, PlanError> {
-        if limits.unlogged_heights.contains(&executor.get_height()) {
+        let refutation_count =
+            limits.logged_refutation_counts.get(&executor.get_height()).copied().unwrap_or(0);
+        if refutation_count > 0 {
+            self.sources = self.chain.list_commit_sources(executor.get_height() + 1);
             (self.logs, self.queue, self.has_ended) = (None, VecDeque::new(), false);
         }
         if executor.has_ended_term() && self.logs.take().is_some() {
@@ -93,7 +90,7 @@ impl<'a, 's> CommitReader<'a, 's> {
         }
         if self.queue.is_empty() && !self.has_ended {
             let mut run = self.read_archived_run(executor.get_header(), limits, rng)?;
-            if run.is_empty() && !limits.unlogged_heights.contains(&executor.get_height()) {
+            if run.is_empty() && refutation_count < 2 {
                 run = self.read_logged_run(executor, rng)?;
             } else {
                 self.logs = None;

@@ -204,8 +204,7 @@ impl<'a, 's> ShardReplay<'a, 's> {
         }
         let (generations, executor) = (self.chain.generations, self.replay.get_executor());
         let network = generations.find_network(self.generation).expect("`cross_restores` has checked it");
-        let commits =
-            self.commits.get_or_insert_with(|| CommitReader::new(self.chain, network, &self.limits.commits));
+        let commits = self.commits.get_or_insert_with(|| CommitReader::new(self.chain, network));
         if self.limits.last_height != Some(executor.get_height()) {
             self.next_commit = commits.read_commit(executor, &self.limits.commits, rng)?;
         }
