@@ -101,9 +101,13 @@ impl Network {
     }
 
     /// Checks that the newest restore has kept `header`, which 2f+1 validators have signed. Validators that ran from old disks
-    /// may have signed two at one height.
+    /// may have signed two at one height. Nothing links a block before a gap to the kept ones, so no path proves it.
     pub fn verify_kept(&self, header: &BlockHeader, path: Option<&HeaderPath>) -> Result<(), ProofError> {
-        let Some(tree) = self.find_kept_headers(header.shard, header.height) else { return Ok(()) };
+        let manifest =
+            self.genesis.restores.last().and_then(|restore| restore.manifest.get(header.shard.index()));
+        let tree =
+            manifest.map(|manifest| &manifest.kept_headers).filter(|tree| header.height <= tree.last.height);
+        let Some(tree) = tree else { return Ok(()) };
         let path = path.filter(|path| path.height == header.height && tree.contains(path));
         match path.ok_or(ProofError::MissingPath)?.header_hash == header.compute_hash() {
             true => Ok(()),

@@ -108,6 +108,15 @@ def test_gateway_cannot_install_a_manifest(gateway: Any) -> None:
         ledger.verify_proof(bytes.fromhex(RESTORED["later_proof"]))
 
 
+def test_proof_from_before_a_gap_in_the_kept_headers_does_not_verify(tmp_path: Path) -> None:
+    genesis = json.loads(RESTORED["genesis_json"])
+    for shard in genesis["restores"][-1]["manifest"]:
+        shard["kept_headers"]["first_height"] = shard["kept_headers"]["last"]["height"]
+    (tmp_path / "genesis.json").write_text(json.dumps(genesis), encoding="utf-8")
+    with pytest.raises(mojave.LedgerError, match="missing_path"):
+        mojave.Network.load(tmp_path / "genesis.json").verify_proof(bytes.fromhex(RESTORED["fork_proof"]))
+
+
 def test_proof_from_before_a_restore_needs_the_path_of_its_own_header(gateway: Any, tmp_path: Path) -> None:
     restored, path = load_restored_network(tmp_path), bytes.fromhex(RESTORED["path"])
     forged_path = path[:-1] + bytes([path[-1] ^ 1])

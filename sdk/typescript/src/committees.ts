@@ -322,9 +322,9 @@ export class Committees {
     throw new RangeError("a signature in the certificate is invalid");
   }
 
-  /** Returns those of the newest restore, if they include the height of `header`. */
+  /** Returns those of the newest restore, if `header` precedes its cut. No path proves one before a gap. */
   findKeptHeaders({ shard, height }: wire.BlockHeader): wire.HeaderTree | null {
     const tree = this.#manifest[shard]?.kept_headers;
-    return tree && tree.first_height <= height && height <= tree.last.height ? tree : null;
+    return tree && height <= tree.last.height ? tree : null;
   }
 }

@@ -69,10 +69,10 @@ test("generation has no block at or below its first cut", () => {
   );
 });
 
-function loadRestoredNetwork(context) {
+function loadRestoredNetwork(context, genesisJson = vectors.restored.genesis_json) {
   const directory = mkdtempSync(join(tmpdir(), "mojave-"));
   context.after(() => rmSync(directory, { recursive: true }));
-  writeFileSync(join(directory, "genesis.json"), vectors.restored.genesis_json);
+  writeFileSync(join(directory, "genesis.json"), genesisJson);
   return Network.load(join(directory, "genesis.json"));
 }
 
@@ -93,6 +93,12 @@ test("gateway can neither install nor hide a manifest", async (context) => {
   gateway.networkFields = { restores };
   const ledger = await Ledger.connect(gateway.url, network.id);
   await assert.rejects(ledger.verifyProof(vectors.restored.later_proof), /from restore 2/);
+});
+
+test("proof from before a gap in the kept headers does not verify", (context) => {
+  const treeStart = /"first_height":\s*\d+(?=,\s*"last":\s*\{\s*"height":\s*(\d+))/g;
+  const restored = loadRestoredNetwork(context, vectors.restored.genesis_json.replace(treeStart, '"first_height":$1'));
+  assert.throws(() => restored.verifyProof(vectors.restored.fork_proof), { code: "missing_path" });
 });
 
 test("proof from before a restore needs the path of its own header", async (context) => {

@@ -79,7 +79,7 @@ fn tree_starts_after_a_gap_and_its_paths_survive_a_later_repair() {
     assert!(error.to_string().contains("has not stored the tree of block 511"), "{error}");
     fixture.store_trees(restored.clone(), 901);
     [301, 511, 512, 900].into_iter().for_each(|height| assert_path_verifies(&restored, &headers[height - 1]));
-    assert_eq!(restored.objects.network.verify_kept(&headers[299], None), Ok(()));
+    assert_eq!(restored.objects.network.verify_kept(&headers[299], None), Err(ProofError::MissingPath));
 }
 
 #[test]

@@ -82,6 +82,12 @@ pub fn run(arguments: Arguments) -> Result<()> {
         result = verify(&document.header_path);
     }
     if result == Err(ProofError::MissingPath) {
+        let BlockHeader { shard, height, .. } = proof.certificate.header;
+        ensure!(
+            network.find_kept_headers(shard, height).is_some(),
+            "cannot tell whether the proof is valid: the archive had a gap after block {height} of shard {shard} at the last restore, so \
+             nothing shows whether that block was kept. A resend of the request gets a new proof"
+        );
         document.header_path =
             fetch_header_path(&arguments, &proof.certificate.header).with_context(|| {
                 format!("cannot tell whether the proof is valid: {}", ProofError::MissingPath)

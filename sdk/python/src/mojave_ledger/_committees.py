@@ -265,9 +265,9 @@ class Committees:
             raise ValueError("a signature in the certificate is invalid")
 
     def find_kept_headers(self, header: _wire.BlockHeader) -> _wire.HeaderTree | None:
-        """Returns those of the newest restore, if they include the height of `header`."""
+        """Returns those of the newest restore, if `header` precedes its cut. No path proves one before a gap."""
         tree = self._manifest[header.shard].kept_headers if header.shard < len(self._manifest) else None
-        return tree if tree and tree.first_height <= header.height <= tree.last.height else None
+        return tree if tree and header.height <= tree.last.height else None
 
 
 def describe_unknown_generation(generation: int) -> str:
