@@ -9,3 +9,5 @@ The archiver now restarts itself when the marker is gone. It reads each input ba
 `lost_commits_are_replaced_by_a_checkpoint_although_no_block_is_lost` and `archiver_starts_again_once_its_location_is_empty` in `crates/archive/tests/archiver/recovery_point.rs` test it.
 
 It costs one read per input, and two or three listings per shard every 30 s. The loss of a single chunk is still found only by the hourly read, or by `archive verify`.
+
+The first form of this fix silenced `ArchiveRepaired`, since the restarted archiver stored the blocks like those of a new archive. `test_location_that_becomes_empty` found that. It now counts its first segment as repaired.

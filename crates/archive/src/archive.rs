@@ -42,6 +42,8 @@ pub struct Archive {
     pub(crate) uncertified_blocks: BTreeMap<(ShardId, Height), CertifiedBlock>,
     /// The result of `Network::count_handovers` when this process last stored them.
     pub(crate) stored_handover_counts: Mutex<Vec<u32>>,
+    /// See [`Self::with_expected_marker`].
+    pub(crate) expects_marker: bool,
     clock: Clock,
     log_limiter: Mutex<RateLimiter>,
 }
@@ -80,6 +82,7 @@ impl Archive {
             cache: ListingCache::default(),
             uncertified_blocks: BTreeMap::new(),
             stored_handover_counts: Mutex::default(),
+            expects_marker: false,
             clock: Clock::new(),
             log_limiter: Mutex::new(RateLimiter::new(MAX_LOG_LINES_PER_S, 1)),
         }
@@ -89,6 +92,12 @@ impl Archive {
     pub fn with_retries(mut self) -> Self {
         self.objects.max_retry_count = MAX_RETRY_COUNT;
         self.pair_stores = self.pair_stores.into_iter().map(Self::with_retries).collect();
+        self
+    }
+
+    /// Tells an archiver that has restarted itself that an empty location has lost its objects, and is not a new one.
+    pub fn with_expected_marker(mut self, expects_marker: bool) -> Self {
+        self.expects_marker = expects_marker;
         self
     }
 

@@ -218,6 +218,9 @@ impl BlockFollower {
                     let _span = span.entered();
                     retry_until_success(&task, || context.publish_segment(first_height, &segment))
                 });
+                if self.context.is_refilling.swap(false, Ordering::Relaxed) {
+                    self.context.count_repaired_blocks(fitting_count as u64);
+                }
                 first_height += fitting_count as u64;
                 (upload, uploaded_at) = (Some((thread, first_height)), Some(Instant::now()));
                 continue;

@@ -205,16 +205,17 @@ fn prepare_gap_round(
     Ok(move || repairs.run_round().map(|()| task.record_result(true)))
 }
 
-/// If the location is empty, validators must offer again whatever they still have.
-fn create_marker(archive: &Archive, announcer: &Announcer) -> Result<()> {
-    if archive.create_marker()? {
+/// If the location is empty, validators must offer again whatever they still have. Returns whether it was.
+fn create_marker(archive: &Archive, announcer: &Announcer) -> Result<bool> {
+    let is_new = archive.create_marker()?;
+    if is_new {
         tracing::warn!(
             location = %archive.location,
             "starting a new archive; if this network had one before, copy its objects here"
         );
         archive.objects.network.validators().for_each(|id| announcer.send(id, Announcement::NewArchive));
     }
-    Ok(())
+    Ok(is_new)
 }
 
 /// Starts the threads of one shard. A retired shard is followed only while the archive lacks its end, and is scrubbed for good.
@@ -303,7 +304,7 @@ pub fn run_archiver(
     status: &ServiceStatus,
     should_stop: impl Fn() -> bool,
 ) -> Result<ArchiverExit> {
-    let network = archive.objects.network.clone();
+    let (network, expects_marker) = (archive.objects.network.clone(), archive.expects_marker);
     authenticate_archiver(&network, &credential)?
         .check_validity(&Default::default(), read_wall_clock() / 1000)?;
     let (archive, failed_store) = choose_stores(archive.without_later_restores())?;
@@ -316,7 +317,7 @@ pub fn run_archiver(
     let has_recorded_restores = Arc::new(AtomicBool::new(false));
     let mut announcer = Announcer::start(network.clone(), credential.clone(), emulation)?;
     announcer.is_enabled = failed_store.is_none();
-    create_marker(&archive, &announcer)?;
+    let was_emptied = create_marker(&archive, &announcer)? && expects_marker;
     // Validators that may not write to the archive retry until it has the record.
     if network.genesis.restores.last().is_some_and(|restore| !restore.requires_start_record()) {
         archive.record_start()?;
@@ -339,6 +340,7 @@ pub fn run_archiver(
             has_recorded_restores.clone(),
             input_progress.clone(),
         ));
+        context.is_refilling.store(was_emptied, Ordering::Relaxed);
         start_shard(&context, &client, emulation, status, &sender)?;
         contexts.push(context);
     }

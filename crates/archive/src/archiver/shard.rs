@@ -47,6 +47,8 @@ pub struct ShardContext {
     pub has_repaired: AtomicBool,
     /// Set by a repair too. It makes `RowCopies` read the inputs back.
     pub has_lost_blocks: AtomicBool,
+    /// Set after the location has become empty, until the follower has stored its first segment again.
+    pub is_refilling: AtomicBool,
     chain: Mutex<ReceivedChain>,
     waiting_blocks: Mutex<WaitingBlocks>,
     /// Set before the process exits. The follower then stores its blocks at once.
@@ -83,6 +85,7 @@ impl ShardContext {
             unchecked_ranges: Mutex::default(),
             has_repaired: false.into(),
             has_lost_blocks: false.into(),
+            is_refilling: false.into(),
             chain: Mutex::default(),
             waiting_blocks: Mutex::default(),
             is_stopping: false.into(),

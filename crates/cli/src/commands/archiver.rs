@@ -74,7 +74,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
         ..ClientConfig::default()
     };
     let service = crate::governance::ServiceNetwork::connect(network, config, arguments.emulate_link)?;
-    let archive = Archive::open(&location, service.network.clone())?;
+    let archive = Archive::open(&location, service.network.clone())?
+        .with_expected_marker(mojave_node::read_inherited_state()?.is_some());
     let exit = run_archiver(archive, credential, arguments.emulate_link, &status, || {
         interrupt.is_set() || service.has_other_shards()
     })?;
