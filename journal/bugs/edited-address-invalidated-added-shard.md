@@ -13,4 +13,5 @@
 - **Remains:** A certified record under `handovers` cannot be edited; the error names the entry to add instead. In a drill's `genesis.json` an addition has no applied digest,
   so its addresses need such an entry too.
 - **Cost:** None. No format changes.
-- **Test:** `addresses::tests` of `mojave-types`, `test_addresses_of_an_added_shard_may_be_edited` and its TypeScript counterpart, and `added_shard_cannot_change_addresses.py`
+- **Test:** `addresses::tests` of `mojave-types`, `test_addresses_of_an_added_shard_may_be_edited` and its TypeScript counterpart, `added_shard_cannot_change_addresses.py` and
+  `restore_overwrites_edited_addresses.py`

@@ -17,8 +17,10 @@ mod source;
 mod source_links;
 mod starts;
 
+use std::sync::Arc;
+
 use mojave_types::archive::ArchiveError;
-use mojave_types::{Height, ProtocolVersion, ShardId, Value};
+use mojave_types::{Governance, Height, ProtocolVersion, ShardId, Value};
 use mojave_validator::ReplayError;
 pub use mojave_validator::{ArchivedCommit, list_required_roots};
 
@@ -46,6 +48,9 @@ pub enum PlanError {
         .0.tickets.cast_signed()
     )]
     Imbalance(Value),
+    /// The caller must plan again with that governance, which is the control shard's.
+    #[error("the ledger has added a shard that genesis.json lacks")]
+    UnknownShard(Arc<Governance>),
     #[error("this release does not support protocol version {0}")]
     UnsupportedVersion(ProtocolVersion),
     /// Of the [`PlanEnvironment`].

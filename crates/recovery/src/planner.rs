@@ -10,14 +10,14 @@ use mojave_sync::StateStore;
 use mojave_types::checkpoint::{CertifiedCheckpoint, CheckpointRoot};
 use mojave_types::storage::StateReader;
 use mojave_types::volume::SealTask;
-use mojave_types::{BlockHeader, BlockId, Height, ShardId, Value};
+use mojave_types::{BlockHeader, BlockId, CONTROL_SHARD, Height, Retirement, ShardId, Value};
 use mojave_validator::Replay;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-use crate::cut_checks::{compute_missing_value, find_leading_shard, iter_members};
+use crate::cut_checks::{compute_missing_value, find_leading_shard};
 use crate::shard::{Dependency, ShardLimits, ShardReplay};
 use crate::{DiscardedBlocks, Generations, Origin, PlanError, ShardChain, ShardSources};
 
@@ -98,8 +98,10 @@ pub struct ShardCut {
 }
 
 pub struct Cut {
-    /// Indexed by shard.
+    /// In ascending order, without the shards of `retirements`.
     pub shards: Vec<ShardCut>,
+    /// Those that all of `shards` have executed. Their shards are not replayed.
+    pub retirements: Vec<Retirement>,
     /// That of the first cut that was found. Unless [`PlanEnvironment::allows_imbalance`], this cut has none.
     pub missing_value: Value,
 }
@@ -146,9 +148,11 @@ pub fn open_chains<'a>(
 struct Planner<'a, 's> {
     chains: &'a [ShardChain<'s>],
     environment: &'a dyn PlanEnvironment,
-    /// They are retired, and their inputs may be gone. The cut needs none of their blocks if every other shard executes the
+    /// They may be retired, and their inputs gone. The cut needs none of their blocks if every other shard executes the
     /// retirement, which follows all that they have exchanged. Otherwise value may have passed through one, so it counts again.
     ignored_shards: BTreeSet<ShardId>,
+    /// Those that were ignored in an earlier attempt, whose cut has needed them.
+    required_shards: BTreeSet<ShardId>,
     missing_value: Value,
     /// The result of [`Self::count_forks`] at the start of the attempt.
     fork_count: usize,
@@ -161,6 +165,33 @@ impl Planner<'_, '_> {
             + usize::from(self.missing_value != Value::default())
     }
 
+    /// Makes the next attempt ignore `shard`, unless that has been tried. Genesis need not have its retirement.
+    fn ignore_shard(&mut self, shard: ShardId) -> bool {
+        shard != CONTROL_SHARD && !self.required_shards.contains(&shard) && self.ignored_shards.insert(shard)
+    }
+
+    fn list_retirements(&self, shards: &[ShardReplay<'_, '_>]) -> Vec<Retirement> {
+        let control = &shards[CONTROL_SHARD.index()];
+        self.ignored_shards.iter().filter_map(|shard| control.find_retirement(*shard)).copied().collect()
+    }
+
+    /// Compares the replayed shards with those of the control shard's governance. Returns false if another attempt must follow.
+    fn check_shards(&mut self, shards: &[ShardReplay<'_, '_>]) -> Result<bool, PlanError> {
+        let control = shards[CONTROL_SHARD.index()].get_executor();
+        if control.get_network().shard_count() > self.chains.len() {
+            return Err(PlanError::UnknownShard(control.get_governance().clone()));
+        }
+        // The retirement of a draining shard may follow a commit that depends on one of its lost blocks.
+        let dependencies = Vec::from_iter(shards.iter().filter_map(ShardReplay::get_dependencies).flatten());
+        let mut is_final = true;
+        for &shard in &control.get_governance().draining_shards {
+            if control.get_network().is_retired(shard) || dependencies.iter().any(|id| id.shard == shard) {
+                is_final &= !self.ignore_shard(shard);
+            }
+        }
+        Ok(is_final)
+    }
+
     /// Returns the worst state of the blocks on which the next commit of `shard` depends.
     fn check_dependencies(
         &self,
@@ -169,21 +200,20 @@ impl Planner<'_, '_> {
     ) -> Result<Dependency, PlanError> {
         let Some(ids) = shard.get_dependencies() else { return Ok(Dependency::Missing) };
         let check_dependency = |id: &BlockId| {
-            let Some(peer) = shards.get(id.shard.index()) else { return Ok(Dependency::Missing) };
-            let chain = &self.chains[id.shard.index()];
+            let Some(chain) = self.chains.get(id.shard.index()) else { return Ok(Dependency::Missing) };
             let is_current = shard.get_generation() == chain.generations.get_newest().get_generation();
             let is_compatible =
                 if is_current { chain.observe_block(*id)? } else { chain.is_compatible(*id)? };
-            match self.ignored_shards.contains(&id.shard) {
-                true => Ok(if is_compatible { Dependency::Kept } else { Dependency::Missing }),
+            match shards.binary_search_by_key(&id.shard, ShardReplay::get_shard).map(|index| &shards[index]) {
+                Err(_) => Ok(if is_compatible { Dependency::Kept } else { Dependency::Missing }),
                 #[cfg(feature = "planted-bugs")]
-                false
+                Ok(peer)
                     if self.environment.compares_dependencies_by_height()
                         && id.height <= peer.get_executor().get_height() =>
                 {
                     Ok(Dependency::Kept)
                 }
-                false => peer.check_block(id),
+                Ok(peer) => peer.check_block(id),
             }
         };
         ids.iter().try_fold(Dependency::Kept, |worst, id| Ok(worst.max(check_dependency(id)?)))
@@ -200,9 +230,7 @@ impl Planner<'_, '_> {
             if results.contains(&false) || self.count_forks() != self.fork_count {
                 return Ok(false);
             }
-            if shards.iter().all(ShardReplay::has_reached_target)
-                && find_leading_shard(shards, &self.ignored_shards).is_none()
-            {
+            if shards.iter().all(ShardReplay::has_reached_target) && find_leading_shard(shards).is_none() {
                 shards.iter_mut().for_each(ShardReplay::discard_next_commit);
                 break;
             }
@@ -229,18 +257,18 @@ impl Planner<'_, '_> {
         for shard in &mut *shards {
             is_final &= !shard.skip_gap()?;
         }
-        if !is_final {
+        if !is_final || !self.check_shards(shards)? {
             return Ok(false);
         }
-        let is_needed = |retired: &ShardId| {
-            iter_members(shards, &self.ignored_shards).any(|shard| shard.find_retirement(*retired).is_none())
-        };
+        let is_needed =
+            |retired: &ShardId| shards.iter().any(|shard| shard.find_retirement(*retired).is_none());
         if let Some(retired) = self.ignored_shards.iter().copied().find(is_needed) {
             self.ignored_shards.remove(&retired);
+            self.required_shards.insert(retired);
             return Ok(false);
         }
         // No commit with verified dependencies is ahead of its sources, so such a shard was ahead in its checkpoint.
-        if let Some(index) = find_leading_shard(shards, &self.ignored_shards) {
+        if let Some(index) = find_leading_shard(shards) {
             return match shards[index].restrict_inputs()? {
                 true => Ok(false),
                 false if self.missing_value != Value::default() => {
@@ -253,11 +281,8 @@ impl Planner<'_, '_> {
     }
 
     fn check_balance(&mut self, shards: &mut [ShardReplay<'_, '_>]) -> Result<bool, PlanError> {
-        let missing_value = compute_missing_value(shards, &self.ignored_shards);
-        // The value of a shard that genesis lacks is unknown. The caller needs another genesis for such a cut.
-        let has_unknown_shard =
-            shards.iter().any(|shard| shard.get_executor().get_network().shard_count() > shards.len());
-        if missing_value == Value::default() || has_unknown_shard {
+        let missing_value = compute_missing_value(shards, &self.list_retirements(shards));
+        if missing_value == Value::default() {
             return Ok(true);
         }
         if self.missing_value == Value::default() {
@@ -265,9 +290,7 @@ impl Planner<'_, '_> {
             return Ok(self.environment.allows_imbalance());
         }
         // The totals do not tell which shard has received from a fork. The latest checkpoint is the most likely to have.
-        let mut members = Vec::from_iter(
-            shards.iter_mut().filter(|shard| !self.ignored_shards.contains(&shard.get_shard())),
-        );
+        let mut members = Vec::from_iter(shards);
         members.sort_by_key(|shard| std::cmp::Reverse(shard.get_start_time_ms()));
         for shard in members {
             if shard.restrict_inputs()? {
@@ -290,6 +313,7 @@ pub fn plan_restore(
         chains,
         environment,
         ignored_shards: retired_shards.map(|chain| chain.shard).collect(),
+        required_shards: BTreeSet::new(),
         missing_value: Value::default(),
         fork_count: 0,
     };
@@ -300,12 +324,20 @@ pub fn plan_restore(
             if std::mem::replace(&mut planner.fork_count, fork_count) != fork_count && chains.len() > 1 {
                 limits.iter_mut().zip(chains).for_each(|(limits, chain)| limits.starts.prefer_oldest(chain));
             }
-            let mut shards = run_in_parallel(chains.iter().zip(&mut limits), rng, |(chain, limits), _| {
+            let tasks = chains
+                .iter()
+                .zip(&mut limits)
+                .filter(|(chain, _)| !planner.ignored_shards.contains(&chain.shard));
+            let mut shards = match run_in_parallel(tasks, rng, |(chain, limits), _| {
                 ShardReplay::open(chain, environment, limits)
-            })?;
+            }) {
+                Err(PlanError::NoCheckpoint(shard)) if planner.ignore_shard(shard) => continue,
+                result => result?,
+            };
             if planner.replay_shards(&mut shards, rng)? && planner.check_cut(&mut shards)? {
+                let retirements = planner.list_retirements(&shards);
                 let shards = shards.into_iter().map(ShardReplay::into_cut).collect::<Result<_, _>>()?;
-                return Ok(Cut { shards, missing_value: planner.missing_value });
+                return Ok(Cut { shards, retirements, missing_value: planner.missing_value });
             }
         }
     })

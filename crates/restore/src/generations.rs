@@ -88,7 +88,7 @@ pub fn has_checkpoints(location: &ArchiveLocation, network: &Arc<Network>) -> Re
     if archive.probe_reading().is_err() {
         return Ok(false);
     }
-    for shard in network.shards() {
+    for shard in network.live_shards() {
         let (inputs, mut rng) =
             (ArchivedInputs::new(&archive, shard), ChaCha20Rng::from_seed(rand::random()));
         if list_checkpoints(&generations, shard, &[&inputs], &mut rng)?.is_empty() {

@@ -1,5 +1,6 @@
 //! The plan's calls to the hosts. No timeout ends a call while its host is connected, and a late reply counts.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Mutex};
@@ -56,6 +57,10 @@ impl<'a> HostCalls<'a> {
         self.client
             .call_all(ids.iter().map(|id| (*id, SUMMARY_CALL_ID, frame.clone())), SUMMARY_TIMEOUT)
             .collect()
+    }
+
+    pub fn list_foreign_validators(&self) -> BTreeSet<ValidatorId> {
+        self.client.list_foreign_validators()
     }
 
     /// Sends `request` once. Returns `None` after `timeout`, or as soon as there is no connection.

@@ -86,8 +86,12 @@ impl Network {
 
     /// Returns whether `shard` had retired before the newest restore, which has therefore given its validators no state.
     pub fn is_omitted_by_restore(&self, shard: ShardId) -> bool {
-        let manifest = self.genesis.restores.last().and_then(|restore| restore.manifest.get(shard.index()));
-        manifest.is_some_and(|manifest| manifest.nonces.is_empty())
+        let Some(restore) = self.genesis.restores.last() else { return false };
+        let has_ended = |retirement: &Retirement| retirement.height <= restore.get_height(shard);
+        let manifest = restore.manifest.get(shard.index());
+        manifest.is_some_and(|manifest| {
+            manifest.nonces.is_empty() || self.find_retirement(shard).is_some_and(has_ended)
+        })
     }
 
     /// Iterates over the shards that have not retired. A retired one keeps its id, and its proofs stay valid.

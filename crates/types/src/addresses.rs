@@ -65,8 +65,15 @@ impl Network {
             .filter_map(|governance| governance.addresses.get(&info.public_key))
             .max_by_key(|entry| entry.next_number);
         let has_key = |key| key == info.public_key;
-        let is_first_member =
-            has_key(self.get_first_committee(id.shard).validators[id.index.index()].public_key);
+        // A pinned term replaces the first one, so `get_first_committee` would not do.
+        let first_key = match self.genesis.committees.get(id.shard.index()) {
+            Some(committee) => Some(committee.validators[id.index.index()].public_key),
+            None => self
+                .governance
+                .find_addition(id.shard)
+                .map(|addition| addition.members[id.index.index()].public_key),
+        };
+        let is_first_member = first_key.is_some_and(has_key);
         let successor =
             installed.and_then(|governance| governance.committees.get(&id.shard)?.get(id.index.index()));
         let successor = successor.filter(|member| !is_first_member && has_key(member.public_key));

@@ -35,6 +35,9 @@ with Network(1) as network:
     print_step("plan:", describe_command(result))
     if result.returncode != 0:
         report_result(False, f"expected a restore at the new addresses, got {result.stderr.strip().splitlines()[-1]}")
+    shown = network.require_command("genesis", "show", "--network", network.directory)
+    if shown.count(NEW_ADDRESS) != 4:
+        report_result(False, f"expected 4 validators at {NEW_ADDRESS} after the restore, got {shown}")
     network.start_archiver()
     is_ready = network.start_hosts(hosts)
     balance = is_ready and network.start_server().client.get_balance(account)

@@ -12,8 +12,6 @@ import mojave_ledger as mojave
 from support.real_network import FAST_DRAIN_PARAMETERS, Network
 from support.script import IS_CONTROL, SETUP_TIMEOUT_S, print_step, require, run_script
 
-EXPECTED_FAILURE = r"has discarded|the restore is refused"
-
 # A shard that has sealed a record retires only once that has expired.
 PARAMETERS = FAST_DRAIN_PARAMETERS | {"record_retention_ms": 90_000}
 
@@ -58,7 +56,7 @@ def main() -> tuple[bool, str]:
         require(balance == 1_000_777, f"the payee's balance is {balance}")
         result = network.run_command("verify", "payment.proof", "--archive", "archive", "--timeout", SETUP_TIMEOUT_S)
         return (
-            "has discarded" not in result.stdout,
+            result.returncode == 0,
             f"the payee still has the 777, and `verify` prints: {result.stdout.strip().splitlines()[-1]}",
         )
 

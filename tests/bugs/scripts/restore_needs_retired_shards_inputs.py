@@ -13,8 +13,6 @@ import time
 from support.host_network import Network, describe_command
 from support.script import IS_CONTROL, print_step, report_result, wait_until
 
-EXPECTED_FAILURE = r"expected exit code 0, got 1"
-
 with Network(2, "protocol_version=4\n[parameters]\nmax_concurrent_moves=4096\nsnapshot_interval_ms=2000\n") as network:
     network.start_archiver()
     assert network.start_hosts()
@@ -42,5 +40,5 @@ with Network(2, "protocol_version=4\n[parameters]\nmax_concurrent_moves=4096\nsn
     report_result(
         result.returncode == 0,
         f"with 4 intact disks of the only live shard, expected exit code 0, "
-        f"got {result.returncode}: {result.stderr.strip().splitlines()[-1]}",
+        f"got {result.returncode}: {result.stderr[-300:]}",
     )

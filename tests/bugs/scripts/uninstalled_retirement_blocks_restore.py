@@ -10,8 +10,6 @@ import time
 from support.host_network import Network, describe_command
 from support.script import IS_CONTROL, print_step, report_result, wait_until
 
-EXPECTED_FAILURE = r"added or retired"
-
 with Network(2, "[parameters]\nmax_concurrent_moves=4096\n") as network:
     network.start_archiver()
     assert network.start_hosts()

@@ -109,7 +109,7 @@ fn install_plan(
     let source = source_genesis.clone().map(Network::new).transpose()?;
     check_network_ids(own.id, network.id, source.as_ref().map(|source| source.id))?;
     let restore = genesis.restores.last().context("the plan has no restore")?;
-    let is_live = |id: &ValidatorId| !network.is_retired(id.shard);
+    let is_live = |id: &ValidatorId| network.live_shards().any(|shard| shard == id.shard);
     // A host may also have the key of a former member, or of one that waits for its handover. Neither has a nonce.
     let is_member = |(id, server): &(&ValidatorId, &Server)| {
         is_live(id) && network.get_validator(**id).is_some_and(|member| member.public_key == server.key)

@@ -5,16 +5,24 @@ use std::ops::RangeInclusive;
 
 use anyhow::Result;
 use borsh::BorshDeserialize;
-use mojave_archive::ArchivedInputs;
-use mojave_recovery::{InputSource, ShardChain};
-use mojave_types::{BlockHeader, CertifiedBlock, ClientCredential, Height, decode};
+use mojave_archive::{Archive, ArchivedInputs};
+use mojave_recovery::{Generations, InputSource, ShardChain};
+use mojave_types::{BlockHeader, CertifiedBlock, ClientCredential, Height, ShardId, decode};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use super::cut_search::list_sources;
-use super::publication::ShardPublication;
+use super::hosts::Survivor;
 
-impl ShardPublication<'_> {
+pub struct GapRepair<'a> {
+    pub generations: &'a Generations,
+    pub shard: ShardId,
+    pub source: &'a Archive,
+    pub survivors: &'a [Survivor<'a>],
+    pub has_fork: bool,
+}
+
+impl GapRepair<'_> {
     /// Returns the heights of which a survivor may have blocks, and those after the archive's last one, ascending by their start.
     fn list_candidate_heights(&self, last_height: Height) -> Result<Vec<RangeInclusive<Height>>> {
         let mut ranges = vec![self.source.find_last_height(self.shard)? + 1..=last_height];
@@ -35,7 +43,7 @@ impl ShardPublication<'_> {
         Ok(match chain.find_hash(header.height)? {
             Some(hash) => hash == header.compute_hash(),
             None => {
-                !self.cut.discarded.has_fork
+                !self.has_fork
                     && chain
                         .find_hash(header.height.saturating_sub(1))?
                         .is_none_or(|hash| hash == header.parent)
@@ -82,16 +90,21 @@ impl ShardPublication<'_> {
         Ok(remaining_gaps)
     }
 
-    /// Replaces the missing and damaged blocks up to the start of the replay. Returns those of them that no survivor has.
-    pub fn store_earlier_blocks(&self, credential: &ClientCredential) -> Result<Vec<RangeInclusive<Height>>> {
-        let Some((root, checkpoint)) = &self.cut.checkpoint else { return Ok(Vec::new()) };
+    /// Replaces the missing and damaged blocks up to `last_height`, which is that of `last_header` if that is known. Returns
+    /// those of them that no survivor has.
+    pub fn store_blocks(
+        &self,
+        credential: &ClientCredential,
+        last_height: Height,
+        last_header: Option<&BlockHeader>,
+    ) -> Result<Vec<RangeInclusive<Height>>> {
         let (inputs, rng) =
             (ArchivedInputs::new(self.source, self.shard), &mut ChaCha20Rng::from_seed(rand::random()));
         let chain =
             ShardChain::open(self.generations, self.shard, list_sources(&inputs, self.survivors), rng)?;
-        chain.insert_kept_block(&checkpoint.certificate.header);
+        last_header.inspect(|header| chain.insert_kept_block(header));
         let (mut height, mut remaining_gaps) = (Height(1), Vec::new());
-        for range in self.list_candidate_heights(root.height)? {
+        for range in self.list_candidate_heights(last_height)? {
             height = height.max(*range.start());
             while height <= *range.end() {
                 let page = inputs.read_certificates(height)?;
@@ -99,7 +112,7 @@ impl ShardPublication<'_> {
                     remaining_gaps.extend(self.fill_gap(
                         credential,
                         &chain,
-                        height..=root.height.min(page.end_height - 1),
+                        height..=last_height.min(page.end_height - 1),
                     )?);
                 }
                 height = page.end_height;

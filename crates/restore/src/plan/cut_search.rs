@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow};
 use mojave_archive::{Archive, ArchivedInputs};
 use mojave_recovery::{
     Generations, PlanError, ShardChain, ShardCut, ShardSources, can_start_from_genesis, open_chains,
@@ -14,9 +14,17 @@ use rand_chacha::ChaCha20Rng;
 use super::hosts::Survivor;
 use super::recorder::{Recorder, Recording};
 use super::report::PlanReport;
+use super::retired_shards::RetiredCut;
 
 /// A running archiver stores the blocks on which its last ones depend within this time.
 const ARCHIVER_DELAY: Duration = Duration::from_secs(15);
+
+pub struct PlannedCut {
+    /// The replayed shards in ascending order. They may include some whose addition the cut lacks.
+    pub cuts: Vec<ShardCut>,
+    pub retired_cuts: Vec<RetiredCut>,
+    pub report: PlanReport,
+}
 
 pub fn list_sources<'a>(inputs: &'a ArchivedInputs<'a>, survivors: &'a [Survivor<'a>]) -> ShardSources<'a> {
     ShardSources {
@@ -56,7 +64,7 @@ pub fn find_cut(
     generations: &Generations,
     survivors: &[Vec<Survivor<'_>>],
     recorder: &mut Recorder<'_>,
-) -> Result<(Vec<ShardCut>, PlanReport)> {
+) -> Result<PlannedCut> {
     let (network, archive, progress) = (generations.get_newest(), recorder.archive, recorder.progress);
     let (may_be_running, mut first_heights) = (recorder.recording != Recording::Missing, None);
     let mut run_planner = || {
@@ -67,28 +75,23 @@ pub fn find_cut(
             let mut cut =
                 plan_restore(chains, &*recorder, rng).map_err(|error| explain_error(error, generations))?;
             // A running network has always certified blocks that are not archived yet.
-            for (shard, first_height) in cut.shards.iter_mut().zip(first_heights).filter(|_| may_be_running) {
+            for shard in cut.shards.iter_mut().filter(|_| may_be_running) {
+                let first_height = first_heights[shard.get_header().shard.index()];
                 shard.discarded.known_height =
-                    shard.discarded.known_height.min(shard.get_header().height.max(*first_height));
+                    shard.discarded.known_height.min(shard.get_header().height.max(first_height));
             }
-            let report = PlanReport::new(generations, (&cut, chains), survivors);
-            Ok((cut.shards, report))
+            let read_cut = |retirement: &_| RetiredCut::read(network, archive, *retirement);
+            let retired_cuts: Vec<_> = cut.retirements.iter().map(read_cut).collect::<Result<_>>()?;
+            let report = PlanReport::new(generations, (&cut, &retired_cuts), chains, survivors);
+            Ok(PlannedCut { cuts: cut.shards, retired_cuts, report })
         })
     };
-    let (mut cuts, mut report) = run_planner()?;
-    if may_be_running && report.discarded_block_count > 0 {
-        progress.set_stage("Waiting for the archiver, in case it runs")?;
-        std::thread::sleep(ARCHIVER_DELAY);
-        drop(cuts);
-        (cuts, report) = run_planner()?;
+    let planned = run_planner()?;
+    if !may_be_running || planned.report.discarded_block_count == 0 {
+        return Ok(planned);
     }
-    let governance = cuts[0].replay.get_executor().get_governance();
-    let [actual, expected] =
-        [&network.governance, governance].map(|governance| governance.count_shard_changes());
-    ensure!(
-        actual == expected,
-        "{expected} shards were added or retired up to the cut, but genesis.json has {actual}; use one in which \
-             `mojave proposal install` has written exactly those"
-    );
-    Ok((cuts, report))
+    drop(planned);
+    progress.set_stage("Waiting for the archiver, in case it runs")?;
+    std::thread::sleep(ARCHIVER_DELAY);
+    run_planner()
 }

@@ -11,7 +11,7 @@ use mojave_recovery::{CertificatePage, InputSource, SourceTip};
 use mojave_types::archive::ArchiveError;
 use mojave_types::checkpoint::{CertifiedCheckpoint, ManifestPage};
 use mojave_types::volume::{ProvenPages, VolumeKey};
-use mojave_types::{ClientCredential, Height, Network, ValidatorId};
+use mojave_types::{ClientCredential, Height, Network, ShardId, ValidatorId};
 
 use crate::host_calls::HostCalls;
 use crate::other_members::OtherMembers;
@@ -32,19 +32,39 @@ pub struct Hosts<'a> {
     /// The validators that take part.
     pub summaries: BTreeMap<ValidatorId, ValidatorSummary>,
     other_members: Vec<OtherMembers<'a>>,
+    /// The shards of which enough validators take part.
+    pub complete_shards: BTreeSet<ShardId>,
 }
 
 fn join_ids<'a>(ids: impl IntoIterator<Item = &'a ValidatorId>) -> String {
     ids.into_iter().map(ValidatorId::to_string).collect::<Vec<_>>().join(", ")
 }
 
+fn describe_wait(missing_ids: &[ValidatorId], foreign_ids: &BTreeSet<ValidatorId>) -> String {
+    if missing_ids.is_empty() {
+        return "Waiting briefly for the hosts of former and approved members".to_owned();
+    }
+    let stage =
+        format!("Waiting for `mojave restore` on the hosts of the validators {}", join_ids(missing_ids));
+    match foreign_ids.is_empty() {
+        true => stage,
+        false => format!(
+            "{stage}. Those of {} have another network id or release. After a failed drill, give them this genesis.json and \
+             delete their data directories",
+            join_ids(foreign_ids)
+        ),
+    }
+}
+
 impl<'a> Hosts<'a> {
     /// Waits until the hosts of all but `max_missing_count` validators of each committee run `mojave restore`. It asks
-    /// none of `excluded_ids`, which count towards f but not towards `max_missing_count`.
+    /// none of `excluded_ids`, which count towards f but not towards `max_missing_count`. It goes on without enough hosts of
+    /// `optional_shards`.
     pub fn connect(
         network: &Arc<Network>,
         credential: &ClientCredential,
         (max_missing_count, excluded_ids): (usize, &[ValidatorId]),
+        optional_shards: &BTreeSet<ShardId>,
         progress: &'a RestoreProgress,
     ) -> Result<Self> {
         let max_faulty = network.committee_size.max_faulty();
@@ -127,18 +147,21 @@ impl<'a> Hosts<'a> {
                     <= max_missing_count.min(max_faulty - count_members(excluded_ids, shard))
             };
             let has_others = other_members.iter().all(|group| group.summaries.len() == group.ids.len());
+            let complete_shards =
+                BTreeSet::from_iter(network.live_shards().filter(|shard| has_enough(*shard)));
+            let is_ready = |shard| complete_shards.contains(&shard) || optional_shards.contains(&shard);
             if missing_ids.is_empty() && has_others
-                || last_arrival_at.elapsed() >= STRAGGLER_TIMEOUT && network.shards().all(has_enough)
+                || last_arrival_at.elapsed() >= STRAGGLER_TIMEOUT && network.live_shards().all(is_ready)
             {
-                return Ok(Self { network: network.clone(), calls, summaries, other_members });
+                return Ok(Self {
+                    network: network.clone(),
+                    calls,
+                    summaries,
+                    other_members,
+                    complete_shards,
+                });
             }
-            progress.set_stage(match missing_ids.is_empty() {
-                true => "Waiting briefly for the hosts of former and approved members".to_owned(),
-                false => format!(
-                    "Waiting for `mojave restore` on the hosts of the validators {}",
-                    join_ids(&missing_ids)
-                ),
-            })?;
+            progress.set_stage(describe_wait(&missing_ids, &calls.list_foreign_validators()))?;
             std::thread::sleep(POLL_INTERVAL);
         }
     }

@@ -8,26 +8,29 @@ mod publication;
 mod recorder;
 mod report;
 mod request_lists;
+mod retired_shards;
 mod undone_restores;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use mojave_archive::{Archive, ArchiveLocation, ArchivedInputs};
 use mojave_node::deployment::HostDirectory;
-use mojave_recovery::{Generations, ShardCut};
+use mojave_recovery::{Generations, PlanError, ShardCut};
 use mojave_types::{
     Change, ClientCredential, Genesis, Governance, HeaderTree, Network, Proposal, Restore, RestoreNonce,
-    ShardAddition, ShardManifest, ShardStart, SignedProposal, ValidatorId,
+    ShardAddition, ShardId, ShardManifest, ShardStart, SignedProposal, ValidatorId,
 };
 
-use self::cut_search::{find_cut, list_sources};
+use self::archive_gaps::GapRepair;
+use self::cut_search::{PlannedCut, find_cut, list_sources};
 use self::hosts::{Hosts, Survivor};
 use self::publication::ShardPublication;
 use self::recorder::{Recorder, Recording};
 pub use self::report::{PlanReport, PlannedShard};
+use self::retired_shards::RetiredCut;
 use self::undone_restores::{list_restores, require_known_generations, undo_unstarted_restores};
 use crate::disk_reserve::DiskReserve;
 use crate::generations::{
@@ -87,16 +90,36 @@ fn create_publications<'a>(
     (cuts, recorder): (&'a [ShardCut], &'a Recorder<'a>),
     survivors: &'a [Vec<Survivor<'a>>],
 ) -> Vec<ShardPublication<'a>> {
-    let create_publication = |shard: mojave_types::ShardId| ShardPublication {
-        generations,
-        shard,
-        cut: &cuts[shard.index()],
-        record: std::mem::take(&mut *lock(&recorder.records[shard.index()])),
-        source: recorder.archive,
-        survivors: &survivors[shard.index()],
-        volumes: recorder.stores.find_volumes(shard),
+    let create_publication = |cut: &'a ShardCut| {
+        let shard = cut.get_header().shard;
+        ShardPublication {
+            generations,
+            shard,
+            cut,
+            record: std::mem::take(&mut *lock(&recorder.records[shard.index()])),
+            source: recorder.archive,
+            survivors: &survivors[shard.index()],
+            volumes: recorder.stores.find_volumes(shard),
+        }
     };
-    generations.get_newest().shards().map(create_publication).collect()
+    let shard_count = cuts[0].replay.get_executor().get_network().shard_count();
+    cuts.iter().filter(|cut| cut.get_header().shard.index() < shard_count).map(create_publication).collect()
+}
+
+/// Calls `run` with `network`, and again with each shard that it turns out to lack.
+fn run_with_added_shards<T>(
+    mut network: Arc<Network>,
+    mut run: impl FnMut(&Arc<Network>) -> Result<T>,
+) -> Result<T> {
+    loop {
+        let result = run(&network);
+        let Some(PlanError::UnknownShard(governance)) =
+            result.as_ref().err().and_then(|error| error.downcast_ref())
+        else {
+            return result;
+        };
+        network = Arc::new(Network::new(network.build_current_genesis().with_governance(governance))?);
+    }
 }
 
 fn run_in_workspace<T>(directory: &Path, run: impl FnOnce(&mut Workspace) -> Result<T>) -> Result<T> {
@@ -109,8 +132,15 @@ fn run_in_workspace<T>(directory: &Path, run: impl FnOnce(&mut Workspace) -> Res
 
 /// Returns what a restore would keep after the loss of every disk. It only reads the archive, so the network may run.
 pub fn rehearse_restore(options: &PlanOptions, progress: &RestoreProgress) -> Result<PlanReport> {
-    let own = load_host_network(&options.directory)?;
-    let lost = adopt_restores(&options.archive, &own, options.archived_restores)?;
+    run_with_added_shards(load_host_network(&options.directory)?, |own| run_rehearsal(options, own, progress))
+}
+
+fn run_rehearsal(
+    options: &PlanOptions,
+    own: &Arc<Network>,
+    progress: &RestoreProgress,
+) -> Result<PlanReport> {
+    let lost = adopt_restores(&options.archive, own, options.archived_restores)?;
     open_archive(&options.archive, &lost)?.probe_reading()?;
     let survivors: Vec<_> = lost.shards().map(|_| Vec::new()).collect();
     let generations = undo_unstarted_restores(&options.archive, &lost, &survivors)?;
@@ -124,14 +154,16 @@ pub fn rehearse_restore(options: &PlanOptions, progress: &RestoreProgress) -> Re
             workspace,
             progress,
         );
-        let (cuts, mut report) = find_cut(&generations, &survivors, &mut recorder)?;
+        let PlannedCut { cuts, retired_cuts, mut report } =
+            find_cut(&generations, &survivors, &mut recorder)?;
         progress.set_stage("Reading the headers and the volumes")?;
-        for (publication, shard) in
-            create_publications(&generations, (&cuts, &recorder), &survivors).iter().zip(&mut report.shards)
-        {
-            // A plan reads the same objects.
+        // A plan reads the same objects.
+        for publication in create_publications(&generations, (&cuts, &recorder), &survivors) {
             publication.build_header_tree()?;
-            shard.missing_volumes = publication.store_volumes(None)?;
+            report.shards[publication.shard.index()].missing_volumes = publication.store_volumes(None)?;
+        }
+        for cut in retired_cuts {
+            cut.build_header_tree(generations.get_newest(), &archive)?;
         }
         Ok(PlanReport { generation: find_unused_generation(&archive, &lost)?, ..report })
     })
@@ -172,9 +204,8 @@ fn derive_genesis(source: &Network, own: &Network) -> Result<Genesis> {
 fn derive_governance(genesis: &Genesis, own: &Network, cuts: &[ShardCut]) -> Result<Governance> {
     let source = cuts[0].replay.get_executor().get_governance();
     let executors = cuts.iter().map(|cut| cut.replay.get_executor());
-    for executor in
-        executors.filter(|executor| !source.retired_shards.contains_key(&executor.get_header().shard))
-    {
+    let live_shards = BTreeSet::from_iter(cuts[0].replay.get_executor().get_network().live_shards());
+    for executor in executors.filter(|executor| live_shards.contains(&executor.get_header().shard)) {
         // The copy would apply it with the keys of the source.
         ensure!(
             executor.get_governance().get_version() == source.get_version()
@@ -195,15 +226,43 @@ fn derive_governance(genesis: &Genesis, own: &Network, cuts: &[ShardCut]) -> Res
     Ok(Governance::clone(source).into_copy(genesis, &additions))
 }
 
-/// Returns the restore that ends at the cuts of `publications`.
+/// Stores the kept blocks from before the replay that only survivors have.
+fn repair_gaps(
+    (generations, archive): (&Generations, &Archive),
+    survivors: &[Vec<Survivor<'_>>],
+    (publications, retired_cuts): (&[ShardPublication<'_>], &mut [RetiredCut]),
+    credential: &ClientCredential,
+    report: &mut PlanReport,
+) -> Result<()> {
+    let mut repair_shard = |shard: ShardId, last_height, last_header| {
+        let (survivors, report) = (&survivors[shard.index()], &mut report.shards[shard.index()]);
+        let repair = GapRepair { generations, shard, source: archive, survivors, has_fork: report.has_fork };
+        report.missing_heights = repair.store_blocks(credential, last_height, last_header)?;
+        anyhow::Ok(())
+    };
+    for ShardPublication { shard, cut, .. } in publications {
+        if let Some((root, checkpoint)) = &cut.checkpoint {
+            repair_shard(*shard, root.height, Some(&checkpoint.certificate.header))?;
+        }
+    }
+    for cut in retired_cuts {
+        repair_shard(cut.retirement.shard, cut.retirement.height, None)?;
+        *cut = RetiredCut::read(generations.get_newest(), archive, cut.retirement)?;
+    }
+    Ok(())
+}
+
+/// Returns the restore that ends at the cuts of `publications` and at `retired_cuts`.
 fn build_restore(
-    publications: &mut [ShardPublication<'_>],
+    (lost, archive): (&Network, &Archive),
+    (publications, retired_cuts): (&mut [ShardPublication<'_>], &[RetiredCut]),
     hosts: &Hosts,
     recording: Recording,
 ) -> Result<Restore> {
-    let mut restore = Restore { ledger_time_ms: u64::MAX, ..Restore::default() };
+    let (mut restore, mut ends) =
+        (Restore { ledger_time_ms: u64::MAX, ..Restore::default() }, BTreeMap::new());
     for publication in publications {
-        let (shard, header) = (publication.shard, publication.cut.get_header());
+        let header = publication.cut.get_header();
         let kept_headers = if recording == Recording::Copy {
             restore.uncertified_blocks.extend(publication.remove_signatures());
             HeaderTree::new(header)
@@ -211,16 +270,31 @@ fn build_restore(
             restore.uncertified_blocks.extend(publication.collect_certificates()?);
             publication.build_header_tree()?
         };
+        ends.insert(publication.shard, (header.height, header.ledger_time_ms, kept_headers));
+        restore.ledger_time_ms = restore.ledger_time_ms.min(header.ledger_time_ms);
+    }
+    for cut in retired_cuts {
+        let kept_headers = (recording != Recording::Copy).then(|| cut.build_header_tree(lost, archive));
+        ends.insert(
+            cut.retirement.shard,
+            (cut.height, cut.ledger_time_ms, kept_headers.transpose()?.unwrap_or_default()),
+        );
+    }
+    for (shard, (height, time_ms, kept_headers)) in ends {
         let members = hosts.summaries.iter().filter(|(id, _)| id.shard == shard);
         let nonces =
             members.map(|(id, summary)| RestoreNonce { index: id.index, value: summary.nonce }).collect();
         restore.manifest.push(ShardManifest { kept_headers, nonces, is_executed: true });
-        restore.heights.push(header.height);
-        restore.shard_times_ms.push(header.ledger_time_ms);
-        restore.ledger_time_ms = restore.ledger_time_ms.min(header.ledger_time_ms);
+        restore.heights.push(height);
+        restore.shard_times_ms.push(time_ms);
     }
     Ok(restore)
 }
+
+/// The cut needs these shards, which were taken for retired ones, and too few of their hosts take part.
+#[derive(Debug, thiserror::Error)]
+#[error("the restore needs the hosts of further shards")]
+struct MissingHosts(Vec<ShardId>);
 
 /// Plans the restore and has the hosts install it, unless it discards too many blocks. `credential` is the operator's key.
 pub fn restore_network(
@@ -239,23 +313,43 @@ pub fn restore_network(
         "--max-missing-validators is {}, but the limit is {max_faulty}",
         options.max_missing_validator_count
     );
-    let (source, location) =
-        options.source.as_ref().map_or((&own, &options.archive), |source| (&source.network, &source.archive));
+    let source = options.source.as_ref().map_or(&own, |source| &source.network).clone();
+    let mut required_shards = BTreeSet::new();
+    run_with_added_shards(source, |source| {
+        loop {
+            let result = run_plan(options, (&own, source), &required_shards, credential, progress);
+            match result.as_ref().err().and_then(|error| error.downcast_ref()) {
+                Some(MissingHosts(shards)) => required_shards.extend(shards),
+                None => return result,
+            }
+        }
+    })
+}
+
+/// A draining shard may have retired, and its hosts may be gone. So it waits for those only if the shard is in `required_shards`.
+fn run_plan(
+    options: &PlanOptions,
+    (own, source): (&Arc<Network>, &Arc<Network>),
+    required_shards: &BTreeSet<ShardId>,
+    credential: &ClientCredential,
+    progress: &RestoreProgress,
+) -> Result<PlanReport> {
+    let location = options.source.as_ref().map_or(&options.archive, |source| &source.archive);
     let lost = adopt_restores(location, source, options.archived_restores)?;
-    let new_genesis = options.source.as_ref().map(|_| derive_genesis(&lost, &own)).transpose()?;
+    let new_genesis = options.source.as_ref().map(|_| derive_genesis(&lost, own)).transpose()?;
     let archive = open_archive(location, &lost)?;
     archive.probe_reading()?;
-    let own = if new_genesis.is_none() {
-        // The hosts may know later handovers than the archive.
-        lost.clone()
-    } else {
-        let retired_shards = lost.governance.retired_shards.clone();
-        Arc::new(own.with_governance(Governance { retired_shards, ..Governance::clone(&own.governance) }))
-    };
-    let hosts = Hosts::connect(
+    // Its clones share their handovers, and the hosts may know later ones than the archive.
+    let own = if new_genesis.is_none() { &lost } else { own };
+    let mut retired_shards = lost.governance.retired_shards.clone();
+    retired_shards.retain(|shard, _| !required_shards.contains(shard));
+    let own =
+        Arc::new(own.with_governance(Governance { retired_shards, ..Governance::clone(&own.governance) }));
+    let mut hosts = Hosts::connect(
         &own,
         credential,
         (options.max_missing_validator_count, &options.excluded_validators),
+        &(&lost.governance.draining_shards - required_shards),
         progress,
     )?;
     let mut survivors: Vec<_> = lost.shards().map(|_| Vec::new()).collect();
@@ -270,12 +364,14 @@ pub fn restore_network(
     let recording = if new_genesis.is_some() { Recording::Copy } else { Recording::Missing };
     let (plan, mut report) = run_in_workspace(&options.directory.0, |workspace| {
         let mut recorder = create_recorder(options, (lost, &archive), recording, workspace, progress);
-        let (cuts, mut report) = find_cut(&generations, &survivors, &mut recorder)?;
-        let governance = match &new_genesis {
-            Some(genesis) => derive_governance(genesis, &own, &cuts)?,
-            None => Governance::clone(cuts[0].replay.get_executor().get_governance()),
-        };
-        let governance = (governance.get_version() > 0).then_some(governance);
+        let PlannedCut { cuts, mut retired_cuts, mut report } =
+            find_cut(&generations, &survivors, &mut recorder)?;
+        let kept_network = cuts[0].replay.get_executor().get_network();
+        let incomplete_shards =
+            Vec::from_iter(kept_network.live_shards().filter(|shard| !hosts.complete_shards.contains(shard)));
+        ensure!(incomplete_shards.is_empty(), MissingHosts(incomplete_shards));
+        let derive_copy = |genesis: Genesis| anyhow::Ok((derive_governance(&genesis, &own, &cuts)?, genesis));
+        let copy = new_genesis.map(derive_copy).transpose()?;
         report.generation = generation;
         if recording == Recording::Missing {
             report.list_affected_requests(
@@ -290,14 +386,19 @@ pub fn restore_network(
         }
         progress.set_stage("Completing the archive")?;
         let mut publications = create_publications(&generations, (&cuts, &recorder), &survivors);
-        for (publication, shard) in
-            publications.iter().zip(&mut report.shards).filter(|_| recording == Recording::Missing)
-        {
-            shard.missing_heights = publication.store_earlier_blocks(credential)?;
+        if recording == Recording::Missing {
+            repair_gaps(
+                (&generations, &archive),
+                &survivors,
+                (&publications, &mut retired_cuts),
+                credential,
+                &mut report,
+            )?;
         }
-        let restores =
-            list_restores(&generations, build_restore(&mut publications, &hosts, recording)?, generation);
-        let mut genesis = Genesis { restores: restores.clone(), ..lost.build_current_genesis() };
+        let restore = build_restore((lost, &archive), (&mut publications, &retired_cuts), &hosts, recording)?;
+        let restores = list_restores(&generations, restore, generation);
+        let mut genesis = Genesis { restores: restores.clone(), ..lost.build_current_genesis() }
+            .with_governance(&kept_network.governance);
         genesis
             .handovers
             .extend(publications.iter().filter_map(|publication| publication.find_last_handover(lost)));
@@ -307,24 +408,23 @@ pub fn restore_network(
             channels: cut.replay.get_executor().get_channel_states(),
         };
         let shard_ends = cuts.iter().map(describe_end).collect();
-        let plan = match new_genesis {
-            Some(genesis) => Plan {
+        let mut plan = match copy {
+            Some((governance, genesis)) => Plan {
                 genesis: Genesis {
                     restores,
                     handovers: Vec::new(),
-                    governance,
+                    governance: (governance.get_version() > 0).then_some(governance),
                     source_coins: restored.list_source_coins(cuts[0].get_header().height),
                     ..genesis
                 },
                 source_genesis: Some(restored.genesis.clone()),
                 shard_ends,
             },
-            None => Plan {
-                genesis: Genesis { governance, ..restored.genesis.clone() },
-                source_genesis: None,
-                shard_ends,
-            },
+            None => Plan { genesis: restored.genesis.clone(), source_genesis: None, shard_ends },
         };
+        // The ledger may have the addresses of lost machines.
+        plan.genesis = Network::new(plan.genesis)?
+            .build_genesis_with_addresses(&own, &hosts.summaries.keys().copied().collect());
         let network = Arc::new(Network::new(plan.genesis.clone())?);
         let destination = open_archive(&options.archive, &network)?;
         match recording {
@@ -333,7 +433,8 @@ pub fn restore_network(
         }
         // Only this genesis authenticates the unsigned blocks that follow.
         mojave_node::save_genesis(options.directory.get_genesis_path(), &plan.genesis)?;
-        for (publication, shard) in publications.iter_mut().zip(&mut report.shards) {
+        for publication in &mut publications {
+            let shard = &mut report.shards[publication.shard.index()];
             let inputs = ArchivedInputs::new(&archive, shard.shard);
             publication.store_inputs(
                 &destination,
@@ -347,12 +448,17 @@ pub fn restore_network(
         Ok((Some((plan, network)), report))
     })?;
     let Some((plan, restored)) = plan else { return Ok(report) };
+    drop(survivors);
+    // The manifest has no nonce of theirs.
+    hosts.summaries.retain(|id, _| id.shard.index() < restored.shard_count());
     let mut failures = hosts.install_plan(&plan, credential, progress)?;
     let mut absences = BTreeMap::new();
-    for id in own.live_validators() {
+    for id in own.live_validators().filter(|id| !restored.is_retired(id.shard)) {
         let [key, restored_key] =
             [&own, &restored].map(|network| network.get_validator(id).map(|info| info.public_key));
-        if key != restored_key {
+        if restored_key.is_none() {
+            absences.insert(id, "the restore undoes the addition of its shard".to_owned());
+        } else if key != restored_key {
             failures.remove(&id);
             absences.insert(
                 id,
@@ -363,8 +469,9 @@ pub fn restore_network(
         }
     }
     // The operator has consented to at most f absent members per committee, but to no failure.
+    let max_faulty = own.committee_size.max_faulty();
     let has_quorum = |shard| absences.keys().filter(|id| id.shard == shard).count() <= max_faulty;
-    report.is_restored = failures.is_empty() && own.shards().all(has_quorum);
+    report.is_restored = failures.is_empty() && restored.shards().all(has_quorum);
     failures.extend(absences);
     report.unrestored_validators = failures.into_iter().map(|(id, cause)| (id.to_string(), cause)).collect();
     Ok(report)

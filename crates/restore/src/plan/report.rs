@@ -10,10 +10,13 @@ use mojave_types::{CONTROL_SHARD, Height, ShardId, ValidatorId, Value};
 use serde::Serialize;
 
 use super::hosts::Survivor;
+use super::retired_shards::RetiredCut;
 
-#[derive(Debug, Serialize)]
+#[derive(Debug, Default, Serialize)]
 pub struct PlannedShard {
     pub shard: ShardId,
+    /// Whether all other shards have executed its retirement, so that it is not replayed.
+    pub is_retired: bool,
     /// The last block that is recovered.
     pub height: Height,
     pub ledger_time_ms: u64,
@@ -55,6 +58,7 @@ pub struct PlanReport {
     /// The number of this restore, from 1.
     pub generation: usize,
     pub generation_id: Option<String>,
+    /// Indexed by shard.
     pub shards: Vec<PlannedShard>,
     pub discarded_block_count: u64,
     /// Those with certified blocks that contradict the kept chain. Their logs are not used.
@@ -102,6 +106,7 @@ impl PlannedShard {
         let start = cut.checkpoint.as_ref().map(|(_, checkpoint)| &checkpoint.certificate.header);
         Self {
             shard: header.shard,
+            is_retired: false,
             height: header.height,
             ledger_time_ms: header.ledger_time_ms,
             checkpoint_height: start.map_or(Height(0), |start| start.height),
@@ -122,22 +127,45 @@ impl PlannedShard {
             missing_volumes: Vec::new(),
         }
     }
+
+    fn for_retired_shard(cut: &RetiredCut, chain: &ShardChain<'_>) -> Self {
+        Self {
+            shard: cut.retirement.shard,
+            is_retired: true,
+            height: cut.height,
+            ledger_time_ms: cut.ledger_time_ms,
+            is_linked: true,
+            archived_height: chain.get_archived_height(),
+            known_height: cut.height,
+            has_fork: chain.has_fork(),
+            discarded_block_count: chain.has_fork().into(),
+            missing_heights: Vec::from_iter(cut.find_missing_heights()),
+            ..Self::default()
+        }
+    }
 }
 
 impl PlanReport {
     /// `chains` and `survivors` are indexed by shard.
     pub(super) fn new(
         generations: &Generations,
-        (cut, chains): (&Cut, &[ShardChain<'_>]),
+        (cut, retired_cuts): (&Cut, &[RetiredCut]),
+        chains: &[ShardChain<'_>],
         survivors: &[Vec<Survivor<'_>>],
     ) -> Self {
         let undone_restore_count = generations.get_undone_restores().len();
         let mut report = Self { missing_value: cut.missing_value, undone_restore_count, ..Self::default() };
-        for ((cut, chain), survivors) in cut.shards.iter().zip(chains).zip(survivors) {
+        for cut in &cut.shards {
+            let index = cut.get_header().shard.index();
+            let (chain, survivors) = (&chains[index], &survivors[index]);
             report.shards.push(PlannedShard::new(generations, (cut, chain), survivors));
             let forked_indexes = chain.list_forked_survivors().into_iter().filter(|_| cut.discarded.has_fork);
             report.forked_validators.extend(forked_indexes.map(|index| survivors[index].id));
         }
+        for cut in retired_cuts {
+            report.shards.push(PlannedShard::for_retired_shard(cut, &chains[cut.retirement.shard.index()]));
+        }
+        report.shards.sort_by_key(|shard| shard.shard);
         let kept_digests =
             &cut.shards[CONTROL_SHARD.index()].replay.get_executor().get_governance().applied_digests;
         let known_digests = generations.get_newest().governance.applied_digests.iter().enumerate();

@@ -119,7 +119,9 @@ impl PlanReport {
         cuts: &[ShardCut],
     ) -> Result<()> {
         let mut list = RequestList::new(directory, self.generation);
-        for ((cut, survivors), report) in cuts.iter().zip(survivors).zip(&mut self.shards) {
+        for cut in cuts {
+            let index = cut.get_header().shard.index();
+            let (survivors, report) = (&survivors[index], &mut self.shards[index]);
             let mut shard_list = ShardList { list: &mut list, cut, listed_ids: BTreeSet::new() };
             shard_list.add_archived_blocks(archive)?;
             survivors
@@ -133,9 +135,9 @@ impl PlanReport {
 
         let mut file = JsonLines::new(directory, self.generation, "in-transit");
         let executors = cuts.iter().map(|cut| cut.replay.get_executor());
-        let members = Vec::from_iter(
-            executors.filter(|executor| !generations.get_newest().is_retired(executor.get_header().shard)),
-        );
+        let members = Vec::from_iter(executors.filter(|executor| {
+            !cuts[0].replay.get_executor().get_network().is_retired(executor.get_header().shard)
+        }));
         for sender in &members {
             let receipts = members.iter().flat_map(|recipient| sender.list_receipts_in_transit(recipient));
             receipts

@@ -70,6 +70,8 @@ fn list_addresses(network: &Network) -> [String; 4] {
 fn edited_addresses_change_no_committee_record() {
     let (original, edited) = create_networks();
     assert_eq!(list_addresses(&edited), ["new:0", "new:1", "new:2", "new:3"]);
+    let pinned = edited.pin_term(REPLACED_ID.shard, edited.get_newest_term(REPLACED_ID.shard));
+    assert_eq!(list_addresses(&pinned), list_addresses(&edited));
     let first_governance = Governance {
         additions: edited.governance.additions.clone(),
         ..Governance::for_genesis(&edited.genesis)

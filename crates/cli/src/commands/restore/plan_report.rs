@@ -15,9 +15,12 @@ fn describe_heights(heights: &RangeInclusive<Height>) -> String {
 fn describe_shard(report: &PlannedShard) -> Vec<String> {
     let PlannedShard { shard, height, checkpoint_height, known_height, .. } = *report;
     let time = format_time(report.ledger_time_ms);
-    let mut lines = vec![format!(
-        "Shard {shard}: the last block recovered is {height}, of {time}; replayed from block {checkpoint_height}"
-    )];
+    let mut lines = vec![match report.is_retired {
+        true => format!("Shard {shard}: retired, and kept up to block {height}"),
+        false => format!(
+            "Shard {shard}: the last block recovered is {height}, of {time}; replayed from block {checkpoint_height}"
+        ),
+    }];
     if !report.is_linked {
         lines.push(format!("  no source links block {checkpoint_height} to the archived blocks before it, so they may be of two chains"));
     }

@@ -122,7 +122,12 @@ fn network_with_an_added_and_a_retired_shard_is_copied_and_restored() {
     }
     let rehearsal = "restore --dry-run --archive storage/bucket/ledger --directory";
     production.deployment.run_command(&format!("{rehearsal} h1 --max-discarded-blocks 1000"));
-    production.deployment.assert_command_fails(&format!("{rehearsal} outdated"), "but genesis.json has 0");
+    let report =
+        production.deployment.run_command(&format!("{rehearsal} outdated --max-discarded-blocks 1000"));
+    assert!(
+        report.contains("Shard 1: retired") && report.contains("Shard 2: the last block recovered"),
+        "{report}"
+    );
     production.restore_network(&[1, 2, 3, 4, 5, 6, 7, 8], "");
     production.start_live_shards(8);
     production.resend_requests();
