@@ -19,6 +19,7 @@ mod s3;
 mod scrubbing;
 mod segments;
 mod snapshots;
+mod source_archives;
 mod store;
 #[cfg(feature = "testing")]
 pub mod testing;
@@ -33,5 +34,6 @@ pub use archiver::{ArchiverExit, run_archiver};
 pub use inputs::ArchivedInputs;
 pub use location::ArchiveLocation;
 pub use snapshots::{Snapshot, SnapshotReader, SnapshotWriter};
+pub use source_archives::SourceArchive;
 pub use validator_snapshots::ValidatorSnapshots;
 pub use verification::{Gap, ShardReport, find_snapshot_gaps, verify_shard};

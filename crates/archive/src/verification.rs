@@ -234,6 +234,9 @@ pub fn verify_shard(
     archiver_timeout: Duration,
 ) -> Result<ShardReport> {
     let deadline = Instant::now() + archiver_timeout;
+    // The earlier blocks of a copy are in the archive of its source.
+    let copied_height = archive.open_source()?.map_or(Height(0), |source| source.get_last_height(shard));
+    let first_height = first_height.max(copied_height + 1);
     // The archive has the only copy of its blocks, and its volumes have expired.
     if let Some(&Retirement { height, .. }) = archive.objects.network.find_retirement(shard) {
         let gaps = find_block_gaps(archive, shard, (first_height, height), None, deadline);

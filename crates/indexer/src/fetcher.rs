@@ -52,7 +52,8 @@ pub(crate) struct ChainTip {
 
 impl ChainTip {
     fn is_contradicted_by(&self, header: &BlockHeader) -> bool {
-        if self.is_skipped {
+        // The parent of block 1 is a network id, which in a copy is that of its source.
+        if self.is_skipped || self.height == Height(0) {
             return false;
         }
         if header.height == self.height + 1 {
@@ -62,7 +63,7 @@ impl ChainTip {
             header.ledger_time_ms != self.ledger_time_ms
                 || self.hash.is_some_and(|hash| hash != header.compute_hash())
         };
-        header.height == self.height && self.height > Height(0) && is_other_block()
+        header.height == self.height && is_other_block()
     }
 }
 

@@ -443,6 +443,9 @@ fn run_plan(
             )?;
             shard.missing_volumes = publication.store_volumes(Some(&destination))?;
         }
+        if let Some(genesis) = &plan.source_genesis {
+            destination.store_source(credential, location, genesis)?;
+        }
         destination.record_start()?;
         report.generation_id = Some(network.compute_generation_id().to_string());
         Ok((Some((plan, network)), report))
