@@ -31,7 +31,7 @@ with Network(1) as network:
         file.write(text)
     assert text.count(NEW_ADDRESS) == 4
     network.distribute_genesis(hosts)
-    result = network.run_restore(hosts=hosts)
+    result = network.run_restore("--max-discarded-blocks", 1000, hosts=hosts)
     print_step("plan:", describe_command(result))
     if result.returncode != 0:
         report_result(False, f"expected a restore at the new addresses, got {result.stderr.strip().splitlines()[-1]}")

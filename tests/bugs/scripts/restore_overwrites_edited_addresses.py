@@ -33,7 +33,7 @@ with Network(1) as network:
     with open(f"{network.directory}/genesis.json", "w") as file:
         json.dump(genesis, file)
     network.distribute_genesis(hosts)
-    result = network.run_restore(hosts=hosts)
+    result = network.run_restore("--max-discarded-blocks", 1000, hosts=hosts)
     print_step("plan:", describe_command(result))
     shown = network.require_command("genesis", "show", "--network", network.directory)
     if result.returncode != 0 or shown.count(NEW_ADDRESS) != 4:

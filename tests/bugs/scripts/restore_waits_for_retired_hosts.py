@@ -29,7 +29,7 @@ def main() -> tuple[bool, str]:
             ledger = network.connect_ledger(8640 + restore_count, "operator/genesis.json")
             ledger.submit(ledger.sign(network.treasury, mojave.Transfer(wallets[0].account, 1)))
             network.run_checked("archive", "verify", "--archive", "archive", "--shard", 0, "--wait", SETUP_TIMEOUT_S)
-            result = network.restore_network(erased_hosts=network.list_hosts())
+            result = network.restore_network(network.list_hosts(), ["--max-discarded-blocks", 1000])
             if result.returncode:
                 return False, f"restore {restore_count} exits with {result.returncode}: {result.stderr[-300:]}"
             require(network.wait_until_ready(), "the validators did not become ready")
