@@ -15,6 +15,7 @@ tests:
       - { series: mojave_channel_stall_milliseconds, values: 0x10 5000 0x168 }
       - { series: mojave_unarchived_volumes, values: 0x10 1x5 0x163 }
       - { series: mojave_missing_volumes, values: 0x10 1x2 0x166 }
+      - { series: mojave_checkpoint_damaged, values: 0x180 }
       - { series: mojave_disk_pressure, values: 0x180 }
       - { series: mojave_misbehaving_validators, values: 0x180 }
       - { series: mojave_overloaded_refusals_total, values: 0x10 50x169 }
@@ -119,6 +120,15 @@ tests:
       - expr: *firing
         eval_time: 2m
         exp_samples: [{ labels: '{alertname="MojaveVolumesMissing"}', value: 1 }]
+
+  - name: a damaged checkpoint
+    interval: 5s
+    input_series:
+      - { series: mojave_checkpoint_damaged, values: 0x12 1x12 }
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 2m
+        exp_samples: [{ labels: '{alertname="MojaveCheckpointDamaged"}', value: 1 }]
 
   - name: a filling disk
     interval: 5s

@@ -102,6 +102,11 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: Sealed records are missing, damaged or unchecked. Replace no other disk of this committee.
+      - alert: MojaveCheckpointDamaged
+        expr: mojave_checkpoint_damaged == 1
+        labels: { severity: warning }
+        annotations:
+          summary: The validator is repairing its checkpoint. Replace no other disk of this committee, and check this machine.
       - alert: MojaveDiskFilling
         expr: mojave_disk_pressure == 1
         labels: { severity: warning }

@@ -10,7 +10,7 @@ use mojave_types::storage::{LogPosition, Partition};
 use mojave_types::{Height, Micros, MoveId};
 
 use crate::certified::CertifiedRoots;
-use crate::checkpoint::{Checkpoint, Snapshot};
+use crate::checkpoint::{Checkpoint, ServedRows, Snapshot};
 use crate::config::Tuning;
 use crate::download::MAX_SMALL_BUCKET_BYTES;
 use crate::metadata::{FlushRecord, Label, StagedBucket, decode_label};
@@ -59,7 +59,7 @@ pub struct Catalog {
     flush_history: VecDeque<(Micros, u64)>,
     released_before: u64,
     /// The height of the last state sync. Earlier snapshots are of no use to a peer, and may share few tables with it.
-    installed_height: Height,
+    pub installed_height: Height,
 }
 
 impl Catalog {
@@ -159,6 +159,22 @@ impl Catalog {
             let (id, _) = self.copies.iter().rfind(|(_, copy)| copy.manifest.get_root() == manifest_root)?;
             Some(RootedRows::StagedBucket(*id))
         })
+    }
+
+    pub fn select_rooted_rows(&self, rows: RootedRows) -> Option<ServedRows> {
+        Some(match rows {
+            RootedRows::Checkpoint(height) => self.snapshots.get(&height)?.select_rows(),
+            RootedRows::StagedBucket(id) => {
+                ServedRows::for_staged_bucket(self.copies.get(&id)?.checkpoint.clone(), id)
+            }
+        })
+    }
+
+    /// Returns the highest height from which a replay may need the copy of the bucket `id`, if that from the checkpoint does.
+    pub fn find_last_replay_start(&self, id: MoveId) -> Option<Height> {
+        let copy = self.copies.get(&id)?;
+        let height = copy.unlisted_since.map_or(Height::MAX, |(height, _)| height.max(copy.listed_height));
+        (self.find_replay_height()? < height).then(|| height - 1)
     }
 
     pub fn find_durable_checkpoint_height(&self) -> Option<Height> {

@@ -57,6 +57,8 @@ pub struct Tuning {
     pub lease_timeout: Micros,
     /// The log and staged copies outlive their snapshots by this long, for peers that are briefly behind.
     pub min_retention: Micros,
+    /// How often the certified checkpoint and the staged buckets after it are verified, besides at the start.
+    pub scrub_interval: Micros,
 }
 
 impl Default for Tuning {
@@ -75,6 +77,7 @@ impl Default for Tuning {
             stall_timeout: 5_000_000,
             lease_timeout: 15_000_000,
             min_retention: 10_000_000,
+            scrub_interval: 3_600_000_000,
         }
     }
 }

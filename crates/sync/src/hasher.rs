@@ -6,7 +6,7 @@ use std::sync::Arc;
 use mojave_types::checkpoint::{CheckpointRoot, Manifest};
 use mojave_types::{Attestation, Height, Micros};
 
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, RootedRows};
 use crate::chunk::is_manifest_complete;
 use crate::config::Config;
 use crate::export_order::compute_flush_delay;
@@ -41,11 +41,13 @@ pub struct Hasher {
     config: Arc<Config>,
     scans: BTreeMap<Height, Scan>,
     has_job: bool,
+    /// The newest checkpoint with other rows than the certified ones, unless a later one is right or was installed.
+    differing_height: Option<Height>,
 }
 
 impl Hasher {
     pub fn new(config: Arc<Config>) -> Self {
-        Self { config, scans: BTreeMap::new(), has_job: false }
+        Self { config, scans: BTreeMap::new(), has_job: false, differing_height: None }
     }
 
     fn open_scan(&mut self, height: Height, start_at: Micros) -> &mut Scan {
@@ -63,7 +65,22 @@ impl Hasher {
         self.open_scan(height, 0).is_requested = true;
     }
 
-    pub fn find_manifest(&self, height: Height) -> Option<&Manifest> {
+    /// Returns the manifest of `rows`. If that of a checkpoint does not exist yet, the next polls compute it.
+    pub fn request_rooted_manifest<'a>(
+        &'a mut self,
+        rows: RootedRows,
+        catalog: &'a Catalog,
+    ) -> Option<&'a Manifest> {
+        match rows {
+            RootedRows::Checkpoint(height) => {
+                self.request_manifest(height);
+                self.find_manifest(height)
+            }
+            RootedRows::StagedBucket(id) => Some(&catalog.copies.get(&id)?.manifest),
+        }
+    }
+
+    fn find_manifest(&self, height: Height) -> Option<&Manifest> {
         match &self.scans.get(&height)?.progress {
             Progress::Complete(manifest, _) => Some(manifest),
             Progress::Scanning(_) | Progress::Damaged => None,
@@ -72,6 +89,22 @@ impl Hasher {
 
     pub fn is_damaged(&self, height: Height) -> bool {
         self.scans.get(&height).is_some_and(|scan| matches!(scan.progress, Progress::Damaged))
+    }
+
+    pub fn mark_damaged(&mut self, height: Height) {
+        if let Some(scan) = self.scans.get_mut(&height) {
+            tracing::error!(%height, "a checkpoint is damaged");
+            scan.progress = Progress::Damaged;
+        }
+    }
+
+    /// Returns whether a checkpoint has shown wrong rows, which the current state may still have.
+    pub fn has_wrong_state(&self) -> bool {
+        self.differing_height.is_some()
+    }
+
+    pub fn handle_installed(&mut self) {
+        self.differing_height = None;
     }
 
     /// While `is_queue_busy`, it starts no job, since a move or a download is waiting for the bulk queue.
@@ -111,15 +144,15 @@ impl Hasher {
                     if needs_attestation && !std::mem::replace(&mut scan.has_attested, true) {
                         outbox.push(Output::Attest(Attestation::Checkpoint(*root)));
                     }
-                    if let Some(certified) =
-                        catalog.roots.find_root(height).filter(|certified| certified != root)
-                    {
-                        tracing::error!(
-                            ?root,
-                            ?certified,
-                            "a checkpoint differs from the certified one; replace this disk"
-                        );
-                        scan.progress = Progress::Damaged;
+                    match catalog.roots.find_root(height) {
+                        Some(certified) if certified != *root => {
+                            tracing::error!(?root, ?certified, "a checkpoint differs from the certified one");
+                            scan.progress = Progress::Damaged;
+                            let is_current = height >= catalog.installed_height;
+                            self.differing_height = self.differing_height.max(is_current.then_some(height));
+                        }
+                        Some(_) => _ = self.differing_height.take_if(|differing| *differing < height),
+                        None => {}
                     }
                 }
                 Progress::Damaged => {}
@@ -139,7 +172,7 @@ impl Hasher {
             return;
         };
         let (Progress::Scanning(chunks), Some(next_chunks)) = (&mut scan.progress, next_chunks) else {
-            return scan.progress = Progress::Damaged;
+            return self.mark_damaged(height);
         };
         chunks.extend(next_chunks);
         if is_manifest_complete(chunks) {

@@ -27,6 +27,7 @@ mod metadata;
 mod output;
 mod pacer;
 mod restored;
+mod scrubber;
 mod sections;
 mod server;
 mod service;

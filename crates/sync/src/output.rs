@@ -48,6 +48,7 @@ pub(crate) enum JobResult {
     Installed { snapshot: Snapshot, roots: CertifiedRoots, move_partitions: Vec<Partition> },
     Scanned(ScanStep),
     Hashed { height: Height, chunks: Option<Vec<ChunkInfo>> },
+    Scrubbed { is_intact: bool },
     ChunkRead(Option<SnapshotRead>),
     Ingested(IngestionResult),
     Deleted,

@@ -12,7 +12,7 @@ use mojave_types::storage::{Job, LogPosition};
 use mojave_types::{Certificate, Height, Micros, MoveId, MoveTask, ShardEvent, ShardId, ValidatorId};
 
 use crate::catalog::{Catalog, RootedRows};
-use crate::checkpoint::{ServedRows, Snapshot};
+use crate::checkpoint::Snapshot;
 use crate::config::Config;
 use crate::download::{DiskBudget, Downloader};
 use crate::flusher::{FlushRequest, Flusher};
@@ -21,6 +21,7 @@ use crate::log_limit::{LogExcess, compute_log_limit};
 use crate::message::{Message, Subject};
 use crate::output::{Completion, JobResult, Outbox, Output};
 use crate::pacer::Pacer;
+use crate::scrubber::Scrubber;
 use crate::server::Server;
 use crate::staging::Stager;
 use crate::state_sync::StateSync;
@@ -34,12 +35,15 @@ pub struct SyncService {
     flusher: Flusher,
     pacer: Pacer,
     server: Server,
+    scrubber: Scrubber,
     downloader: Downloader,
     stager: Stager,
     state_sync: StateSync,
     executed_height: Height,
     tasks: Vec<MoveTask>,
     has_received_tasks: bool,
+    /// Blocks execution, so that a snapshot from peers can replace a wrong state.
+    pub is_execution_paused: bool,
     /// When the copies from before the start are released, unless a peer has renewed its lease.
     startup_release_at: Option<Micros>,
     /// Whether the last `DiskBudget::optional_bytes` was 0.
@@ -63,12 +67,14 @@ impl SyncService {
             flusher: Flusher::new(config.clone(), store.clone(), height),
             pacer: Pacer::new(&config),
             server: Server::new(config.clone()),
+            scrubber: Scrubber::new(config.clone(), height),
             downloader: Downloader::new(config.clone()),
             stager: Stager::new(config.clone(), store.clone()),
             state_sync: StateSync::new(config.clone(), store, height),
             executed_height: height,
             tasks: Vec::new(),
             has_received_tasks: false,
+            is_execution_paused: false,
             startup_release_at: None,
             lacks_room_for_moves: false,
             spare_disk_bytes: u64::MAX,
@@ -83,9 +89,9 @@ impl SyncService {
         self.catalog.get_flushed().map(|record| &record.certificate)
     }
 
-    /// Returns whether a required bucket is not staged yet, or a snapshot is being downloaded or installed.
+    /// Returns whether a required bucket is not staged yet, or a snapshot is awaited, being downloaded or installed.
     pub fn is_execution_blocked(&self) -> bool {
-        self.state_sync.blocks_execution() || self.stager.lacks_required_copy()
+        self.state_sync.blocks_execution() || self.stager.lacks_required_copy() || self.is_execution_paused
     }
 
     /// Returns whether this validator's attestation counts for a staged bucket that it does not have.
@@ -207,9 +213,41 @@ impl SyncService {
         }
     }
 
-    /// Returns the newest certified checkpoint that this validator holds.
+    /// Returns the newest certified checkpoint that this validator holds, unless that is damaged.
     pub fn get_checkpoint(&self) -> Option<CertifiedCheckpoint> {
-        self.catalog.describe_checkpoint(self.catalog.find_checkpoint_height()?)
+        let height =
+            self.catalog.find_checkpoint_height().filter(|height| !self.server.hasher.is_damaged(*height))?;
+        self.catalog.describe_checkpoint(height)
+    }
+
+    /// Returns whether this disk is known not to reproduce its blocks: its checkpoint or a staged bucket after that is
+    /// missing, unreadable or wrong.
+    pub fn has_damaged_checkpoint(&self) -> bool {
+        self.has_wrong_state()
+            || self.scrubber.find_damaged_height(&self.catalog, &self.server.hasher).is_some()
+    }
+
+    /// Returns whether a checkpoint has differed from the certified one. A later one of this store would too.
+    pub fn has_wrong_state(&self) -> bool {
+        self.server.hasher.has_wrong_state()
+    }
+
+    /// Orders a checkpoint if that would replace a damaged one. Returns whether the shard must take a snapshot to make the
+    /// replacement durable, even if it is idle.
+    pub fn repair_checkpoint(&mut self) -> bool {
+        let damaged_height = self.scrubber.find_damaged_height(&self.catalog, &self.server.hasher);
+        // No checkpoint replaces a bucket whose move has not ended.
+        let damaged_height =
+            damaged_height.filter(|height| *height < Height::MAX - 1 && !self.has_wrong_state());
+        let Some((damaged_height, certified_height)) =
+            damaged_height.zip(self.catalog.roots.status.certified_height)
+        else {
+            return false;
+        };
+        if certified_height <= damaged_height {
+            self.server.request_checkpoint(certified_height, &self.catalog, &mut self.outbox);
+        }
+        certified_height > damaged_height
     }
 
     /// Returns whether this disk has a certified checkpoint or such a genesis, and so reproduces every block signed from now on.
@@ -232,7 +270,7 @@ impl SyncService {
         now: Micros,
     ) -> Option<ManifestPage> {
         let rows = self.lease_rooted_rows(manifest_root, now)?;
-        self.server.request_manifest(rows, &self.catalog)?.get_page(page_index)
+        self.server.hasher.request_rooted_manifest(rows, &self.catalog)?.get_page(page_index)
     }
 
     /// Like [`Self::get_manifest_page`], for a chunk. The caller must queue the job on [`crate::JobQueue::Bulk`] at once, and
@@ -244,13 +282,8 @@ impl SyncService {
         now: Micros,
     ) -> Option<Job<Option<Vec<u8>>>> {
         let rows = self.lease_rooted_rows(manifest_root, now)?;
-        let served = match rows {
-            RootedRows::Checkpoint(height) => self.catalog.snapshots.get(&height)?.select_rows(),
-            RootedRows::StagedBucket(id) => {
-                ServedRows::for_staged_bucket(self.catalog.copies.get(&id)?.checkpoint.clone(), id)
-            }
-        };
-        served.prepare_chunk_read(self.server.request_manifest(rows, &self.catalog)?, index)
+        let manifest = self.server.hasher.request_rooted_manifest(rows, &self.catalog)?;
+        self.catalog.select_rooted_rows(rows)?.prepare_chunk_read(manifest, index)
     }
 
     /// Returns the exports that an archiver should copy while their destinations stage them.
@@ -412,6 +445,9 @@ impl SyncService {
             JobResult::Hashed { height, chunks } => {
                 self.server.hasher.handle_job_result(&self.catalog, height, chunks)
             }
+            JobResult::Scrubbed { is_intact } => {
+                self.scrubber.handle_job_result(is_intact, &mut self.server.hasher)
+            }
             JobResult::ChunkRead(read) => self.server.handle_chunk_read(read, now),
             JobResult::Ingested(result) => self.handle_ingested(result, now),
             JobResult::Deleted => return,
@@ -422,7 +458,7 @@ impl SyncService {
     /// Starts whatever the inputs or the time have made possible. It is cheap when there is nothing to do.
     pub fn poll(&mut self, now: Micros) {
         let Self { outbox, catalog, downloader, pacer, .. } = self;
-        if !outbox.timers.is_due(now) {
+        if !outbox.timers.is_due(now) && !self.scrubber.is_pass_due(now) {
             return;
         }
         outbox.timers.clear();
@@ -439,7 +475,9 @@ impl SyncService {
             None => {}
         }
         downloader.poll(pacer, now, outbox);
-        self.server.poll_hasher(catalog, downloader.is_ingesting(), now, outbox);
+        let is_queue_busy = downloader.is_ingesting() || self.server.has_move_job();
+        self.scrubber.poll(catalog, &mut self.server.hasher, is_queue_busy, now, outbox);
+        self.server.poll_hasher(catalog, is_queue_busy, now, outbox);
         pacer.poll(now, outbox);
         let is_release_due = self.startup_release_at.take_if(|time| outbox.poll_timer(*time, now)).is_some();
         if is_release_due || self.needs_release || (self.has_leased_copies && !self.may_keep_leased_copies())
@@ -509,6 +547,8 @@ impl SyncService {
         self.stager.clear();
         self.server.set_tasks(&[]);
         self.server.forget_attestations();
+        self.server.hasher.handle_installed();
+        self.is_execution_paused = false;
         self.outbox.push(Output::StateReplaced);
     }
 

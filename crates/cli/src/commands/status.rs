@@ -48,7 +48,7 @@ fn list_problems(committee: &CommitteeReports) -> Vec<String> {
             }
             Some(status) if status.missing_volume_count > 0 => {
                 problems.push(format!(
-                    "validator {id} has yet to check or repair {} volumes or ranges of unarchived blocks; replace no other disk of its shard",
+                    "validator {id} has yet to check or repair {} volumes, checkpoints or ranges of unarchived blocks; replace no other disk of its shard",
                     status.missing_volume_count
                 ));
             }

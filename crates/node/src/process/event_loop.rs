@@ -148,6 +148,7 @@ impl EventLoop {
                     ),
                     status: self.protocol.get_validator().get_status(now),
                     lacks_unarchived_blocks: self.protocol.get_validator().lacks_unarchived_blocks(),
+                    has_damaged_checkpoint: self.protocol.get_validator().has_damaged_checkpoint(),
                     transport: self.endpoint.get_statistics(),
                     peers: self.peer_watch.list_peers(self.protocol.get_validator(), &mut self.endpoint),
                     sync_durations: sync_durations.clone(),

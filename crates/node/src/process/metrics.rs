@@ -24,6 +24,7 @@ pub(super) struct Sample {
     pub status: ValidatorStatus,
     pub has_quorum: bool,
     pub lacks_unarchived_blocks: bool,
+    pub has_damaged_checkpoint: bool,
     pub transport: Statistics,
     /// The other members of its committee.
     pub peers: Vec<PeerSample>,
@@ -106,8 +107,9 @@ impl Collector for Sample {
             ("ready", "1 unless the validator is recovering, catching up, cut off or out of disk space.", self.is_ready().into()),
             ("has_quorum", "1 if it is connected to 2f other members, and no round or certificate is overdue.", self.has_quorum.into()),
             ("start_time_seconds", "When the process started.", get_start_time_s()),
-            ("intact", "1 if it is ready and has every volume and unarchived block. Replace a disk only while all other members are intact.",
-                (self.is_ready() && status.missing_volume_count == 0 && !self.lacks_unarchived_blocks).into()),
+            ("intact", "1 if it is ready and has its checkpoint, every volume and every unarchived block. Replace a disk only while all other members are intact.",
+                (self.is_ready() && status.missing_volume_count == 0 && !self.lacks_unarchived_blocks && !self.has_damaged_checkpoint).into()),
+            ("checkpoint_damaged", "1 while its checkpoint is missing, unreadable or differs from the certified one.", self.has_damaged_checkpoint.into()),
             ("disk_pressure", "0 normally, 1 as a warning, 2 while it refuses requests, 3 while it pauses.", *disk_pressure as u64),
             ("disk_available_bytes", "The free space of the data directory's file system.", *disk_available_bytes),
             ("round", "The current consensus round.", status.round.0),
@@ -273,10 +275,18 @@ mod tests {
     }
 
     #[test]
-    fn validator_that_lacks_unarchived_blocks_is_not_intact() {
-        for (lacks_unarchived_blocks, expected) in [(false, 1), (true, 0)] {
+    fn validator_that_lacks_unarchived_blocks_or_its_checkpoint_is_not_intact() {
+        for (lacks_unarchived_blocks, has_damaged_checkpoint, expected) in
+            [(false, false, 1), (true, false, 0), (false, true, 0)]
+        {
             let status = ValidatorStatus { is_ready: true, ..ValidatorStatus::default() };
-            let sample = Sample { status, has_quorum: true, lacks_unarchived_blocks, ..Sample::default() };
+            let sample = Sample {
+                status,
+                has_quorum: true,
+                lacks_unarchived_blocks,
+                has_damaged_checkpoint,
+                ..Sample::default()
+            };
             let text = encode_metrics(ValidatorId { shard: ShardId(0), index: ValidatorIndex(0) }, sample);
             assert!(
                 text.contains(&format!(r#"mojave_intact{{shard="0",validator="0-0"}} {expected}"#)),

@@ -12,7 +12,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use mojave_crypto::Digest;
-use mojave_types::checkpoint::Manifest;
 use mojave_types::{Attestation, Height, Micros, MoveId, MoveTask, ValidatorId};
 
 use self::budgets::Budgets;
@@ -217,24 +216,10 @@ impl Server {
             let leased = self.leases.lease_checkpoint(from, search_id, newest, now);
             catalog.describe_checkpoint(leased).or_else(|| catalog.describe_checkpoint(newest))
         };
-        match catalog.find_checkpoint_height().filter(|height| *height > above).and_then(lease_checkpoint) {
+        let is_usable = |height: &Height| *height > above && !self.hasher.is_damaged(*height);
+        match catalog.find_checkpoint_height().filter(is_usable).and_then(lease_checkpoint) {
             Some(checkpoint) => Message::CheckpointOffer { search_id, checkpoint: Box::new(checkpoint) },
             None => Message::Offer { search_id, offer: None },
-        }
-    }
-
-    /// Returns the manifest of `rows`. If that of a checkpoint does not exist yet, the next polls compute it.
-    pub fn request_manifest<'a>(
-        &'a mut self,
-        rows: RootedRows,
-        catalog: &'a Catalog,
-    ) -> Option<&'a Manifest> {
-        match rows {
-            RootedRows::Checkpoint(height) => {
-                self.hasher.request_manifest(height);
-                self.hasher.find_manifest(height)
-            }
-            RootedRows::StagedBucket(id) => Some(&catalog.copies.get(&id)?.manifest),
         }
     }
 
@@ -250,7 +235,7 @@ impl Server {
         let rows = catalog.find_rooted_rows(manifest_root);
         let can_hash =
             matches!(rows, Some(RootedRows::Checkpoint(height)) if !self.hasher.is_damaged(height));
-        let manifest = rows.and_then(|rows| self.request_manifest(rows, catalog));
+        let manifest = rows.and_then(|rows| self.hasher.request_rooted_manifest(rows, catalog));
         let reply = match manifest.map(|manifest| manifest.get_page(page_index as usize)) {
             None if can_hash => return false,
             Some(Some(page)) => Message::Page { subject, page },
@@ -260,9 +245,13 @@ impl Server {
         true
     }
 
-    /// With `is_ingesting`, a download is using the bulk queue.
-    pub fn poll_hasher(&mut self, catalog: &Catalog, is_ingesting: bool, now: Micros, outbox: &mut Outbox) {
-        self.hasher.poll(catalog, is_ingesting || self.scanner.has_move_job(), now, outbox);
+    /// Returns whether a bucket is being scanned on the bulk queue.
+    pub fn has_move_job(&self) -> bool {
+        self.scanner.has_move_job()
+    }
+
+    pub fn poll_hasher(&mut self, catalog: &Catalog, is_queue_busy: bool, now: Micros, outbox: &mut Outbox) {
+        self.hasher.poll(catalog, is_queue_busy, now, outbox);
         let mut requests = std::mem::take(&mut self.page_requests);
         requests.retain(|peer, request| !self.answer_page_request(*peer, *request, catalog, outbox));
         self.page_requests = requests;

@@ -43,7 +43,7 @@ pub(crate) struct Mempool {
     tick_delay_ms: Option<u64>,
     /// The ledger time at which a hold ends, and the least delay of a tick for it after `height`.
     hold_end: Option<(u64, Micros)>,
-    /// Whether every snapshot interval needs a block, to free the disk.
+    /// Whether every snapshot interval needs a block, to free or repair the disk.
     pub needs_periodic_blocks: bool,
     /// The supported version of this validator, while the executed state has recorded another.
     unreported_version: Option<ProtocolVersion>,

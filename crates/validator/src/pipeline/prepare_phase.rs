@@ -100,6 +100,13 @@ impl PreparePhase {
         self.peer_heights.entry(signer).and_modify(|peer_height| *peer_height = height.max(*peer_height));
     }
 
+    /// Returns the highest height that `peer_count` peers have signed since the start.
+    pub fn find_signed_height(&self, peer_count: usize) -> Height {
+        let mut heights: Vec<_> = self.peer_heights.values().copied().collect();
+        heights.sort_unstable();
+        heights.into_iter().nth_back(peer_count - 1).unwrap_or_default()
+    }
+
     pub(super) fn get_signatures_mut(&mut self, height: Height) -> &mut BlockSignatures {
         self.signatures.entry(height).or_default()
     }

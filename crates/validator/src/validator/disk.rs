@@ -18,15 +18,17 @@ impl Validator {
         self.sealed.volumes.may_repair = self.disk.pressure < DiskPressure::Refusing;
     }
 
-    /// Orders the checkpoints and blocks that free the disk. History expires only as ledger time advances, and the log is
-    /// released only at snapshots.
-    pub(super) fn limit_disk_use(&mut self) {
-        let executor = self.pipeline.executor();
-        let needs_snapshots = self.readiness.is_ready
-            && (self.sync).limit_log_size(self.consensus.get_replay_horizon(), || {
-                executor.compute_checkpoint_interval_bytes()
-            });
-        self.mempool.needs_periodic_blocks = needs_snapshots || self.disk.pressure == DiskPressure::Refusing;
+    /// Orders the checkpoints and blocks that free or repair the disk. History expires only as ledger time advances, and the log
+    /// is released only at snapshots.
+    pub(super) fn order_disk_maintenance(&mut self) {
+        let mut needs_blocks = self.disk.pressure == DiskPressure::Refusing;
+        if self.readiness.is_ready {
+            let (horizon, executor) = (self.consensus.get_replay_horizon(), self.pipeline.executor());
+            needs_blocks |=
+                self.sync.limit_log_size(horizon, || executor.compute_checkpoint_interval_bytes());
+            needs_blocks |= self.sync.repair_checkpoint();
+        }
+        self.mempool.needs_periodic_blocks = needs_blocks;
     }
 
     pub fn get_disk_pressure(&self) -> DiskPressure {

@@ -6,6 +6,7 @@ mod input_requests;
 mod offloaded_commits;
 mod reads;
 mod snapshot_requests;
+mod state_repair;
 mod terms;
 mod turn;
 mod uncertified_blocks;
@@ -77,6 +78,7 @@ pub struct Validator {
     disk: DiskGuard,
     stall_timer: StallTimer,
     certification_stall: CertificationStall,
+    state_repair: state_repair::StateRepair,
     commit_time: CommitTime,
     statistics: Statistics,
     /// Whether the last turn left work that needs no further event.
@@ -125,6 +127,7 @@ impl Validator {
             disk: DiskGuard::default(),
             stall_timer: StallTimer::default(),
             certification_stall: CertificationStall::default(),
+            state_repair: Default::default(),
             commit_time: CommitTime::new(&config.tuning),
             statistics: Statistics::default(),
             has_more_work: true,
@@ -483,6 +486,11 @@ impl Validator {
     /// Returns whether it may lack retained blocks that no archive has, so that its peers have the only copies.
     pub fn lacks_unarchived_blocks(&self) -> bool {
         self.pipeline.chain.blocks.lacks_unarchived_blocks()
+    }
+
+    /// Returns whether its checkpoint is known to be missing, unreadable or wrong, so that no restore could use this disk alone.
+    pub fn has_damaged_checkpoint(&self) -> bool {
+        self.sync.has_damaged_checkpoint()
     }
 
     /// Returns how many snapshots from peers this process has installed.

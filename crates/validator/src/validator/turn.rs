@@ -57,7 +57,8 @@ impl Validator {
         let has_deferred_batches =
             !is_postponed && self.pipeline.verify_deferred_batches(status.has_waiting_proposals, now);
         self.update_readiness(now);
-        self.limit_disk_use();
+        self.repair_state(now);
+        self.order_disk_maintenance();
         self.process_consensus_outputs(now);
         self.process_sync_outputs(now);
         self.inspect_decoded_batches();
@@ -193,7 +194,8 @@ impl Validator {
         for request in clients.poll(&mut context) {
             let mut status = self.get_status(now);
             // Clients of every release then advise against replacing another disk.
-            status.missing_volume_count += u64::from(self.lacks_unarchived_blocks());
+            status.missing_volume_count +=
+                u64::from(self.lacks_unarchived_blocks()) + u64::from(self.has_damaged_checkpoint());
             request.reply(status, &mut self.outbox);
         }
     }
