@@ -3,7 +3,7 @@
 - **Found by:** a tester of reconfiguration, a model.
 - **Symptom:** While the archiver was down, `proposal show` said `retired`, upon which the manual stops the shard. Its validators had the only copies of its last blocks.
 - **Cause:** The state came from the control shard alone, which knows nothing of the archive.
-- **Fix:** The state is `archiving` until f+1 of the shard's validators, or all that still answer, report its last block as archived.
-- **Remains:** If none of them answers, the state is `retired`. `mojave archive verify` reads the archive itself.
+- **Fix:** The state is `archiving` until f+1 of the shard's validators report its last block as archived, and `silent` if too few answer.
+- **First attempt:** It took silence for a shard that was stopped on purpose, and said `retired`. A second tester showed that with paused validators.
 - **Cost:** `proposal show` asks each retired shard's validators for their status, so it waits for that call's deadline if their addresses drop packets.
 - **Test:** `shard_is_retired_before_it_is_archived.py`

@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::Result;
 use mojave_types::{
-    Change, GovernanceView, Parameters, Proposal, Retirement, Settings, SignedProposal, ValidatorId,
+    Change, GovernanceView, Parameters, Proposal, Retirement, Settings, ShardId, SignedProposal, ValidatorId,
 };
 use serde_json::{Value, json};
 
@@ -110,15 +110,18 @@ pub fn show_proposal(session: &Session, view: &GovernanceView, signed: &SignedPr
     session.options.print(text, json)
 }
 
-/// Returns whether validators of a retired shard still have blocks that they have not found in the archive.
-fn has_unarchived_blocks(session: &Session, retirement: &Retirement) -> bool {
+/// Returns whether the validators of a retired shard have found its blocks in the archive, or `None` if too few answer.
+fn is_archived(session: &Session, retirement: &Retirement) -> Option<bool> {
     let (size, shard) = (session.client.network().committee_size, retirement.shard);
     let request_status = |index| session.client.get_validator_status(ValidatorId { shard, index });
     let calls = Vec::from_iter(size.members().iter().map(request_status));
     let statuses = Vec::from_iter(calls.into_iter().filter_map(|call| call.wait().ok()));
     let confirmed_count =
         statuses.iter().filter(|status| status.archived_height >= retirement.height).count();
-    confirmed_count < statuses.len().min(size.weak_quorum())
+    match confirmed_count >= size.weak_quorum() {
+        true => Some(true),
+        false => (confirmed_count < statuses.len()).then_some(false),
+    }
 }
 
 pub fn show_governance(session: &Session) -> Result<()> {
@@ -138,22 +141,29 @@ pub fn show_governance(session: &Session) -> Result<()> {
     for addition in governance.additions.iter().filter_map(|signed| signed.proposal.find_addition()) {
         writeln!(text, "added     shard {}", addition.start.shard)?;
     }
-    let mut archiving_shards = Vec::new();
+    let (mut archiving_shards, mut silent_shards) = (Vec::<ShardId>::new(), Vec::<ShardId>::new());
     for shard in &governance.draining_shards {
-        let state = match governance.retired_shards.get(shard) {
+        let result = governance.retired_shards.get(shard).map(|retirement| is_archived(session, retirement));
+        let state = match result {
             None => "draining",
-            Some(retirement) if has_unarchived_blocks(session, retirement) => {
-                archiving_shards.push(shard);
-                "archiving"
-            }
-            Some(_) => "retired",
+            Some(Some(true)) => "retired",
+            Some(Some(false)) => "archiving",
+            Some(None) => "silent",
         };
+        archiving_shards.extend((result == Some(Some(false))).then_some(shard));
+        silent_shards.extend((result == Some(None)).then_some(shard));
         writeln!(text, "{state:<10}shard {shard}")?;
+        if result == Some(None) {
+            writeln!(
+                text,
+                "            it has left the ledger; `mojave archive verify --shard {shard}` checks its blocks"
+            )?;
+        }
     }
     for (key, announced) in &governance.addresses {
         writeln!(text, "address   {} of validator {key}", announced.address)?;
     }
     let mut json = json!(governance);
-    json["archiving_shards"] = json!(archiving_shards);
+    (json["archiving_shards"], json["silent_shards"]) = (json!(archiving_shards), json!(silent_shards));
     session.options.print(text, json)
 }
