@@ -13,6 +13,8 @@ With one flipped bit under a valid checksum, it logged 27 errors in 45 s, and st
 **Rejected.** The tester proposed to treat a wrong state as a lost disk. If a bug made roots differ, all but f+1 validators would then discard their logs and votes at once.
 The sync keeps both. It has to pause execution, so it gives up after 5 s if the shard waits for its signatures.
 
+**False alarms.** The first version reported a missing checkpoint after every restore and on every new member, whose states name a checkpoint that was never on that disk. The simulator's logs showed it.
+
 **A marginal test.** The first version also hashed the first two checkpoints of a new network, whose disks have nothing to verify yet. That changed the simulator's random delays, and
 `validator_catches_up_with_less_than_twice_the_bandwidth_of_its_shard` failed: the laggard began a state sync after 19 s, and was still 282 blocks behind at the end. With the seeds 1 to 3 it passed.
 That is the [known failure](catch-up-needed-twice-the-bandwidth.md) of a sync on a slow link. Counting fetched rounds as progress for the stall timer did not change the run.

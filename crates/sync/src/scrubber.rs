@@ -4,7 +4,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use mojave_types::{Height, Micros, MoveId};
+use mojave_types::{Height, Micros, MoveId, Network};
 
 use crate::catalog::{Catalog, RootedRows};
 use crate::config::Config;
@@ -36,6 +36,19 @@ pub struct Scrubber {
 /// Returns the durable checkpoint and the newest certified one.
 fn list_current_heights(catalog: &Catalog) -> BTreeSet<Height> {
     catalog.find_durable_checkpoint_height().into_iter().chain(catalog.find_checkpoint_height()).collect()
+}
+
+/// Returns the height of the certified checkpoint if the disk should have it, and does not. A restored state still names that
+/// of the previous generation. A new member starts from the pending one, with which the previous committee has ended.
+fn find_missing_height(catalog: &Catalog, network: &Network) -> Option<Height> {
+    let (status, flushed) = (&catalog.roots.status, &catalog.get_flushed()?.certificate.header);
+    status.certified_height.filter(|height| {
+        flushed.epoch >= network.get_first_epoch()
+            && status.pending_height.is_none()
+            && (Height(1)..=flushed.height).contains(height)
+            && !catalog.snapshots.contains_key(height)
+            && catalog.find_checkpoint_height() < Some(*height)
+    })
 }
 
 impl Scrubber {
@@ -76,10 +89,7 @@ impl Scrubber {
         outbox: &mut Outbox,
     ) {
         self.damaged_buckets.retain(|id| catalog.copies.contains_key(id));
-        if let Some(height) = catalog.roots.status.certified_height
-            && (Height(1)..=catalog.get_flushed_height()).contains(&height)
-            && !catalog.snapshots.contains_key(&height)
-            && catalog.find_checkpoint_height() < Some(height)
+        if let Some(height) = find_missing_height(catalog, &self.config.network)
             && self.missing_height.replace(height) != Some(height)
         {
             tracing::error!(%height, "the certified checkpoint is missing");

@@ -29,6 +29,18 @@ fn intact_checkpoint_and_bucket_pass_every_verification() {
 }
 
 #[test]
+fn member_that_starts_from_a_pending_checkpoint_does_not_miss_the_certified_one() {
+    for (pending_height, is_damaged) in [(Some(Height(9)), false), (None, true)] {
+        let (mut cluster, id) = (Cluster::new(4, create_tuning(), 1), get_id(DESTINATION, 0));
+        flush_snapshots(&mut cluster, &[id], 9..10);
+        let status =
+            CheckpointStatus { certified_height: Some(Height(5)), pending_height, ..Default::default() };
+        set_status(&mut cluster, &[id], status);
+        assert_eq!(cluster.get_node(id).service.has_damaged_checkpoint(), is_damaged);
+    }
+}
+
+#[test]
 fn unreadable_staged_bucket_counts_as_damage_until_a_checkpoint_after_its_move_is_durable() {
     let (mut cluster, id) = (Cluster::new(4, create_tuning(), 1), get_id(DESTINATION, 0));
     // Returns the number of orders so far, and whether snapshots are needed.
