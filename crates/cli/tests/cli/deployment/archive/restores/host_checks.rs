@@ -184,3 +184,16 @@ fn replaced_operator_key_restores_no_host_with_an_old_genesis() {
         assert_eq!(fs::read(fixture.get_path(&format!("h{host}/genesis.json"))).unwrap(), original_genesis);
     }
 }
+
+/// An open bug: the signer of a plan can reverse payments by choosing an older cut.
+#[test]
+#[should_panic(expected = "the host has installed the plan")]
+fn host_refuses_a_cut_below_its_own_certified_blocks_without_consent() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_for_execution("");
+    fixture.settle_transfer(1, 0);
+    fixture.stop_archived_network();
+    let operator = Operator::connect(&fixture);
+    let headers = [0, 1].map(|shard| BlockHeader { shard: ShardId(shard), ..BlockHeader::default() });
+    operator.read_refusal(&operator.build_plan(&fixture, headers, Vec::new()));
+}
