@@ -234,6 +234,8 @@ def test_slow_links(deployment: Deployment) -> None:
     deployment.start_network("--emulate-link 1000,0,0")
     deployment.start_prometheus()
     with deployment.send_transfers():
+        # The first commit and the two scrapes of its rate precede the rule's own 30 s.
+        wait_until("the alert is pending", lambda: deployment.query_series('ALERTS{alertname="MojaveCommitsSlow"}'))
         deployment.expect_alerts("CommitsSlow")
 
 

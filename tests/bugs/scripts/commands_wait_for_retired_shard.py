@@ -5,7 +5,10 @@ The commands use the genesis.json that `proposal submit` has updated. The contro
 """
 
 import json
+import os
 import shutil
+import signal
+from pathlib import Path
 
 from support.localnet import Deployment, fetch_json, run_scenario
 from support.script import IS_CONTROL, SETUP_TIMEOUT_S, get_time_ms, wait_or_raise
@@ -23,6 +26,14 @@ def apply_proposal(deployment: Deployment, name: str, *options: object) -> None:
     deployment.run_command("proposal", "submit", name, "--timeout", SETUP_TIMEOUT_S)
 
 
+def pause_shard(shard: int) -> None:
+    """The script has its own PID namespace."""
+    paths = [path for path in Path("/proc").glob("[0-9]*/cmdline") if f"validators/{shard}-" in path.read_text()]
+    assert len(paths) == 4, paths
+    for path in paths:
+        os.kill(int(path.parent.name), signal.SIGSTOP)
+
+
 def run_test(deployment: Deployment) -> tuple[bool, str]:
     deployment.start_network("--no-indexer")
     database, genesis_path = deployment.directory / "index.sqlite", deployment.network_directory / "genesis.json"
@@ -35,6 +46,10 @@ def run_test(deployment: Deployment) -> tuple[bool, str]:
     deployment.run_command("plan", "submit", *range(1, 4096, 2), "--to", 0, "--no-wait", "--timeout", SETUP_TIMEOUT_S)
     wait_or_raise(lambda: json.loads(genesis_path.read_text())["governance"].get("retired_shards"), "the retirement")
     wait_or_raise(lambda: fetch_json(f"{indexer.url}/ready")[0] == 200, "the indexer")
+    retired_ms = get_time_ms()
+    wait_or_raise(lambda: fetch_json(f"{indexer.url}/v1/balances?time_ms={retired_ms}")[0] == 200, "its last blocks")
+    # A retired shard may still make a block, whose time would end the commands' wait.
+    pause_shard(1)
     [wallet] = deployment.open_wallets(1, 1000)
     time_ms = get_time_ms()
     if IS_CONTROL:
