@@ -73,5 +73,7 @@ def test_command_buys_and_pays_in_one_request(localnet):
     assert "leg 1" in result.stderr
     assert "--amount" in result.stderr
     localnet.run_command("ticket", "list", f"{event}/4", "--from", "treasury", "--price", 7, "--buyer", payee.account)
-    listing = list_statement(localnet.ledger, localnet.treasury.account, "list_ticket_for_buyer")[-1]
+    # The payee's answer to the rejected cart may arrive after the listing.
+    entries = list_statement(localnet.ledger, localnet.treasury.account, "list_ticket_for_buyer")
+    listing = [entry for entry in entries if entry.kind == "list_ticket_for_buyer"][-1]
     assert (listing.counterparty, listing.price) == (payee.account, 7)
