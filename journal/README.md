@@ -74,6 +74,11 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [restore-by-execution](decisions/restore-by-execution.md): A restore that trusts only genesis
 - [committee-records](decisions/committee-records.md): Why no proof of a drill or a lost fork verifies
 - [second-archive](decisions/second-archive.md): Two stores, so that one bucket is not the only history
+- [archiving-buckets-while-staged](decisions/archiving-buckets-while-staged.md): The archiver copies a large bucket while it is staged
+- [log-size-limit](decisions/log-size-limit.md): Limiting the log by its real size
+- [one-chain-per-shard](decisions/one-chain-per-shard.md): One chain per shard in a restore
+- [recovery-point](decisions/recovery-point.md): A recovery point per shard
+- [unserved-checkpoints](decisions/unserved-checkpoints.md): Leaving a checkpoint that no correct peer serves
 
 ### Reconfiguration
 
@@ -83,6 +88,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [added-shards](decisions/added-shards.md): Changing the number of shards
 - [client-credentials](decisions/client-credentials.md): Who may connect to validators
 - [spare-faults](decisions/spare-faults.md): How many more members a committee can lose
+- [unknown-peers](decisions/unknown-peers.md): Connections from unknown keys
 
 ### Transport
 
@@ -106,6 +112,8 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [payout-identity](decisions/payout-identity.md): Paying each row of a file once
 - [payout-second-reading](decisions/payout-second-reading.md): One rule for rows that can be read in two ways
 - [split-amounts](decisions/split-amounts.md): The earlier rules for amounts that a comma has split
+- [A cart's timeout during a move halted or forked restarted validators](bugs/cart-timeout-outside-snapshot.md)
+- [Failing carts kept other accounts' tickets locked](bugs/failing-carts-locked-listed-tickets.md)
 
 ### Clients and SDKs
 
@@ -153,6 +161,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [reports-without-a-fix](decisions/reports-without-a-fix.md): Weaknesses that were tried with real processes
 - [unfinished-changes](decisions/unfinished-changes.md): Changes that are written but fail a test
 - [release-0.2.0-upgrade](decisions/release-0.2.0-upgrade.md): An upgrade from the previous release under load, and the fixtures of 0.2.0
+- [expected-failures](decisions/expected-failures.md): Open bugs as expected failures
 
 ### Measurements
 
@@ -221,6 +230,11 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A state sync repeated for as long as buckets moved in](bugs/state-sync-repeated-during-moves.md)
 - [Three silent members stopped a download for two minutes](bugs/silent-sources-raised-download-timeout.md)
 - [A truncated MANIFEST caused a panic at every start](bugs/truncated-manifest-crash-loop.md)
+- [A validator with a damaged or wrong checkpoint reported `intact`](bugs/damaged-checkpoint-reported-intact.md)
+- [A validator with a damaged disk and little space never started](bugs/damaged-disk-ignored-checkpoint-offers.md)
+- [A row above the frame limit stopped state sync](bugs/row-above-frame-limit.md)
+- [One faulty validator stopped its shard with a checkpoint that only it could prove](bugs/sync-stuck-on-unproven-checkpoint.md)
+- [One faulty validator filled the disks of all correct ones](bugs/uncommitted-batches-filled-disks.md)
 
 ### Time and clocks
 
@@ -268,6 +282,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [The time check decoded a faulty author's whole window in one turn](bugs/time-check-blocks-turn.md)
 - [A time parameter above its documented bound was accepted](bugs/time-parameter-bounds.md)
 - [One validator could order an item against a hold that had ended during a long stop](bugs/voters-ignored-ended-holds.md)
+- [A request id in the far future confirmed any clock jump](bugs/future-id-confirmed-clock-jump.md)
 
 ### Moves and the planner
 
@@ -338,6 +353,28 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A restore lost a settled transfer if a survivor had started a state sync](bugs/syncing-survivor-lost-a-block.md)
 - [Undoing a restore ended archiving](bugs/undo-after-archiver-start.md)
 - [An unmounted archive read as the end of the ledger](bugs/unmounted-archive-ends-restore.md)
+- [A drill could not run an indexer](bugs/drill-could-not-run-indexer.md)
+- [An edited address invalidated an added shard](bugs/edited-address-invalidated-added-shard.md)
+- [The replay of entries took operations that it does not know](bugs/entry-replay-took-new-operations.md)
+- [A failed drill could not be repeated](bugs/failed-drill-could-not-be-repeated.md)
+- [A former member's key made every restore fail on its host](bugs/former-member-blocked-restore.md)
+- [A host installed any cut, also from a replaced operator key](bugs/host-trusted-the-cut.md)
+- [A restore around a handover lost payments that f+1 intact disks had](bugs/plan-asked-one-committee.md)
+- [A plan discarded known blocks without consent](bugs/plan-discarded-known-blocks-silently.md)
+- [A restore failed under delay, and a repeated plan reported another one's outcome](bugs/plan-dropped-late-replies.md)
+- [A plan's list omitted affected requests](bugs/plan-omitted-affected-requests.md)
+- [The plan refused the manual's empty archive](bugs/plan-refused-the-manuals-empty-archive.md)
+- [The plan took an unmounted archive for an empty one](bugs/plan-took-unmounted-archive-for-empty.md)
+- [The proof of a lost payment verified after a gap](bugs/proof-before-a-gap-verified.md)
+- [The daily rehearsal filled the validators' disk](bugs/rehearsal-used-disk-reserve.md)
+- [A restore compared blocks by height](bugs/restore-compared-blocks-by-height.md)
+- [A restore made the archive's damage permanent](bugs/restore-made-archive-damage-permanent.md)
+- [A restore read segments that may be offline](bugs/restore-read-offline-segments.md)
+- [A restore replayed retired shards, and trusted the shards of genesis.json](bugs/restore-replayed-retired-shards.md)
+- [The daily rehearsal passed with a `genesis.json` from before a restore](bugs/snapshot-command-rehearsed-old-generation.md)
+- [An undone restore left blocks without signatures in the archive](bugs/undone-restore-left-unsigned-segment.md)
+- [A restore from which nothing had run limited the next one](bugs/unstarted-restore-limited-the-next.md)
+- [A member that waited across a restore exited in a loop](bugs/waiting-member-exited-after-restore.md)
 
 ### Archive
 
@@ -367,6 +404,19 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [Unreadable segments were omitted from listings](bugs/unreadable-segments-omitted.md)
 - [A restore discarded the blocks of an unusable snapshot without consent](bugs/unusable-snapshot-hid-lost-blocks.md)
 - [The copy of a volume delayed uncertified blocks](bugs/volume-copy-delayed-uncertified-blocks.md)
+- [After an outage of a minute, the archiver stored no commit again](bugs/archiver-outage-stopped-commits.md)
+- [The archiver stored a fork's inputs, and later deleted the real ones](bugs/archiver-stored-inputs-of-fork.md)
+- [One of two stores that was down stopped the backup in both](bugs/failed-store-stopped-both.md)
+- [Limiting a former operator key made archived blocks unreadable](bugs/limited-operator-key-hid-blocks.md)
+- [A store that lost objects got its blocks back, but not its inputs](bugs/lost-inputs-were-not-replaced.md)
+- [Moves stopped the backup of all shards](bugs/moves-stopped-the-backup.md)
+- [The backup could stop while every check passed](bugs/nothing-measured-the-recovery-point.md)
+- [The recovery point ignored volumes that an emptied store had lost](bugs/recovery-point-preceded-volumes.md)
+- [An archiver took another's deletion of old inputs for damage](bugs/second-archiver-reported-damage.md)
+- [A shard was shown as retired before it was archived](bugs/shard-was-retired-before-it-was-archived.md)
+- [Silent validators at consecutive indexes stopped the archiving of commits](bugs/silent-validators-stopped-commits.md)
+- [A stopped archiver exited with 0 before its commits were stored](bugs/stopped-archiver-dropped-commits.md)
+- [`archive verify` always failed at a one-way delay of 2 s](bugs/verify-failed-under-delay.md)
 
 ### Ledger operations
 
@@ -421,6 +471,8 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [The statement check of an unmarked import paid rows twice](bugs/unmarked-import-paid-rows-twice.md)
 - [Rows of a journal that the release with protocol 3 had imported were paid twice](bugs/unmarked-journal-import.md)
 - [Unresolved rows of an old journal were paid twice](bugs/unresolved-journal-rows-paid-twice.md)
+- [A claim in transit was reported as a payment](bugs/claim-in-transit-reported-as-paid.md)
+- [A payout paid a quantity or a house number](bugs/payout-paid-a-quantity.md)
 
 ### Audit
 
@@ -484,6 +536,8 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [Under load, a gateway reported a refused credential as a timeout](bugs/refused-credential-times-out-under-load.md)
 - [One shard that refused the credential made a gateway unready](bugs/refusing-shard-failed-all-calls.md)
 - [A hot seller's seat holds blocked the channel to its shard](bugs/seat-holds-bypassed-hot-seller-limit.md)
+- [A blocked read of the TLS key kept revoked tokens valid](bugs/blocked-tls-read-kept-tokens.md)
+- [Unsent HTTP/2 responses without a body had no limit](bugs/http2-responses-without-lease.md)
 
 ### Index
 
@@ -559,6 +613,8 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [The packaged manual linked files that the package lacked](bugs/packaged-manual-had-broken-links.md)
 - [A process that kept restarting fired no alert](bugs/restart-loop-fires-no-alert.md)
 - [The upgrade's check could not tell two releases apart](bugs/upgrade-check-compared-equal-releases.md)
+- [A retired shard kept three rights](bugs/retired-shard-kept-rights.md)
+- [A waiting new member kept the coin share of an abandoned plan](bugs/waiting-member-kept-old-coin-share.md)
 
 ### Tests
 
@@ -569,3 +625,4 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A test of repairs expected all blocks in one read](bugs/repair-test-expected-one-read.md)
 - [Some tests checked less than the documents said](bugs/tests-checked-less-than-documented.md)
 - [The invariant on ledger time took a repeated proposal for the first](bugs/time-invariant-missed-first-proposal.md)
+- [The test of the alert on slow commits failed on a busy machine](bugs/slow-links-test-had-no-margin.md)
