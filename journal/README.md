@@ -626,3 +626,4 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [Some tests checked less than the documents said](bugs/tests-checked-less-than-documented.md)
 - [The invariant on ledger time took a repeated proposal for the first](bugs/time-invariant-missed-first-proposal.md)
 - [The test of the alert on slow commits failed on a busy machine](bugs/slow-links-test-had-no-margin.md)
+- [The test of the index's retention timed out on the shared network's history](bugs/retention-test-pruned-shared-history.md)

@@ -7,7 +7,7 @@ import time
 import httpx
 import pytest
 from postgres import run_query
-from support import list_feed, start_server, wait_until
+from support import list_feed, start_localnet, start_server, wait_until
 
 import mojave_ledger as mojave
 
@@ -38,7 +38,15 @@ def test_balances_between_the_hops_of_transfers_add_up_to_the_supply(localnet):
         next(ledger.list_balances(2**47))
 
 
-def test_retention_drops_partitions_and_keeps_the_balances(localnet, postgres):
+@pytest.fixture
+def new_localnet(tmp_path):
+    """The short retention takes a snapshot per 216 ms of history, and the shared network's history has no bound."""
+    with start_localnet(tmp_path / "net", "--shards", 2, "--byzantine", "lie", "--emulate-link", "20,0,0") as localnet:
+        yield localnet
+
+
+def test_retention_drops_partitions_and_keeps_the_balances(new_localnet, postgres):
+    localnet = new_localnet
     wallets = localnet.open_wallets(30, 7)
     options = ["--network", localnet.directory, "--database", postgres.url, "--listen", "127.0.0.1:0"]
     entry_count = httpx.get(f"{localnet.url}/v1/index").json()["entry_count"]
