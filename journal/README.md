@@ -375,6 +375,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [An undone restore left blocks without signatures in the archive](bugs/undone-restore-left-unsigned-segment.md)
 - [A restore from which nothing had run limited the next one](bugs/unstarted-restore-limited-the-next.md)
 - [A member that waited across a restore exited in a loop](bugs/waiting-member-exited-after-restore.md)
+- [A plan does not ask a retired shard for blocks that the archive lacks](bugs/plan-skips-unarchived-retired-shard.md)
 
 ### Archive
 
@@ -627,3 +628,4 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [The invariant on ledger time took a repeated proposal for the first](bugs/time-invariant-missed-first-proposal.md)
 - [The test of the alert on slow commits failed on a busy machine](bugs/slow-links-test-had-no-margin.md)
 - [The test of the index's retention timed out on the shared network's history](bugs/retention-test-pruned-shared-history.md)
+- [The peers of a split check raced on the report's path](bugs/check-peers-raced-on-report-path.md)

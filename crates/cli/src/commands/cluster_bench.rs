@@ -145,8 +145,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
             bench.generate_load(part.into(), &mut |second| terminal.show_detail(&second.to_string()))
         }
         Step::Check { parts, peers, peer_index, spill_directory, output, .. } => {
-            output.require_writable()?;
             let peers = CheckPeers { addresses: peers, index: peer_index.unwrap_or(0).into() };
+            // The others write no report, and their probes of a shared path would race with this one.
+            if peers.index == 0 {
+                output.require_writable()?;
+            }
             let report = bench.check_parts(&parts, &peers, spill_directory.as_ref().unwrap_or(&directory))?;
             terminal.clear();
             if peers.index == 0 {

@@ -75,8 +75,10 @@ fn parts_from_several_machines_merge_and_pass_with_a_lying_validator() {
     let subnet = create_random_subnet();
     let peers = [1, 2, 3].map(|host| format!("{subnet}.{host}:7100")).join(",");
     let start_peer = |(index, parts)| {
+        // Only peer 0 touches the report's path.
+        let report = if index == 0 { "split.json" } else { "missing/split.json" };
         let command = format!(
-            "cluster-bench check w.toml --directory client --report split.json --peers {peers} --peer-index {index} {parts}"
+            "cluster-bench check w.toml --directory client --report {report} --peers {peers} --peer-index {index} {parts}"
         );
         Background::start(directory, &split_words(command.trim_end()))
     };

@@ -70,7 +70,9 @@ fn released_volumes_return_and_every_resend_resolves_without_the_archive() {
     let localnet = Background::start_localnet(shell.0, &LOCALNET_ARGUMENTS);
     // These validators stored only some blocks. Without the archive that is one missing range, until they expire.
     wait_until("every validator has checked its volumes", || {
-        list_problems(&shell).iter().all(|problem| problem.contains("check or repair 1 volumes or ranges"))
+        list_problems(&shell)
+            .iter()
+            .all(|problem| problem.contains("check or repair 1 volumes, checkpoints or ranges"))
     });
     assert!(read_volume_files(&root) == volume_files, "a volume has changed or is missing");
     let network = mojave_node::load_network(root.join("genesis.json")).unwrap();
