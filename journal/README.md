@@ -629,3 +629,4 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [The test of the alert on slow commits failed on a busy machine](bugs/slow-links-test-had-no-margin.md)
 - [The test of the index's retention timed out on the shared network's history](bugs/retention-test-pruned-shared-history.md)
 - [The peers of a split check raced on the report's path](bugs/check-peers-raced-on-report-path.md)
+- [The dashboard's test lost its hover](bugs/dashboard-test-lost-its-hover.md)

@@ -46,8 +46,13 @@ def test_dashboard_shows_load_verdicts_liars_and_conservation(localnet, page):
         localnet.settle_operations(sender, [mojave.Transfer(wallet.account, 1)] * 200)
     for shard in (0, 1):
         expect(page.locator("#validator-problems")).to_contain_text(f"Validator {shard}-0 is misbehaving")
-    page.locator("#heat-map").hover(position={"x": 100, "y": 10})
-    expect(page.locator("#bucket-detail")).to_contain_text(re.compile(r"Selected: bucket \d+ on shard 0"))
+
+    def is_selected_by_hover():
+        # The panels above change their height with the load, which moves the map away from the pointer.
+        page.locator("#heat-map").hover(position={"x": 100, "y": 10})
+        return re.search(r"Selected: bucket \d+ on shard 0", page.locator("#bucket-detail").inner_text())
+
+    wait_until(is_selected_by_hover)
     assert all(url.startswith(localnet.url) for url in urls)
     assert console_messages == []
 
