@@ -1,77 +1,168 @@
-//! Removes the differences between shards that a backlog or a limit of capacity causes.
+//! Removes the differences between shards that a stall, a backlog or a limit of capacity causes.
 //!
-//! Accounts are hashed to buckets, so an ordinary bucket has the same demand on every shard. A shard that catches up, or
-//! that has more capacity than the others under overload, executes more on all of its buckets alike. Dividing by the cost
-//! of its ordinary buckets, its base level, leaves what a move can change: hot buckets, and the number of buckets.
+//! Accounts are hashed to buckets, so an ordinary bucket has the same demand on every shard. The mean cost of a shard's
+//! ordinary buckets is its base level. A level below the median is work that the shard owes, and a level above it is demand
+//! only once that work is done and while no requests are refused. Equal levels leave what a move can change: hot buckets,
+//! and the number of buckets.
 
-use mojave_types::{ControlView, DemandView, Parameters, ShardId};
+use mojave_types::{BucketId, ControlView, DemandView, Parameters, ShardId};
 
-use crate::bucket_costs::{compute_noise, compute_variance_per_cost};
+use crate::bucket_costs::{BucketCosts, compute_noise, compute_smoothed_noise, compute_variance_per_cost};
 
-/// An ordinary bucket has at most this multiple of the base level, plus noise.
+/// An ordinary bucket has at most this multiple of the base level in one report, plus noise.
 const MAX_ORDINARY_RATIO: f64 = 2.0;
+/// The same for its moving average, relative to the lower quartile of its shard.
+const MAX_SMOOTHED_ORDINARY_RATIO: f64 = 1.15;
 const ITERATION_COUNT: usize = 3;
+/// A level from fewer requests than this says little, so each is averaged with this many at the median level.
+const PRIOR_REQUEST_COUNT: f64 = 20.0;
+/// Resends raise the level of a slow shard to less than this multiple of the median level.
+const MAX_RESEND_RATIO: f64 = 3.0;
+/// The share of an ordinary bucket's cost that comes from other shards.
+const REMOTE_COST_SHARE: f64 = 0.25;
+/// For this long after the first view, any shard may work off a backlog from before it.
+const UNKNOWN_BACKLOG_MS: u64 = 5000;
+/// An estimated backlog also shrinks by this share of the elapsed time, since clients give up and noise adds up.
+const BACKLOG_DECAY: f64 = 0.02;
+const MAX_BACKLOG_MS: f64 = 60_000.0;
 
-/// Returns the mean of the ordinary ones among the ascending `costs`, of which a quarter must be ordinary. The allowance
-/// for noise is that of a base level of `max_level`, if the shard's own is higher.
-fn estimate_level(parameters: &Parameters, costs: &[f64], max_level: f64) -> f64 {
+/// Returns the highest cost in one report of an ordinary bucket at `level`, with the noise of at most `max_level`.
+fn compute_ordinary_limit(parameters: &Parameters, level: f64, max_level: f64) -> f64 {
     let request_cost = compute_variance_per_cost(parameters);
+    let noisy_level = level.min(max_level).max(request_cost);
+    level.max(request_cost) * (MAX_ORDINARY_RATIO + compute_noise(parameters, noisy_level) / noisy_level)
+}
+
+/// Returns the mean of the ordinary ones among the ascending `costs`, of which a quarter must be ordinary.
+fn estimate_level(parameters: &Parameters, costs: &[f64], max_level: f64) -> f64 {
     let mut level = costs.get(costs.len() / 4).copied().unwrap_or(0.0);
     for _ in 0..ITERATION_COUNT {
-        let noisy_level = level.min(max_level).max(request_cost);
-        let max_ratio = MAX_ORDINARY_RATIO + compute_noise(parameters, noisy_level) / noisy_level;
-        let ordinary = &costs[..costs.partition_point(|cost| *cost <= level.max(request_cost) * max_ratio)];
-        level = (ordinary.iter().sum::<f64>() + request_cost) / ordinary.len().max(1) as f64;
+        let limit = compute_ordinary_limit(parameters, level, max_level);
+        let ordinary = &costs[..costs.partition_point(|cost| *cost <= limit)];
+        level = (ordinary.iter().sum::<f64>() + compute_variance_per_cost(parameters))
+            / ordinary.len().max(1) as f64;
     }
     level
 }
 
-/// Returns the shards for which other shards refuse requests to most buckets, unless most shards are like that. Their
-/// hot accounts fill the shard, so they have no ordinary buckets.
-fn list_filled_shards(view: &ControlView, demand: &DemandView, costs: &[Vec<f64>]) -> Vec<ShardId> {
-    let mut counts = vec![0; costs.len()];
-    demand
-        .remote_refused_costs
-        .iter()
-        .for_each(|(bucket, _)| counts[view.ownership.get_owner(*bucket).index()] += 1);
-    let is_filled = |shard: &ShardId| 2 * counts[shard.index()] > costs[shard.index()].len();
-    let shards: Vec<_> = (0..costs.len() as u16).map(ShardId).filter(is_filled).collect();
-    if 2 * shards.len() > costs.len() { Vec::new() } else { shards }
+/// Returns the ascending costs of each shard's buckets, without those that `averages` show to be hot.
+fn list_ordinary_costs(parameters: &Parameters, view: &ControlView, averages: &BucketCosts) -> Vec<Vec<f64>> {
+    let mut shards = vec![Vec::new(); view.supported_versions.len()];
+    for ((bucket, owner), load) in (0..).map(BucketId).zip(&view.ownership.owners).zip(&view.loads) {
+        shards[owner.index()].push((averages.get_cost(bucket), f64::from(load.cost_per_s)));
+    }
+    let list_costs = |mut buckets: Vec<(f64, f64)>| {
+        buckets.sort_by(|left, right| left.0.total_cmp(&right.0));
+        let quartile = buckets.get(buckets.len() / 4).map_or(0.0, |(average, _)| *average);
+        let noise = compute_smoothed_noise(parameters, quartile.max(compute_variance_per_cost(parameters)));
+        buckets.retain(|(average, _)| *average <= quartile * MAX_SMOOTHED_ORDINARY_RATIO + noise);
+        let mut costs = Vec::from_iter(buckets.into_iter().map(|(_, cost)| cost));
+        costs.sort_by(f64::total_cmp);
+        costs
+    };
+    shards.into_iter().map(list_costs).collect()
 }
 
-/// Scales the costs of the `backlogged` shards to the median base level of the other `available` ones, or of all if there
-/// is no other.
-pub fn equalize_levels(
-    parameters: &Parameters,
-    view: &mut ControlView,
-    demand: &DemandView,
-    available: &[ShardId],
-    mut backlogged: Vec<ShardId>,
-) {
-    if backlogged.is_empty() {
-        return;
+/// Returns the median over the buckets of `shard` of what other shards refuse for them.
+fn compute_remote_level(view: &ControlView, demand: &DemandView, shard: ShardId) -> f64 {
+    let refused = demand.remote_refused_costs.iter();
+    let mut costs = Vec::from_iter(
+        refused.filter(|(bucket, _)| view.ownership.get_owner(*bucket) == shard).map(|(_, cost)| *cost),
+    );
+    costs.sort_unstable_by(|left, right| right.cmp(left));
+    let bucket_count = view.ownership.owners.iter().filter(|owner| **owner == shard).count();
+    costs.get(bucket_count / 2).map_or(0.0, |cost| f64::from(*cost))
+}
+
+#[derive(Clone, Copy, Default)]
+struct ShardLevel {
+    /// The sum of its ordinary costs. A change means that a new report has arrived.
+    total_cost: u64,
+    reported_at_ms: u64,
+    /// The work that it owes, in milliseconds at the median level.
+    backlog_ms: f64,
+    /// The part of its level above the median that no backlog explains, as a multiple of the median.
+    excess_ratio: f64,
+}
+
+impl ShardLevel {
+    /// A report covers the time since the previous one.
+    fn add_report(&mut self, ratio: f64, time_ms: u64) {
+        let elapsed_ms = (time_ms - std::mem::replace(&mut self.reported_at_ms, time_ms)).max(1) as f64;
+        let backlog_ms = (self.backlog_ms - BACKLOG_DECAY * elapsed_ms).max(0.0) + (1.0 - ratio) * elapsed_ms;
+        self.excess_ratio = (-backlog_ms).max(0.0) / elapsed_ms;
+        self.backlog_ms = backlog_ms.clamp(0.0, MAX_BACKLOG_MS);
     }
-    let mut costs = vec![Vec::new(); view.supported_versions.len()];
-    for (owner, load) in view.ownership.owners.iter().zip(&view.loads) {
-        costs[owner.index()].push(f64::from(load.cost_per_s));
-    }
-    costs.iter_mut().for_each(|costs| costs.sort_by(f64::total_cmp));
-    let filled_shards = list_filled_shards(view, demand, &costs);
-    backlogged.retain(|shard| !filled_shards.contains(shard));
-    // Every shard must cut off the same part of the distribution, or busy wallets would count as ordinary on only some.
-    let get_level = |shard: &ShardId, max_level| estimate_level(parameters, &costs[shard.index()], max_level);
-    let min_level =
-        available.iter().map(|shard| get_level(shard, f64::INFINITY)).fold(f64::INFINITY, f64::min);
-    let is_reference = |shard: &ShardId| !backlogged.contains(shard) && !filled_shards.contains(shard);
-    let references: Vec<_> = available.iter().copied().filter(is_reference).collect();
-    let references = if references.is_empty() { &backlogged } else { &references };
-    let mut levels: Vec<_> = references.iter().map(|shard| get_level(shard, min_level)).collect();
-    levels.sort_by(f64::total_cmp);
-    let mut factors = vec![1.0; costs.len()];
-    for shard in &backlogged {
-        factors[shard.index()] = levels[levels.len() / 2] / get_level(shard, min_level);
-    }
-    for (owner, load) in view.ownership.owners.iter().zip(&mut view.loads) {
-        load.cost_per_s = (f64::from(load.cost_per_s) * factors[owner.index()]).round() as u32;
+}
+
+/// The result of [`BaseLevels::equalize_levels`].
+pub struct OrdinaryCosts {
+    /// The median base level.
+    pub level: f64,
+    /// Indexed by shard: the highest cost of an ordinary bucket.
+    pub limits: Vec<f64>,
+}
+
+#[derive(Default)]
+pub struct BaseLevels {
+    shards: Vec<ShardLevel>,
+    started_at_ms: Option<u64>,
+}
+
+impl BaseLevels {
+    /// Scales the costs of the `available` shards to their median base level, except for an excess that is demand. That of
+    /// a `backlogged` shard is demand only if hot accounts fill it, so that it has no ordinary buckets.
+    pub fn equalize_levels(
+        &mut self,
+        parameters: &Parameters,
+        view: &mut ControlView,
+        demand: &DemandView,
+        averages: &BucketCosts,
+        (available, backlogged): (&[ShardId], &[ShardId]),
+        time_ms: u64,
+    ) -> OrdinaryCosts {
+        let costs = list_ordinary_costs(parameters, view, averages);
+        self.shards.resize(costs.len(), ShardLevel { reported_at_ms: time_ms, ..ShardLevel::default() });
+        let is_new = time_ms < *self.started_at_ms.get_or_insert(time_ms) + UNKNOWN_BACKLOG_MS;
+        // Every shard must cut off the same part of the distribution, or busy wallets would count as ordinary on only some.
+        let get_level =
+            |shard: &ShardId, max_level| estimate_level(parameters, &costs[shard.index()], max_level);
+        let min_level =
+            available.iter().map(|shard| get_level(shard, f64::INFINITY)).fold(f64::INFINITY, f64::min);
+        let levels = Vec::from_iter(available.iter().map(|shard| get_level(shard, min_level)));
+        let mut sorted_levels = levels.clone();
+        sorted_levels.sort_by(f64::total_cmp);
+        let median_level = sorted_levels.get(levels.len().saturating_sub(1) / 2).copied().unwrap_or(0.0);
+
+        let (mut factors, mut limits) = (vec![1.0; costs.len()], vec![f64::INFINITY; costs.len()]);
+        for (shard, level) in available.iter().zip(levels) {
+            let (history, costs) = (&mut self.shards[shard.index()], &costs[shard.index()]);
+            let prior =
+                PRIOR_REQUEST_COUNT * compute_variance_per_cost(parameters) / costs.len().max(1) as f64;
+            let ratio = (level + prior) / (median_level + prior);
+            let total_cost = costs.iter().sum::<f64>() as u64;
+            if std::mem::replace(&mut history.total_cost, total_cost) != total_cost {
+                history.add_report(ratio, time_ms);
+            }
+            let demand_ratio = ratio.clamp(1.0, 1.0 + history.excess_ratio);
+            let is_filled = || {
+                // The median level is too low while most shards are saturated.
+                let resent_level = MAX_RESEND_RATIO * (median_level.max(averages.compute_median()) + prior);
+                let remote_level = compute_remote_level(view, demand, *shard);
+                remote_level > 0.0 && level.max(remote_level / REMOTE_COST_SHARE) >= resent_level
+            };
+            let demand_ratio =
+                if (is_new || backlogged.contains(shard)) && !is_filled() { 1.0 } else { demand_ratio };
+            factors[shard.index()] = demand_ratio / ratio;
+            limits[shard.index()] =
+                compute_ordinary_limit(parameters, level * demand_ratio / ratio, f64::INFINITY);
+        }
+        for (owner, load) in view.ownership.owners.iter().zip(&mut view.loads) {
+            let (cost, factor) = (f64::from(load.cost_per_s), factors[owner.index()]);
+            // A low level is no evidence that hot buckets have more demand than they show.
+            let max_cost = cost.max(limits[owner.index()]);
+            load.cost_per_s = (cost * factor).min(max_cost).round() as u32;
+        }
+        OrdinaryCosts { level: median_level, limits }
     }
 }

@@ -7,7 +7,7 @@ const SMOOTHING_MS: f64 = 3000.0;
 /// An upper bound on the variance of the average, relative to that of one report.
 const SMOOTHED_VARIANCE_RATIO: f64 = 1.0 / 6.0;
 /// Poisson noise has a dispersion of 1.
-const MAX_NOISE_DISPERSION: f64 = 3.0;
+pub const MAX_NOISE_DISPERSION: f64 = 3.0;
 
 /// A report this many standard deviations from the average is not noise.
 const NOISE_DEVIATIONS: f64 = 4.0;
@@ -30,6 +30,11 @@ pub fn compute_noise(parameters: &Parameters, expected: f64) -> f64 {
     NOISE_DEVIATIONS * (compute_variance_per_cost(parameters) * expected).sqrt()
 }
 
+/// Like [`compute_noise`], for a moving average.
+pub fn compute_smoothed_noise(parameters: &Parameters, expected: f64) -> f64 {
+    compute_noise(parameters, expected * SMOOTHED_VARIANCE_RATIO)
+}
+
 impl Default for BucketCosts {
     fn default() -> Self {
         Self { averages: vec![0.0; BUCKET_COUNT] }
@@ -50,6 +55,10 @@ impl BucketCosts {
 
     pub fn get_cost(&self, bucket: BucketId) -> f64 {
         self.averages[bucket.index()]
+    }
+
+    pub fn compute_median(&self) -> f64 {
+        *self.averages.clone().select_nth_unstable_by(BUCKET_COUNT / 2, f64::total_cmp).1
     }
 
     /// Returns a cost that the bucket very likely has. Among many cold buckets, some averages are high by chance.
@@ -85,14 +94,17 @@ impl BucketCosts {
         parameters: &Parameters,
         view: &ControlView,
         buckets: &[BucketId],
+        ordinary_limit: f64,
     ) -> bool {
         let get_reported = |bucket: &BucketId| f64::from(view.loads[bucket.index()].cost_per_s);
         let reported_load: f64 = buckets.iter().map(get_reported).sum();
         let smoothed_load: f64 = buckets.iter().map(|bucket| self.get_cost(*bucket)).sum();
         let bucket_count = buckets.len() as f64;
-        // With less than one request per bucket in the average, the earlier distribution is unknown.
+        // With less than one request per bucket in the average, the earlier distribution is unknown, and taken to be
+        // that of wallets, in which the buckets above `ordinary_limit` have a small share.
         if smoothed_load <= bucket_count {
-            return false;
+            let hot_costs = buckets.iter().map(get_reported).filter(|cost| *cost > ordinary_limit);
+            return 2.0 * hot_costs.sum::<f64>() > reported_load;
         }
         let scale = reported_load / smoothed_load;
         let compute_term = |bucket: &BucketId| {

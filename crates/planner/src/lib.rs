@@ -14,6 +14,7 @@ mod settled_costs;
 mod shard_changes;
 mod spread;
 mod stalls;
+mod step_demand;
 mod submission;
 mod trend;
 mod view_timer;

@@ -1,36 +1,30 @@
-//! Decides when to act: which shards are persistently hot, which can take load, and which moves are stuck.
+//! Decides when to act: which kind of plan is due, which shards can take load, and which moves are stuck.
 
 #![deny(clippy::disallowed_methods)]
 
+mod load_plans;
+
 use std::collections::BTreeSet;
 
-use mojave_control::{check_sale_plan, project_shard_loads, retain_comparable_shards};
-use mojave_types::{
-    BucketId, BucketMove, CONTROL_SHARD, ControlView, DemandView, Network, PlanAction, ShardId, ValidatorId,
-};
+use mojave_control::{check_sale_plan, project_shard_loads};
+use mojave_types::{BucketMove, ControlView, DemandView, Network, PlanAction, ShardId, ValidatorId};
 
 use crate::aborts::AbortDetector;
 use crate::backlog::Backlog;
-use crate::base_levels::equalize_levels;
+use crate::base_levels::BaseLevels;
 use crate::bucket_costs::{BucketCosts, compute_noise};
-use crate::buckets::{list_movable_buckets, project_owners};
 use crate::config::PlannerConfig;
 use crate::sales::SaleSpread;
-use crate::selection::Selection;
 use crate::settled_costs::SettledCosts;
 use crate::stalls::StallDetector;
 use crate::submission::build_plan;
-use crate::trend::{LoadSample, LoadTrend, Urgency};
+use crate::trend::LoadTrend;
 use crate::view_timer::ViewTimer;
 
 /// The control shard may have been down if the views had nothing new for this many report intervals.
 const MIN_OUTAGE_INTERVALS: u64 = 4;
 /// At this load, about 16 requests/s, a shard does not go without a report by chance.
 const MIN_BUSY_COST_PER_S: u64 = 50;
-/// The network is overloaded while refused requests are this share of its load.
-const MIN_REFUSED_PERCENT: u64 = 1;
-/// The source of a move works off its queues for this many report intervals after an overload.
-const DRAIN_INTERVALS: u64 = 4;
 /// The ledger rejects a plan for a sale that is due only by the planner's clock, so such plans are paced.
 const SALE_PLAN_INTERVAL_MS: u64 = 2000;
 /// The destination of a stuck or aborted move is ignored this long.
@@ -49,15 +43,11 @@ struct ShardHistory {
     outage: Backlog,
     /// Until then, its remaining buckets get the capacity that its moves have freed, and look hotter than they are.
     draining_until_ms: u64,
+    /// Until then, it works off the backlog of the buckets that it was given in an overload.
+    absorbing_until_ms: u64,
     /// The destinations of this shard's aborted moves. They expire together, so that retries reach every other shard.
     failed_destinations: BTreeSet<ShardId>,
     failures_expire_at_ms: u64,
-}
-
-impl ShardHistory {
-    fn list_destinations(&self, available: &[ShardId]) -> Vec<ShardId> {
-        available.iter().copied().filter(|shard| !self.failed_destinations.contains(shard)).collect()
-    }
 }
 
 /// Ledger time stands still on an idle network. Returns the view that a plan would meet after `idle_ms`.
@@ -72,6 +62,7 @@ fn advance_idle_view(view: &ControlView, idle_ms: u64) -> ControlView {
 pub struct Planner {
     config: PlannerConfig,
     timer: ViewTimer,
+    base_levels: BaseLevels,
     smoothed_costs: BucketCosts,
     settled_costs: SettledCosts,
     stalls: StallDetector,
@@ -84,6 +75,8 @@ pub struct Planner {
     overload: Backlog,
     /// Whether the last plan for load reached the limit of concurrent moves.
     was_plan_truncated: bool,
+    /// Whether it was a small one, which frees too little capacity to make its source look hot.
+    was_plan_gradual: bool,
     next_sale_plan_ms: u64,
 }
 
@@ -92,6 +85,7 @@ impl Planner {
         Self {
             config,
             timer: ViewTimer::default(),
+            base_levels: BaseLevels::default(),
             smoothed_costs: BucketCosts::default(),
             settled_costs: SettledCosts::default(),
             stalls: StallDetector::default(),
@@ -101,6 +95,7 @@ impl Planner {
             control_outage: Backlog::default(),
             overload: Backlog::default(),
             was_plan_truncated: false,
+            was_plan_gradual: false,
             next_sale_plan_ms: 0,
         }
     }
@@ -181,7 +176,7 @@ impl Planner {
                 history.outage.record_cause(now_ms, now_ms);
             }
             history.has_reported = is_network_busy && (history.has_reported || !is_down);
-            !is_down && !history.outage.is_present(now_ms) && history.ignored_until_ms <= now_ms
+            !is_down && history.ignored_until_ms <= now_ms
         };
         network
             .shards()
@@ -190,40 +185,20 @@ impl Planner {
             .collect()
     }
 
+    /// Returns those of `available` that may take buckets from `source`. A shard that works off an outage only gives them.
+    fn list_destinations(&self, source: ShardId, available: &[ShardId], now_ms: u64) -> Vec<ShardId> {
+        let is_allowed = |shard: &ShardId| {
+            !self.shards[source.index()].failed_destinations.contains(shard)
+                && !self.shards[shard.index()].outage.is_present(now_ms)
+        };
+        available.iter().copied().filter(is_allowed).collect()
+    }
+
     /// Returns the time since a view had something new, if that is long.
     fn measure_view_gap(&self, network: &Network, now_ms: u64) -> Option<u64> {
         let min_gap_ms =
             network.settings.parameters.load_report_interval_ms.saturating_mul(MIN_OUTAGE_INTERVALS);
         Some(now_ms - self.changed_at_ms?).filter(|gap_ms| *gap_ms >= min_gap_ms)
-    }
-
-    /// Returns those of `available` whose executed load may differ from their demand. `view` must have something new.
-    fn list_backlogged_shards(
-        &mut self,
-        network: &Network,
-        view: &ControlView,
-        demand: &DemandView,
-        available: &[ShardId],
-        now_ms: u64,
-    ) -> Vec<ShardId> {
-        if let Some(gap_ms) = self.measure_view_gap(network, now_ms) {
-            self.control_outage.record_cause(now_ms - gap_ms, now_ms);
-        }
-        self.changed_at_ms = Some(now_ms);
-        let total_load: u64 = view.loads.iter().map(|load| u64::from(load.cost_per_s)).sum();
-        if demand.refused_cost_per_s > total_load * MIN_REFUSED_PERCENT / 100 {
-            self.overload.record_cause(now_ms, now_ms);
-        }
-        let is_overloaded = self.overload.is_present(now_ms);
-        let drain_ms = network.settings.parameters.load_report_interval_ms.saturating_mul(DRAIN_INTERVALS);
-        for status in view.moves.iter().filter(|_| is_overloaded) {
-            let source = &mut self.shards[status.route.source.index()];
-            source.draining_until_ms = now_ms.saturating_add(drain_ms);
-        }
-        let has_backlog = |shard: &ShardId| {
-            is_overloaded || (*shard == CONTROL_SHARD && self.control_outage.is_present(now_ms))
-        };
-        available.iter().copied().filter(has_backlog).collect()
     }
 
     /// Present load comes first, so this waits until nothing moves.
@@ -252,7 +227,7 @@ impl Planner {
             max_load: self.compute_hot_load(network, mean_load),
         };
         let relieve_shard = |shard: &ShardId| {
-            spread.relieve_shard(*shard, &self.shards[shard.index()].list_destinations(available))
+            spread.relieve_shard(*shard, &self.list_destinations(*shard, available, now_ms))
         };
         available.iter().map(relieve_shard).find(|routes| !routes.is_empty())
     }
@@ -270,6 +245,7 @@ impl Planner {
             return None;
         }
         let mut available = self.list_available_shards(network, view, now_ms);
+        available.retain(|shard| !self.shards[shard.index()].outage.is_present(now_ms));
         available.extend(&governance.draining_shards);
         let loads = project_shard_loads(network, view, &[]);
         Some(crate::shard_changes::select_shard_moves(network, view, &available, loads))
@@ -280,97 +256,5 @@ impl Planner {
         (mean_load * self.config.trigger_ratio)
             .max(mean_load + compute_noise(&network.settings.parameters, mean_load))
             .max(self.config.min_hot_cost_per_s as f64)
-    }
-
-    /// `view` must have something new, and `elapsed_ms` is its weight.
-    fn plan_moves(
-        &mut self,
-        network: &Network,
-        view: &ControlView,
-        demand: &DemandView,
-        elapsed_ms: u64,
-        now_ms: u64,
-    ) -> Option<Vec<BucketMove>> {
-        let (parameters, reported_loads) =
-            (&network.settings.parameters, project_shard_loads(network, view, &[]));
-        let mut available = self.list_available_shards(network, view, now_ms);
-        let backlogged = self.list_backlogged_shards(network, view, demand, &available, now_ms);
-        let view = &mut view.clone();
-        equalize_levels(parameters, view, demand, &available, backlogged);
-        let earlier_costs = self.smoothed_costs.clone();
-        self.smoothed_costs.add_view(view, elapsed_ms);
-        self.settled_costs.follow_averages(&self.smoothed_costs, self.timer.time_ms);
-        let mut loads = project_shard_loads(network, view, &[]);
-        let smoothed_loads = self.smoothed_costs.sum_by_owner(&project_owners(view), loads.len());
-        let compute_mean = |shards: &[ShardId], get_load: &dyn Fn(usize) -> f64| {
-            let total: f64 = shards.iter().map(|shard| get_load(shard.index())).sum();
-            (total / shards.len().max(1) as f64).max(1.0)
-        };
-        let (mut comparable, overall_mean_load) =
-            (available.clone(), compute_mean(&available, &|index| smoothed_loads[index]));
-        let costs = (0..).map(|index| self.smoothed_costs.get_cost(BucketId(index)));
-        retain_comparable_shards(&mut comparable, view, costs, overall_mean_load);
-        let mean_load = compute_mean(&comparable, &|index| loads[index] as f64);
-        let smoothed_mean_load = compute_mean(&comparable, &|index| smoothed_loads[index]);
-        let report_interval_ms = parameters.load_report_interval_ms.max(1);
-        let hot_load = self.compute_hot_load(network, mean_load);
-
-        let mut hot_shards = Vec::new();
-        for (shard, history) in network.shards().zip(&mut self.shards) {
-            if !available.contains(&shard) {
-                history.trend = LoadTrend::default();
-                continue;
-            }
-            if std::mem::replace(&mut history.load, reported_loads[shard.index()]) == history.load {
-                continue;
-            }
-            // A report ends with a commit, so it covers more than its nominal interval.
-            let previous_ms = std::mem::replace(&mut history.changed_at_ms, self.timer.time_ms);
-            let interval_ms = (self.timer.time_ms - previous_ms).min(report_interval_ms.saturating_mul(2));
-            let buckets = if loads[shard.index()] as f64 > hot_load {
-                list_movable_buckets(view, shard)
-            } else {
-                Vec::new()
-            };
-            let is_concentrated = earlier_costs.has_distribution_changed(parameters, view, &buckets);
-            if is_concentrated {
-                self.smoothed_costs.follow_step(parameters, view, &buckets);
-            }
-            let sample = LoadSample {
-                ratio: loads[shard.index()] as f64 / mean_load,
-                smoothed_ratio: smoothed_loads[shard.index()] / smoothed_mean_load,
-                hot_ratio: hot_load / mean_load,
-                mean_load,
-                is_concentrated,
-            };
-            hot_shards.extend(history.trend.add_report(sample, interval_ms).map(|urgency| (shard, urgency)));
-        }
-        hot_shards.sort_by_key(|(shard, _)| std::cmp::Reverse(loads[shard.index()]));
-        available
-            .sort_by(|left, right| smoothed_loads[left.index()].total_cmp(&smoothed_loads[right.index()]));
-
-        let is_cold = |shard: &ShardId| hot_shards.iter().all(|(hot_shard, _)| hot_shard != shard);
-        let cold_shards: Vec<_> = available.iter().copied().filter(is_cold).collect();
-        self.settled_costs.correct_loads(view, &self.smoothed_costs, &cold_shards, &mut loads);
-
-        hot_shards.retain(|(shard, _)| {
-            self.was_plan_truncated || self.shards[shard.index()].draining_until_ms <= now_ms
-        });
-        let mut selection = Selection::new(network, view, loads, &self.smoothed_costs);
-        selection.lasting_sources =
-            network.shards().filter(|shard| self.shards[shard.index()].trend.is_lasting()).collect();
-        for (shard, _) in hot_shards.iter().filter(|(_, urgency)| *urgency == Urgency::Immediate) {
-            let destinations = self.shards[shard.index()].list_destinations(&available);
-            selection.relieve(*shard, (mean_load * self.config.target_ratio) as u64, &destinations);
-        }
-        for (shard, _) in hot_shards {
-            if view.moves.is_empty() && selection.is_empty() {
-                let destinations = self.shards[shard.index()].list_destinations(&available);
-                selection.relieve_gradually(shard, mean_load, &destinations);
-            }
-        }
-        let routes = Some(selection.into_routes()).filter(|routes| !routes.is_empty())?;
-        self.was_plan_truncated = view.moves.len() + routes.len() >= parameters.max_concurrent_moves as usize;
-        Some(routes)
     }
 }

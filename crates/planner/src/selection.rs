@@ -19,6 +19,8 @@ const MIN_RELIEF_SHARE: f64 = 0.001;
 const MIN_RELIEF_BUCKETS: f64 = 1.25;
 /// The same for a source with more than its share of the buckets, whose relief outlasts any hot spot.
 const MIN_SURPLUS_RELIEF_BUCKETS: f64 = 0.5;
+/// A bucket below this multiple of the median is ordinary. It leaves only a shard that has a surplus or a lasting load.
+const MIN_HOT_RATIO: f64 = 1.15;
 /// A bucket is large if it has this share of the mean load.
 const MIN_LARGE_SHARE: f64 = 0.1;
 
@@ -126,6 +128,7 @@ impl<'a> Selection<'a> {
         let (owners, shard_count) = (project_owners(self.view), self.loads.len());
         let loads = self.smoothed_costs.sum_by_owner(&owners, shard_count);
         let average_cost = loads.iter().sum::<f64>() / BUCKET_COUNT as f64;
+        let median_cost = self.smoothed_costs.compute_median();
         let owned_count = owners.iter().filter(|owner| **owner == source).count();
         let surplus_count = owned_count.saturating_sub(BUCKET_COUNT.div_ceil(shard_count));
         let mut buckets = list_movable_buckets(self.view, source);
@@ -139,7 +142,10 @@ impl<'a> Selection<'a> {
             let score = self
                 .compute_score(*bucket)
                 .min(median_score.max(lower_bound / self.compute_move_cost(*bucket)));
+            let is_hot = (lower_bound > median_cost || median_score >= MIN_HOT_RATIO * median_cost)
+                && self.smoothed_costs.get_cost(*bucket) >= MIN_HOT_RATIO * median_cost;
             score >= (bucket_count * average_cost).min(MIN_RELIEF_SHARE * loads[source.index()])
+                && (is_hot || *rank < surplus_count || self.lasting_sources.contains(&source))
         };
         buckets.into_iter().enumerate().filter(is_worthwhile).map(|(_, bucket)| bucket).collect()
     }

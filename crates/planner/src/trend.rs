@@ -39,6 +39,8 @@ pub struct LoadSample {
     pub hot_ratio: f64,
     /// The mean load itself, in cost per second.
     pub mean_load: f64,
+    /// The time over which the load was measured. A sample may overlap earlier ones.
+    pub report_interval_ms: u64,
     /// Whether the load has shifted among the shard's buckets.
     pub is_concentrated: bool,
 }
@@ -75,6 +77,11 @@ impl LoadTrend {
         self.hot.is_some_and(|hot| hot.duration_ms >= MIN_LASTING_MS)
     }
 
+    /// Returns whether the load was near the mean before the step. Otherwise a ramp has outrun its plans, and has a known size.
+    pub fn is_sudden(&self) -> bool {
+        self.baseline_ratio < 1.0 + STEP_RATIO
+    }
+
     /// Call it once per load report of the shard, with the time that it covers. Returns `None` unless the shard needs a plan.
     pub fn add_report(&mut self, sample: LoadSample, interval_ms: u64) -> Option<Urgency> {
         let interval_ms = interval_ms as f64;
@@ -96,11 +103,13 @@ impl LoadTrend {
             let weight = interval_ms / (interval_ms + BASELINE_MS);
             self.baseline_ratio = baseline_ratio + weight * (sample.ratio - baseline_ratio);
         }
+        let sample_excess_ms = (sample.ratio - 1.0) * sample.report_interval_ms as f64;
         let is_decisive = |step: Period| {
             step.is_confirmed()
                 || (step.is_concentrated
                     && step.report_count > 1
-                    && step.excess_ms / 1000.0 * sample.mean_load >= DECISIVE_EXCESS_COST)
+                    && step.excess_ms.max(sample_excess_ms) / 1000.0 * sample.mean_load
+                        >= DECISIVE_EXCESS_COST)
         };
         self.follow_up_ms = if self.step.is_some_and(is_decisive) {
             FOLLOW_UP_MS

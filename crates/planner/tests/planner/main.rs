@@ -7,8 +7,11 @@ mod overload;
 mod queues;
 mod sales;
 mod shard_changes;
+mod slow_shards;
 mod stalls;
 mod steps;
+mod uneven_shards;
+mod whole_steps;
 
 use std::collections::BTreeSet;
 

@@ -11,12 +11,14 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::queues::Queues;
+use crate::uneven_shards::UnevenShards;
 
 pub const STEP_MS: u64 = 250;
 const COST_PER_EVENT: f64 = 3.0;
 
 pub struct Model {
     pub queues: Option<Queues>,
+    pub uneven_shards: Option<UnevenShards>,
     pub network: Network,
     /// The expected cost per second of each bucket.
     pub costs: Vec<f64>,
@@ -52,6 +54,7 @@ impl Model {
             state: ControlState::new(&network),
             network,
             queues: None,
+            uneven_shards: None,
             costs: vec![total_cost / BUCKET_COUNT as f64; BUCKET_COUNT],
             sizes: vec![500_000; BUCKET_COUNT],
             demands: vec![DemandReport::default(); shard_count.into()],
@@ -79,6 +82,22 @@ impl Model {
         let factor = total_cost / model.costs.iter().sum::<f64>();
         model.costs.iter_mut().for_each(|cost| *cost *= factor);
         model
+    }
+
+    /// Makes purchases pay a fee to an account in `bucket`, with one receipt each.
+    pub fn with_fees(mut self, bucket: BucketId) -> Self {
+        let mut genesis = build_genesis(self.network.shard_count() as u16, 4);
+        genesis.parameters.fee_bps = 250;
+        let id = genesis.fee_account.with_bucket(bucket);
+        (genesis.fee_account, genesis.registrar, genesis.accounts[0].id) = (id, id, id);
+        genesis.protocol_version = mojave_types::ProtocolVersion::V5;
+        self.network = Network::new(genesis).unwrap();
+        self.state = ControlState::new(&self.network);
+        self
+    }
+
+    pub fn set_seed(&mut self, seed: u64) {
+        self.rng = ChaCha8Rng::seed_from_u64(seed);
     }
 
     pub fn change_governance(&mut self, change: impl FnOnce(&mut mojave_types::Governance)) {
@@ -179,9 +198,11 @@ impl Model {
         self.network.genesis.parameters.load_report_interval_ms
     }
 
-    fn sample_cost(&mut self, bucket: usize) -> u32 {
-        let interval_s = self.get_report_interval_ms() as f64 / 1000.0;
-        let executed = self.queues.as_mut().map(|queues| std::mem::take(&mut queues.executed_costs[bucket]));
+    fn sample_cost(&mut self, bucket: usize, interval_ms: u64) -> u32 {
+        let interval_s = interval_ms as f64 / 1000.0;
+        let executed_costs = (self.queues.as_mut().map(|queues| &mut queues.executed_costs))
+            .or(self.uneven_shards.as_mut().map(|shards| &mut shards.executed_costs));
+        let executed = executed_costs.map(|costs| std::mem::take(&mut costs[bucket]));
         let mut remaining = executed.unwrap_or(self.costs[bucket] * interval_s) / COST_PER_EVENT;
         let mut event_count = 0.0;
         loop {
@@ -248,6 +269,9 @@ impl Model {
         if let Some(queues) = &mut self.queues {
             queues.run_step(&self.costs, &owners, self.network.shard_count(), &mut self.rng);
         }
+        if let Some(shards) = &mut self.uneven_shards {
+            shards.run_step(&self.costs, &owners, &mut self.rng);
+        }
         let step_count = self.get_report_interval_ms() / STEP_MS;
         for shard in self.network.shards() {
             if (self.now_ms / STEP_MS + u64::from(shard.0)) % step_count != 1
@@ -255,9 +279,17 @@ impl Model {
             {
                 continue;
             }
+            let mut interval_ms = self.get_report_interval_ms();
+            if let Some(shards) = &mut self.uneven_shards {
+                let Some(report_count) = shards.take_due_report_count(shard) else { continue };
+                interval_ms *= report_count;
+                self.demands[shard.index()] = shards.build_demand_report(shard, &owners);
+            }
             let buckets = (0..BUCKET_COUNT).filter(|bucket| owners[*bucket] == shard).map(|bucket| {
-                let load =
-                    BucketLoad { cost_per_s: self.sample_cost(bucket), size_bytes: self.sizes[bucket] };
+                let load = BucketLoad {
+                    cost_per_s: self.sample_cost(bucket, interval_ms),
+                    size_bytes: self.sizes[bucket],
+                };
                 (BucketId(bucket as u16), load)
             });
             let report = LoadReport { buckets: buckets.collect() };

@@ -4,7 +4,7 @@ use mojave_types::{BUCKET_COUNT, BucketId};
 
 use crate::model::Model;
 
-fn count_by_owner(model: &Model, buckets: &[BucketId]) -> Vec<usize> {
+pub fn count_by_owner(model: &Model, buckets: &[BucketId]) -> Vec<usize> {
     let (ownership, mut counts) = (model.build_view().ownership, vec![0; model.network.shard_count()]);
     buckets.iter().for_each(|bucket| counts[ownership.get_owner(*bucket).index()] += 1);
     counts

@@ -27,6 +27,16 @@ fn step_to_forty_percent_is_planned_on_its_second_report() {
 }
 
 #[test]
+fn step_on_a_quiet_network_is_planned_on_its_second_report() {
+    for wallet_cost in [0.0, 2000.0] {
+        let mut model = Model::with_zipf_wallets(6, wallet_cost);
+        model.run(10_000);
+        model.add_promoter_cost(128, 30_000.0);
+        assert!(model.measure_detection_ms() <= 1000, "wallet_cost {wallet_cost}");
+    }
+}
+
+#[test]
 fn plan_from_a_report_that_covers_half_of_a_step_is_completed() {
     let mut model = Model::with_zipf_wallets(16, 218_000.0);
     model.run(10_000);

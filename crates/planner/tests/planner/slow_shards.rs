@@ -1,0 +1,92 @@
+//! Nothing moves off a shard that is only slow, and a sale is spread all the same.
+
+use mojave_types::ShardId;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::count_promoter_moves;
+use crate::model::Model;
+use crate::uneven_shards::UnevenShards;
+
+/// Returns a model in which every fourth shard has about the capacity for `slow_cost`, and the others half as much again.
+fn create_uneven_model(shard_count: u16, wallet_cost: f64, slow_cost: f64, seed: u64) -> Model {
+    let (mut model, mut rng) =
+        (Model::with_zipf_wallets(shard_count, wallet_cost), ChaCha8Rng::seed_from_u64(seed));
+    model.set_seed(seed);
+    let draw_capacity = |shard| {
+        let factor = if shard % 4 == 0 { rng.random_range(0.8..1.2) } else { rng.random_range(1.3..1.7) };
+        slow_cost / f64::from(shard_count) * factor
+    };
+    let mut shards = UnevenShards::new((0..shard_count).map(draw_capacity).collect(), &model.costs);
+    shards.stall_probability = 0.02;
+    shards.resend_factor = [1.0, 2.5][seed as usize % 2];
+    shards.receipt_weight = [1.0, 3.0, 0.4][seed as usize % 3];
+    model.uneven_shards = Some(shards);
+    model
+}
+
+#[test]
+fn even_demand_on_uneven_shards_causes_no_plan() {
+    let count_moves = |(shard_count, seed)| {
+        let mut model = create_uneven_model(shard_count, 300_000.0, 300_000.0, seed);
+        model.run(70_000);
+        model.started.len()
+    };
+    let cases = [4, 16].into_iter().flat_map(|shard_count| (0..6).map(move |seed| (shard_count, seed)));
+    assert_eq!(Vec::from_iter(cases.map(count_moves)), [0; 12]);
+}
+
+/// The on-sale at 300,000 requests/s, for which 104 moves suffice.
+#[test]
+fn ramp_on_uneven_shards_moves_only_the_promoter() {
+    let run_ramp = |seed| {
+        let mut model = create_uneven_model(16, 1_150_000.0, 1_350_000.0, seed);
+        model.move_ms = 4000;
+        let mut worst_ratio: f64 = 0.0;
+        for second in 0..160 {
+            model.add_promoter_cost(128, if second < 120 { 1800.0 } else { 0.0 });
+            model.run(1000);
+            worst_ratio = worst_ratio.max(model.compute_peak_ratio());
+        }
+        let (move_count, ratio) = (model.started.len(), model.compute_peak_ratio());
+        let promoter_count = count_promoter_moves(&model, 128);
+        println!(
+            "seed {seed}: {move_count} moves, {promoter_count} of the promoter, at most {} at once, peak {worst_ratio:.2}, then {ratio:.2}",
+            model.max_concurrent_count
+        );
+        move_count <= 135 && worst_ratio < 1.6 && ratio < 1.2
+    };
+    assert_eq!(Vec::from_iter((0..6).map(run_ramp)), [true; 6]);
+}
+
+/// The tour of `workloads/stadium.toml`, which needs 120 moves.
+#[test]
+fn step_on_uneven_shards_needs_few_corrections() {
+    let run_step = |seed| {
+        let mut model = create_uneven_model(16, 560_000.0, 880_000.0, seed);
+        model.move_ms = 3000;
+        model.run(10_000);
+        model.add_promoter_cost(128, 230_000.0);
+        model.run(70_000);
+        let (move_count, ratio) = (model.started.len(), model.compute_peak_ratio());
+        let promoter_count = count_promoter_moves(&model, 128);
+        println!(
+            "seed {seed}: {} plans, {move_count} moves, {promoter_count} of the promoter, peak {ratio:.2}",
+            model.plan_count
+        );
+        move_count <= 140 && ratio < 1.12
+    };
+    assert_eq!(Vec::from_iter((0..6).map(run_step)), [true; 6]);
+}
+
+#[test]
+fn hot_shard_whose_report_was_late_is_relieved_at_once() {
+    let mut model = Model::with_zipf_wallets(6, 60_000.0);
+    model.run(10_000);
+    model.add_promoter_cost(128, 60_000.0);
+    model.down_shard = Some(ShardId(1));
+    model.run(6000);
+    model.down_shard = None;
+    assert!(model.measure_detection_ms() <= 1000);
+    assert_eq!(count_promoter_moves(&model, 128), model.started.len());
+}

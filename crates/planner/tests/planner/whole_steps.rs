@@ -1,0 +1,66 @@
+//! The first plan places the whole of a step, however little of it the reports show.
+
+use mojave_types::{BucketId, ShardId};
+
+use crate::model::Model;
+use crate::overload::count_by_owner;
+use crate::uneven_shards::UnevenShards;
+
+/// Runs a step on `buckets` that saturates their shard, together with a fourfold rise of all traffic. Returns how many of
+/// them each shard owns after the first plan.
+fn run_saturating_step(model: &mut Model, buckets: &[BucketId], resend_factor: f64) -> Vec<usize> {
+    let shard_count = model.network.shard_count();
+    model.costs.iter_mut().for_each(|cost| *cost /= 4.0);
+    model.run(5000);
+    model.costs.iter_mut().for_each(|cost| *cost *= 4.0);
+    let wallet_cost: f64 = model.costs.iter().sum();
+    let mut shards =
+        UnevenShards::new(vec![2.5 * wallet_cost / shard_count as f64; shard_count], &model.costs);
+    shards.resend_factor = resend_factor;
+    model.uneven_shards = Some(shards);
+    buckets.iter().for_each(|bucket| model.costs[bucket.index()] += 0.7 * wallet_cost / buckets.len() as f64);
+    assert!(model.measure_detection_ms() <= 2000);
+    let mut counts = count_by_owner(model, buckets);
+    assert!(model.started.len() <= buckets.len());
+    for route in model.started.iter().filter(|route| buckets.contains(&route.bucket)) {
+        counts[route.source.index()] -= 1;
+        counts[route.destination.index()] += 1;
+    }
+    counts
+}
+
+#[test]
+fn first_plan_divides_a_saturating_step_evenly() {
+    let mut is_even = true;
+    for (shard_count, source, wallet_cost) in
+        [(4, 1, 30_000.0), (6, 0, 60_000.0), (6, 3, 60_000.0), (16, 1, 500_000.0)]
+    {
+        for (seed, resend_factor) in [(1, 0.0), (2, 1.0), (3, 2.5)] {
+            let mut model = Model::with_zipf_wallets(shard_count, wallet_cost);
+            model.set_seed(seed);
+            let buckets = Vec::from_iter((0..128).map(|index| BucketId(source + index * shard_count)));
+            let counts = run_saturating_step(&mut model, &buckets, resend_factor);
+            println!("{shard_count} shards, resend_factor {resend_factor}: {counts:?}");
+            model.run(2000);
+            println!("{} plans, peak {:.2}", model.plan_count, model.compute_peak_ratio());
+            is_even &= model.plan_count == 1 && model.compute_peak_ratio() < 1.1;
+        }
+    }
+    assert!(is_even);
+}
+
+#[test]
+fn fee_account_stays_and_drives_no_bucket_off_its_shard() {
+    for fee_shard in [ShardId(0), ShardId(1), ShardId(4)] {
+        let fee_bucket = BucketId(4086 + fee_shard.0);
+        let mut model = Model::with_zipf_wallets(6, 60_000.0).with_fees(fee_bucket);
+        let buckets = model.list_promoter_buckets(128);
+        run_saturating_step(&mut model, &buckets, 1.0);
+        for _ in 0..20 {
+            model.costs[fee_bucket.index()] += 300.0;
+            model.run(500);
+        }
+        model.run(30_000);
+        assert!(model.started.iter().all(|route| route.bucket != fee_bucket && route.source == ShardId(1)));
+    }
+}
