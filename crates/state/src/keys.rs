@@ -1,6 +1,8 @@
 //! The layout of state keys: `partition (4) || table (1) || fields`, with integers in big-endian order.
 
 use std::cmp::Ordering;
+use std::hash::{Hash, Hasher};
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::storage::{FIRST_EXPIRING_TABLE, Partition};
@@ -148,6 +150,19 @@ impl RowKey {
 
     pub fn is_ticketing_row(&self) -> bool {
         (EVENT_TABLE..=TICKET_TABLE).contains(&self.get_table())
+    }
+
+    /// Returns whether the row is in a table that is only read by key, so that the cache need not order it.
+    #[inline]
+    pub(crate) fn is_unordered(&self) -> bool {
+        matches!(self.get_table(), RANGE_PROGRESS_TABLE | SEAT_PAGE_TABLE)
+    }
+
+    /// Returns whether `range`, which is within one partition, can have a key for which [`Self::is_unordered`] holds.
+    pub(crate) fn overlaps_unordered_table(range: &Range<Self>) -> bool {
+        let [start, end] = [RANGE_PROGRESS_TABLE, SEAT_PAGE_TABLE + 1]
+            .map(|table| Self::for_table(range.start.get_partition(), table));
+        range.start.max(start) < range.end.min(end)
     }
 
     #[inline]
@@ -537,3 +552,13 @@ impl PartialEq for RowKey {
 }
 
 impl Eq for RowKey {}
+
+impl Hash for RowKey {
+    /// Unused bytes are zero, and a fixed size hashes faster.
+    #[inline]
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        for offset in [0, 16, MAX_KEY_BYTES - 16] {
+            hasher.write_u128(u128::from_le_bytes(read_array(&self.bytes, offset)));
+        }
+    }
+}

@@ -14,6 +14,7 @@ mod cpu_cache;
 mod deferred_reads;
 mod evicted_records;
 mod frozen_records;
+mod hashed_rows;
 mod journal;
 pub mod keys;
 mod late_sizes;

@@ -1,4 +1,4 @@
-//! Scans over a store that keeps its deleted rows, as RocksDB does until a compaction.
+//! Scans and reads by key over a store that keeps its deleted rows, as RocksDB does until a compaction.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -191,4 +191,57 @@ fn random_pages_at_random_heights_match_a_map() {
         load_count += fixture.load_count;
     }
     assert!(load_count > 10, "{load_count} loads");
+}
+
+#[test]
+fn reads_by_key_match_a_model_at_every_height_across_rewrites_and_evictions() {
+    let (mut fixture, mut rng) = (Fixture::new(), rand_chacha::ChaCha8Rng::seed_from_u64(1));
+    let keys = Vec::from_iter((0..40).flat_map(|index| {
+        let event = EventId { issuer: AccountId::default(), number: 0 };
+        [
+            build_key(index),
+            RowKey::for_seat_page(Partition(0), event, index),
+            RowKey::for_sale_row(Partition(0), &index),
+        ]
+    }));
+    let (mut versions, mut flushed_height) = (vec![BTreeMap::<RowKey, Vec<u8>>::new()], Height(0));
+    for _ in 0..200 {
+        let Fixture { rows, buckets, journal, .. } = &mut fixture;
+        let mut expected = versions.last().unwrap().clone();
+        for _ in 0..100 {
+            let key = keys[rng.random_range(0..keys.len())];
+            let value = rng.random_bool(0.8).then(|| vec![rng.random(); rng.random_range(0..3)]);
+            assert_eq!(rows.load(key), expected.remove(&key));
+            rows.write(buckets, journal, BucketId(0), key, value.as_ref());
+            expected.extend(value.map(|value| (key, value)));
+        }
+        let sizes =
+            expected.iter().map(|(key, value)| key.as_bytes().len() + mojave_types::encode(value).len());
+        assert_eq!(buckets[BucketId(0)].summary.row_bytes, sizes.sum::<usize>() as u64);
+        versions.push(expected);
+        journal.finish_block();
+        for height in (flushed_height.0..versions.len() as u64).map(Height) {
+            for key in &keys {
+                assert_eq!(rows.get_at(journal, height, *key), versions[height.0 as usize].get(key).cloned());
+            }
+        }
+        match rng.random_range(0..4) {
+            0 => rows.evict(flushed_height),
+            1 => rows.remove_transient_rows(flushed_height),
+            2 => {
+                flushed_height = journal.get_open_height() - 1;
+                fixture.flush_rows();
+            }
+            _ => {}
+        }
+    }
+}
+
+#[test]
+fn row_that_a_block_rewrites_leaves_one_old_value() {
+    let mut fixture = Fixture::new();
+    let height = fixture.write_block([7].into_iter(), Some(1));
+    fixture.write_block([7; 100].into_iter(), Some(2));
+    assert_eq!(fixture.journal.undo.list_rows(height, build_key(0)..build_key(8)).count(), 1);
+    fixture.check_page(height, 0, 10);
 }

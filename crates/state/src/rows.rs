@@ -12,7 +12,7 @@ use crate::bucket::BucketTable;
 use crate::journal::Journal;
 use crate::keys::{EncodedRow, RowKey, decode_row};
 use crate::prefetched_records::PrefetchedRecords;
-use crate::row_cache::RowCache;
+use crate::row_cache::{OldValue, RowCache};
 use crate::row_scan::{NO_LIMITS, QUERY_LIMITS, RangeRows, RowScan};
 
 /// A height is unreadable for a scan once its range has had more writes since.
@@ -46,7 +46,7 @@ impl RowStore {
 
     /// Returns the newest value of `key` and caches it.
     pub fn load<T: BorshDeserialize>(&mut self, key: RowKey) -> Option<T> {
-        self.cache.load(&*self.store, key).map(decode_row)
+        self.cache.load(&*self.store, key, decode_row)
     }
 
     /// Writes, or with `None` deletes, a row of the active `bucket`. In this commit, `load` must have read it unless it
@@ -65,17 +65,19 @@ impl RowStore {
             journal.write_log.append(&key, None);
         }
         let value = value.map(|value| journal.write_log.append_value(&key, value));
-        let old_value = self.cache.write(key, value.map(Box::from), height);
-        buckets.change_row_bytes(bucket, measure_row(old_value.as_deref()), measure_row(value));
-        journal.undo.current.rows.push(key, old_value);
+        if let OldValue::Replaced(old_value) = self.cache.write(&key, value, height) {
+            buckets.change_row_bytes(bucket, measure_row(old_value.as_deref()), measure_row(value));
+            journal.undo.current.rows.push(key, old_value);
+        }
     }
 
     /// Like [`Self::write`], for a row outside all buckets that queries read at earlier heights.
     pub fn write_shard_row(&mut self, journal: &mut Journal, key: RowKey, value: &impl BorshSerialize) {
         let height = journal.get_open_height();
         let value = journal.write_log.append_value(&key, value);
-        let old_value = self.cache.write(key, Some(Box::from(value)), height);
-        journal.undo.current.rows.push(key, old_value);
+        if let OldValue::Replaced(old_value) = self.cache.write(&key, Some(value), height) {
+            journal.undo.current.rows.push(key, old_value);
+        }
     }
 
     /// Returns the newest value of `key` without caching it.
@@ -92,7 +94,7 @@ impl RowStore {
 
     pub(crate) fn write_unversioned(&mut self, journal: &mut Journal, key: RowKey, value: Option<Vec<u8>>) {
         journal.write_log.append(&key, value.as_deref());
-        self.cache.write(key, value.map(Vec::into_boxed_slice), journal.get_open_height());
+        self.cache.write(&key, value, journal.get_open_height());
     }
 
     /// Visits the newest rows in `start..end`, which has no deletions, in ascending order until `visit` returns false.
