@@ -1,5 +1,6 @@
 //! Which snapshots become checkpoints, and the attestations that certify their roots and those of staged buckets.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -70,6 +71,9 @@ pub(super) struct Checkpoints {
     /// The attestations to `newest` that this commit has counted.
     #[borsh(skip)]
     attestation_count: usize,
+    /// The last result of `Executor::compute_checkpoint_interval_bytes`, with its height. No block depends on it.
+    #[borsh(skip)]
+    cached_interval: Cell<Option<(Height, u64)>>,
 }
 
 impl Checkpoints {
@@ -191,8 +195,18 @@ impl Executor {
                 == self.checkpoints.staged_buckets.len()
     }
 
-    /// Returns the size of the inputs after which a checkpoint is due.
+    /// Returns the size of the inputs after which a checkpoint is due. A validator asks in every turn, so only the first
+    /// call at each height visits the buckets.
     pub fn compute_checkpoint_interval_bytes(&self) -> u64 {
+        let (height, cache) = (self.get_height(), &self.checkpoints.cached_interval);
+        let cached = cache.get().filter(|(cached_height, _)| *cached_height == height);
+        let interval_bytes =
+            cached.map_or_else(|| self.measure_interval_bytes(), |(_, size_bytes)| size_bytes);
+        cache.set(Some((height, interval_bytes)));
+        interval_bytes
+    }
+
+    fn measure_interval_bytes(&self) -> u64 {
         (self.estimate_state_bytes() / 2)
             .clamp(MIN_INTERVAL_ROUNDS * self.get_round_bytes(), MAX_INTERVAL_BYTES)
     }
@@ -200,7 +214,7 @@ impl Executor {
     /// Makes the snapshot that is being taken a checkpoint once the inputs since the last one have half the size of the
     /// state. Hashing then reads at most two bytes per byte of input.
     pub(super) fn start_checkpoint_if_due(&mut self) {
-        let interval_bytes = self.compute_checkpoint_interval_bytes();
+        let interval_bytes = self.measure_interval_bytes();
         let Checkpoints { newest, uncertified_count, input_bytes, .. } = &self.checkpoints;
         let is_due = (newest.is_some() || self.find_certified_height().is_some())
             && input_bytes.unbounded_shr(*uncertified_count) >= interval_bytes;
