@@ -9,17 +9,25 @@ use mojave_types::storage::{ChangeSet, Job, Partition, SharedReader};
 use crate::chunk::{Chunk, KeyRange, Selection};
 use crate::metadata::{FlushRecord, Label, encode_metadata};
 use crate::sections::SectionSet;
-use crate::store::{CheckpointId, StateStore};
+use crate::store::{CheckpointId, DamagePolicy, StateStore};
 
 pub struct Checkpoint {
     pub id: CheckpointId,
     store: Arc<dyn StateStore>,
+    /// With one, the reader uses no block cache.
+    uncached_policy: Option<DamagePolicy>,
     reader: OnceLock<Option<SharedReader>>,
 }
 
 impl Checkpoint {
     pub fn new(store: &Arc<dyn StateStore>, id: CheckpointId) -> Arc<Self> {
-        Arc::new(Self { id, store: store.clone(), reader: OnceLock::new() })
+        Arc::new(Self { id, store: store.clone(), uncached_policy: None, reader: OnceLock::new() })
+    }
+
+    /// Returns another handle, which reads every block from the files.
+    pub fn bypass_cache(&self, policy: DamagePolicy) -> Arc<Self> {
+        let (id, store) = (self.id, self.store.clone());
+        Arc::new(Self { id, store, uncached_policy: Some(policy), reader: OnceLock::new() })
     }
 
     /// Blocks until the checkpoint is durable.
@@ -41,7 +49,11 @@ impl Checkpoint {
 
     /// Opens the checkpoint at the first call, so only a job may call it. Most are never opened.
     pub fn get_reader(&self) -> Option<&SharedReader> {
-        self.reader.get_or_init(|| self.store.open_checkpoint(self.id)).as_ref()
+        let open_reader = || match self.uncached_policy {
+            Some(policy) => self.store.open_uncached_checkpoint(self.id, policy),
+            None => self.store.open_checkpoint(self.id),
+        };
+        self.reader.get_or_init(open_reader).as_ref()
     }
 
     pub fn delete(self: Arc<Self>) {

@@ -12,6 +12,7 @@ use crate::config::Config;
 use crate::export_order::compute_flush_delay;
 use crate::message::ChunkInfo;
 use crate::output::{JobQueue, JobResult, Outbox, Output};
+use crate::store::DamagePolicy;
 
 /// The reading of one job, so that no other job waits long on the bulk queue.
 const STEP_COST_BYTES: usize = 8 << 20;
@@ -34,6 +35,8 @@ struct Scan {
     start_at: Micros,
     /// Whether a peer or an archiver has asked for the manifest.
     is_requested: bool,
+    /// Whether the scan stands in for a pass of the scrubber.
+    bypasses_cache: bool,
     has_attested: bool,
 }
 
@@ -56,6 +59,7 @@ impl Hasher {
             progress,
             start_at,
             is_requested: false,
+            bypasses_cache: false,
             has_attested: false,
         })
     }
@@ -63,6 +67,11 @@ impl Hasher {
     /// Makes the next polls compute the manifest of the certified checkpoint at `height`, unless it exists.
     pub fn request_manifest(&mut self, height: Height) {
         self.open_scan(height, 0).is_requested = true;
+    }
+
+    /// Makes the remaining reads for the manifest at `height` verify the files.
+    pub fn bypass_cache(&mut self, height: Height) {
+        self.open_scan(height, 0).bypasses_cache = true;
     }
 
     /// Returns the manifest of `rows`. If that of a checkpoint does not exist yet, the next polls compute it.
@@ -130,7 +139,10 @@ impl Hasher {
                     let is_due =
                         scan.is_requested || needs_attestation && outbox.poll_timer(scan.start_at, now);
                     if is_due && !is_queue_busy && !std::mem::replace(&mut self.has_job, true) {
-                        let rows = catalog.snapshots[&height].select_rows();
+                        let mut rows = catalog.snapshots[&height].select_rows();
+                        if scan.bypasses_cache {
+                            rows.checkpoint = rows.checkpoint.bypass_cache(DamagePolicy::StopProcess);
+                        }
                         let start_key =
                             chunks.last().and_then(|chunk| chunk.end_key.clone()).unwrap_or_default();
                         let chunk_bytes = self.config.tuning.chunk_bytes;

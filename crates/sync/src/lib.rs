@@ -48,6 +48,6 @@ pub use output::{Completion, JobQueue, Output};
 pub use restored::build_flush_row;
 pub use sections::SectionSet;
 pub use service::SyncService;
-pub use store::{CheckpointId, RowStore, StateStore, find_first_key};
+pub use store::{CheckpointId, DamagePolicy, RowStore, StateStore, find_first_key};
 pub use stored_inputs::{StoredInputs, StoredRows};
 pub use writes::is_unfinished_replacement;

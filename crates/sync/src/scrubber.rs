@@ -10,6 +10,7 @@ use crate::catalog::{Catalog, RootedRows};
 use crate::config::Config;
 use crate::hasher::Hasher;
 use crate::output::{JobQueue, JobResult, Outbox};
+use crate::store::DamagePolicy;
 
 /// The chunks that one job reads, so that no other job waits long on the bulk queue.
 const STEP_CHUNK_COUNT: usize = 32;
@@ -145,7 +146,11 @@ fn start_job(
     hasher: &mut Hasher,
     outbox: &mut Outbox,
 ) -> Option<()> {
-    let served = catalog.select_rooted_rows(rows)?;
+    let mut served = catalog.select_rooted_rows(rows)?;
+    served.checkpoint = served.checkpoint.bypass_cache(DamagePolicy::StopProcess);
+    if let RootedRows::Checkpoint(height) = rows {
+        hasher.bypass_cache(height);
+    }
     let manifest = hasher.request_rooted_manifest(rows, catalog)?;
     let chunks = manifest.get_chunks().iter().enumerate().skip(first_index).take(STEP_CHUNK_COUNT);
     let reads: Vec<_> = chunks

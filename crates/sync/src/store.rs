@@ -11,6 +11,15 @@ use mojave_types::storage::{ChangeSet, Partition, SharedReader, StateReader, Wat
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CheckpointId(pub u64);
 
+/// What a reader does at a block with a wrong checksum.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DamagePolicy {
+    /// The current state may have the same table, so the next start treats the disk as lost.
+    StopProcess,
+    /// The read returns no further row. The caller must verify the result by its digest.
+    EndRead,
+}
+
 /// Rows that change only by sorted ingestion.
 pub trait RowStore: StateReader {
     /// Applies all of `runs` atomically. Their key ranges must not overlap. A run may read this store.
@@ -36,6 +45,10 @@ pub trait StateStore: RowStore {
     fn list_checkpoints(&self) -> Vec<(CheckpointId, Vec<u8>)>;
     /// Returns a reader of the checkpoint, which must not be used after the checkpoint's deletion.
     fn open_checkpoint(&self, id: CheckpointId) -> Option<SharedReader>;
+    /// Like [`Self::open_checkpoint`], but the reader uses no block cache, which would hide damage to the files.
+    fn open_uncached_checkpoint(&self, id: CheckpointId, _policy: DamagePolicy) -> Option<SharedReader> {
+        self.open_checkpoint(id)
+    }
     fn delete_checkpoint(&self, id: CheckpointId);
 
     /// Returns a second set of rows, which state sync changes. It starts as a copy of this store unless the previous

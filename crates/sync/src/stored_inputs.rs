@@ -11,9 +11,9 @@ use mojave_types::{Height, MoveId};
 use crate::certified::CertifiedRoots;
 use crate::checkpoint::{Checkpoint, ServedRows, Snapshot};
 use crate::metadata::{Label, StagedBucket, decode_label};
-use crate::store::StateStore;
+use crate::store::{DamagePolicy, StateStore};
 
-/// It writes nothing, and verifies nothing.
+/// It writes nothing, and verifies nothing. The rows after a damaged block are absent, so their digests differ.
 pub struct StoredInputs {
     roots: CertifiedRoots,
     snapshots: BTreeMap<Height, Snapshot>,
@@ -36,7 +36,7 @@ impl StoredInputs {
     pub fn open(store: &Arc<dyn StateStore>) -> Self {
         let (mut snapshots, mut buckets) = (BTreeMap::new(), BTreeMap::new());
         for (id, label) in store.list_checkpoints() {
-            let checkpoint = Checkpoint::new(store, id);
+            let checkpoint = Checkpoint::new(store, id).bypass_cache(DamagePolicy::EndRead);
             match decode_label(&label) {
                 Label::Snapshot(record) => {
                     _ = snapshots.insert(record.scope.height, Snapshot { record, checkpoint })

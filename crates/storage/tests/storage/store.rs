@@ -5,12 +5,14 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 
 use mojave_crypto::Digest;
-use mojave_sync::CheckpointId;
+use mojave_sync::{CheckpointId, DamagePolicy};
 use mojave_types::storage::{
     ChangeSet, ChangeVisitor, DiskCondition, FIRST_EXPIRING_TABLE, Partition, Watermarks, WriteClass,
 };
 
-use crate::fixture::{Changes, Fixture, GENESIS_ROW_COUNT, count_rows, create_key, create_run, wait_until};
+use crate::fixture::{
+    Changes, Fixture, GENESIS_ROW_COUNT, count_rows, create_key, create_run, flip_bit, wait_until,
+};
 
 const STAGED: Partition = Partition(5000);
 
@@ -177,6 +179,38 @@ fn a_checkpoint_of_one_ingestion_keeps_exactly_its_rows_across_changes_and_resta
     let store = fixture.open().store;
     store.delete_checkpoint(id);
     assert!(store.list_checkpoints().is_empty());
+}
+
+#[test]
+fn uncached_reader_finds_a_flipped_bit_in_a_cached_block() {
+    for has_only_table in [false, true] {
+        let (fixture, id) = (Fixture::new(), CheckpointId(0));
+        let (store, rows) = (fixture.open().store, create_run(&[STAGED], 1, 0..1000, 0xab));
+        if has_only_table {
+            store.ingest_with_checkpoint(rows, id, b"label");
+        } else {
+            store.ingest(vec![rows]);
+            store.create_checkpoint(id, b"label");
+        }
+        let cached = store.open_checkpoint(id).unwrap();
+        // Only some reads fill the cache.
+        for number in (0..1000).flat_map(|number| [number; 32]) {
+            assert!(cached.get(&create_key(STAGED, 1, number)).is_some());
+        }
+        let count_uncached_rows =
+            || count_rows(&*store.open_uncached_checkpoint(id, DamagePolicy::EndRead).unwrap(), STAGED);
+        assert_eq!(count_uncached_rows(), 1000);
+
+        let entries = fs::read_dir(fixture.get_path("data/state/checkpoints/0000000000000000")).unwrap();
+        let find_value = |path: std::path::PathBuf| {
+            let offset = fs::read(&path).ok()?.windows(20).rposition(|bytes| bytes == [0xab; 20])?;
+            Some((path, offset as u64))
+        };
+        let (path, offset) = entries.filter_map(|entry| find_value(entry.unwrap().path())).next().unwrap();
+        flip_bit(&path, offset);
+        assert_eq!(count_rows(&*cached, STAGED), 1000);
+        assert!((1..1000).contains(&count_uncached_rows()));
+    }
 }
 
 #[test]

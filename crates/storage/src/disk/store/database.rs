@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
-use mojave_sync::RowStore;
+use mojave_sync::{DamagePolicy, RowStore};
 use mojave_types::storage::{ChangeSet, Partition, StateReader, WriteClass};
 use rocksdb::checkpoint::Checkpoint;
 use rocksdb::{DB, IngestExternalFileOptions, Options, ReadOptions, SstFileWriter};
@@ -46,6 +46,7 @@ pub struct Database {
     expiry: SharedExpiry,
     next_table_number: AtomicU64,
     scan_count: AtomicU64,
+    damage_policy: DamagePolicy,
     failure: Failure,
 }
 
@@ -129,6 +130,7 @@ impl Database {
             expiry,
             next_table_number: AtomicU64::new(0),
             scan_count: AtomicU64::new(0),
+            damage_policy: DamagePolicy::StopProcess,
             failure,
         }
     }
@@ -159,6 +161,24 @@ impl Database {
         check_manifest(path)?;
         let result = DB::open_for_read_only(&options::create_checkpoint_options(), path, false);
         Ok(Self::new(check_opened_database(result, path)?, SharedExpiry::default(), failure))
+    }
+
+    /// Opens the same files again, read-only and without the block cache.
+    pub fn reopen_uncached(&self, damage_policy: DamagePolicy) -> Result<Self> {
+        let (path, options) = (self.get_path(), options::create_uncached_checkpoint_options());
+        let database = check_opened_database(DB::open_for_read_only(&options, path, false), path)?;
+        Ok(Self { damage_policy, ..Self::new(database, SharedExpiry::default(), self.failure.clone()) })
+    }
+
+    /// Returns `default` for damage that the policy tolerates.
+    fn check_read<T>(&self, result: Result<T>, default: T) -> T {
+        match result {
+            Err(error @ StorageError::Damaged { .. }) if self.damage_policy == DamagePolicy::EndRead => {
+                tracing::warn!(%error, "a checkpoint cannot be read in full");
+                default
+            }
+            result => self.failure.check(result),
+        }
     }
 
     pub fn get_path(&self) -> &Path {
@@ -279,7 +299,7 @@ impl StateReader for Database {
         let fills_cache = READ_COUNT.replace(READ_COUNT.get() + 1).is_multiple_of(CACHE_FILL_INTERVAL);
         let result =
             OPTIONS.with(|options| self.database.get_pinned_opt(key, &options[usize::from(fills_cache)]));
-        self.failure.check(result.context("read", self.get_path())).map(|value| value.to_vec())
+        self.check_read(result.context("read", self.get_path()), None).map(|value| value.to_vec())
     }
 
     fn scan(&self, start: &[u8], end: &[u8], visit: &mut dyn FnMut(&[u8], &[u8]) -> bool) {
@@ -318,7 +338,7 @@ impl StateReader for Database {
             Err(error) if error.kind() == rocksdb::ErrorKind::Incomplete => Ok(false),
             status => status.map(|()| true),
         };
-        self.failure.check(is_complete.context("scan", self.get_path()))
+        self.check_read(is_complete.context("scan", self.get_path()), true)
     }
 }
 

@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, RwLock};
 
 use mojave_crypto::Digest;
-use mojave_sync::{CheckpointId, RowStore, StateStore};
+use mojave_sync::{CheckpointId, DamagePolicy, RowStore, StateStore};
 use mojave_types::storage::{ChangeSet, Partition, SharedReader, StateReader, Watermarks};
 
 use self::database::Database;
@@ -91,6 +91,14 @@ impl DiskStore {
 
     fn get_checkpoint_path(&self, id: CheckpointId) -> PathBuf {
         self.path.join(CHECKPOINTS_NAME).join(format!("{:016x}", id.0))
+    }
+
+    fn check_opened_checkpoint<T>(&self, result: Result<T>) -> Option<T> {
+        if let Err(error @ StorageError::Damaged { .. }) = &result {
+            tracing::warn!(%error, "a checkpoint cannot be served");
+            return None;
+        }
+        Some(self.failure.check(result))
     }
 
     /// Returns the complete checkpoints and removes the others.
@@ -192,16 +200,13 @@ impl StateStore for DiskStore {
 
     fn open_checkpoint(&self, id: CheckpointId) -> Option<SharedReader> {
         let path = self.get_checkpoint_path(id);
-        match self.open_checkpoints.open_database(&path) {
-            Err(error @ StorageError::Damaged { .. }) => {
-                tracing::warn!(%error, "a checkpoint cannot be served");
-                None
-            }
-            result => {
-                self.failure.check(result);
-                Some(Arc::new(CheckpointReader { checkpoints: self.open_checkpoints.clone(), path }))
-            }
-        }
+        self.check_opened_checkpoint(self.open_checkpoints.open_database(&path))?;
+        Some(Arc::new(CheckpointReader { checkpoints: self.open_checkpoints.clone(), path }))
+    }
+
+    fn open_uncached_checkpoint(&self, id: CheckpointId, policy: DamagePolicy) -> Option<SharedReader> {
+        let result = self.open_checkpoints.open_uncached_database(&self.get_checkpoint_path(id), policy);
+        Some(Arc::new(self.check_opened_checkpoint(result)?))
     }
 
     fn delete_checkpoint(&self, id: CheckpointId) {

@@ -55,13 +55,16 @@ const BLOCK_CACHE_BYTES: usize = 192 << 20;
 /// Bounds the filters and indexes of all databases in the process, at about 2 bytes per row.
 static BLOCK_CACHE: LazyLock<Cache> = LazyLock::new(|| Cache::new_lru_cache(BLOCK_CACHE_BYTES));
 
-fn create_options(has_filters: bool) -> Options {
+fn create_options(has_filters: bool, cache: Option<&Cache>) -> Options {
     let mut options = Options::default()
         .get_options_from_string(DATABASE_OPTIONS.split_whitespace().collect::<String>())
         .expect("the options are constant");
     let mut table_options = BlockBasedOptions::default();
-    table_options.set_block_cache(&BLOCK_CACHE);
-    table_options.set_cache_index_and_filter_blocks(true);
+    match cache {
+        Some(cache) => table_options.set_block_cache(cache),
+        None => table_options.disable_cache(),
+    }
+    table_options.set_cache_index_and_filter_blocks(cache.is_some());
     table_options.set_index_type(BlockBasedIndexType::TwoLevelIndexSearch);
     table_options.set_partition_filters(true);
     table_options.set_metadata_block_size(METADATA_BLOCK_BYTES);
@@ -79,7 +82,7 @@ fn create_options(has_filters: bool) -> Options {
 }
 
 pub fn create_table_options() -> Options {
-    create_options(true)
+    create_options(true, Some(&BLOCK_CACHE))
 }
 
 pub fn create_compressed_table_options() -> Options {
@@ -90,13 +93,20 @@ pub fn create_compressed_table_options() -> Options {
 
 /// A checkpoint is only scanned, so its filters need no memory.
 pub fn create_checkpoint_options() -> Options {
-    let mut options = create_options(false);
+    let mut options = create_options(false, Some(&BLOCK_CACHE));
+    options.set_max_open_files(MAX_CHECKPOINT_FILE_COUNT);
+    options
+}
+
+/// A cache key follows from a table's unique id, so in the shared cache a checkpoint finds the blocks that any database has read.
+pub fn create_uncached_checkpoint_options() -> Options {
+    let mut options = create_options(false, None);
     options.set_max_open_files(MAX_CHECKPOINT_FILE_COUNT);
     options
 }
 
 pub fn create_database_options(expiry: SharedExpiry) -> Options {
-    let mut options = create_options(true);
+    let mut options = create_table_options();
     options.set_level_zero_file_num_compaction_trigger(rand::random_range(COMPACTION_TRIGGERS));
     options.set_max_open_files(MAX_DATABASE_FILE_COUNT);
     options.set_compression_type(DBCompressionType::Lz4);

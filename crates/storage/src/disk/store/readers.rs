@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
+use mojave_sync::DamagePolicy;
 use mojave_types::storage::StateReader;
 
 use super::database::Database;
@@ -23,7 +24,20 @@ impl OpenCheckpoints {
     }
 
     pub fn open_database(&self, path: &Path) -> Result<Arc<Database>> {
+        self.find_or_open(&mut self.databases.lock().expect(UNPOISONED), path)
+    }
+
+    /// It holds the lock, since another opening of the checkpoint of one table would replace the files of its database.
+    pub fn open_uncached_database(&self, path: &Path, policy: DamagePolicy) -> Result<Database> {
         let mut databases = self.databases.lock().expect(UNPOISONED);
+        self.find_or_open(&mut databases, path)?.reopen_uncached(policy)
+    }
+
+    fn find_or_open(
+        &self,
+        databases: &mut VecDeque<(PathBuf, Arc<Database>)>,
+        path: &Path,
+    ) -> Result<Arc<Database>> {
         let index = databases.iter().position(|(open_path, _)| open_path == path);
         let (path, database) = match index.and_then(|index| databases.remove(index)) {
             Some(entry) => entry,
