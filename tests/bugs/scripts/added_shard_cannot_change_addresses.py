@@ -5,6 +5,7 @@ instead.
 """
 
 from support.host_network import Network, describe_command, settle_transfers
+from support.losses import IDLE_LOSS_OPTIONS, list_losses
 from support.script import IS_CONTROL, print_step, report_result, wait_until
 
 OLD_ADDRESS, NEW_ADDRESS = "127.0.0.2", "127.0.0.3"
@@ -19,7 +20,7 @@ with Network(1) as network:
     assert network.start_hosts(added_hosts)
     network.require_client_command("plan", "submit", 5, "--to", 1)
     settle_transfers(network.start_server().client, network.treasury, account, 1, 1)
-    network.wait_for_archive()
+    verification = network.wait_for_archive("--json")
     assert wait_until(lambda: network.rehearse_restore().returncode == 0)
     network.stop_hosts()
     network.stop_process(network.archiver)
@@ -31,10 +32,12 @@ with Network(1) as network:
         file.write(text)
     assert text.count(NEW_ADDRESS) == 4
     network.distribute_genesis(hosts)
-    result = network.run_restore("--max-discarded-blocks", 1000, hosts=hosts)
+    result = network.run_restore(*IDLE_LOSS_OPTIONS, hosts=hosts)
     print_step("plan:", describe_command(result))
     if result.returncode != 0:
         report_result(False, f"expected a restore at the new addresses, got {result.stderr.strip().splitlines()[-1]}")
+    if losses := list_losses(verification, result):
+        report_result(False, f"expected only the loss of empty blocks, got {losses}")
     shown = network.require_command("genesis", "show", "--network", network.directory)
     if shown.count(NEW_ADDRESS) != 4:
         report_result(False, f"expected 4 validators at {NEW_ADDRESS} after the restore, got {shown}")

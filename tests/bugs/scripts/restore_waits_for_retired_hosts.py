@@ -7,6 +7,7 @@ import shutil
 
 import mojave_ledger as mojave
 
+from support.losses import IDLE_LOSS_OPTIONS, list_losses
 from support.real_network import FAST_DRAIN_PARAMETERS, Network
 from support.script import SETUP_TIMEOUT_S, require, run_script, wait_or_raise
 
@@ -28,10 +29,13 @@ def main() -> tuple[bool, str]:
             network.start_server("gateway", 8640 + restore_count)
             ledger = network.connect_ledger(8640 + restore_count, "operator/genesis.json")
             ledger.submit(ledger.sign(network.treasury, mojave.Transfer(wallets[0].account, 1)))
-            network.run_checked("archive", "verify", "--archive", "archive", "--shard", 0, "--wait", SETUP_TIMEOUT_S)
-            result = network.restore_network(network.list_hosts(), ["--max-discarded-blocks", 1000])
+            options = ("--archive", "archive", "--shard", 0, "--wait", SETUP_TIMEOUT_S, "--json")
+            verification = network.run_checked("archive", "verify", *options)
+            result = network.restore_network(network.list_hosts(), IDLE_LOSS_OPTIONS)
             if result.returncode:
                 return False, f"restore {restore_count} exits with {result.returncode}: {result.stderr[-300:]}"
+            if losses := list_losses(verification, result):
+                return False, f"expected restore {restore_count} to lose only empty blocks, got {losses}"
             require(network.wait_until_ready(), "the validators did not become ready")
         network.start_server("gateway", 8650)
         ledger = network.connect_ledger(8650, "operator/genesis.json")

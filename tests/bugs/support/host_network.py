@@ -341,8 +341,9 @@ class Network:
     def get_archived_height(self, shard: int) -> int:
         return max((int(os.path.basename(path).split("-")[1]) for path in self.list_segments(shard)), default=0)
 
-    def wait_for_archive(self) -> str:
-        return self.require_client_command("archive", "verify", "--archive", self.archive, "--wait", SETUP_TIMEOUT_S)
+    def wait_for_archive(self, *options: object) -> str:
+        arguments = ("--archive", self.archive, "--wait", SETUP_TIMEOUT_S, *options)
+        return self.require_client_command("archive", "verify", *arguments)
 
     def rehearse_restore(self, *options: object) -> CommandResult:
         return self.run_command(
@@ -353,11 +354,20 @@ class Network:
         for path in glob.glob(f"{self.get_host_directory(host)}/validators/*/data"):
             shutil.rmtree(path)
 
-    def start_host_restores(self, hosts: Sequence[Host] = range(4), archive: str | None = None) -> list[Popen]:
+    def start_host_restores(
+        self, hosts: Sequence[Host] = range(4), archive: str | None = None, options: Sequence[object] = ()
+    ) -> list[Popen]:
         return [
             self.spawn_process(
                 f"restore{len(self.processes)}",
-                ["restore", "--directory", self.get_host_directory(host), "--archive", archive or self.archive],
+                [
+                    "restore",
+                    "--directory",
+                    self.get_host_directory(host),
+                    "--archive",
+                    archive or self.archive,
+                    *options,
+                ],
             )
             for host in hosts
         ]
@@ -371,10 +381,11 @@ class Network:
         *options: object,
         hosts: Sequence[Host] = range(4),
         host_archive: str | None = None,
+        host_options: Sequence[object] = (),
         timeout_s: float = SETUP_TIMEOUT_S,
     ) -> CommandResult:
         """Runs steps 2 and 3 of docs/restore.md. Returns the plan's result."""
-        processes = self.start_host_restores(hosts, host_archive)
+        processes = self.start_host_restores(hosts, host_archive, host_options)
         result = self.run_command(*self.list_plan_arguments(*options), timeout_s=timeout_s)
         # A host that has installed the plan ends by itself, and that of a former member keeps waiting.
         for process in processes:
