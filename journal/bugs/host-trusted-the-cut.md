@@ -21,8 +21,6 @@ The plan grows by about 120 bytes per pair of shards. Its format has no version,
 
 ## What remains
 
-- The signer can choose an older consistent cut, which reverses payments. With deleted disks, that includes a cut before its own replacement. A host should refuse a cut below its own certified blocks
-  unless its operator consents. That changes the procedure of every lossy restore, and is not built.
-  `host_refuses_a_cut_below_its_own_certified_blocks_without_consent` is expected to fail.
+- The signer could choose an older consistent cut, which reverses payments. [Hosts now refuse that](host-installed-an-older-cut.md), unless their disks are gone. Then the cut can even precede the signer's own replacement.
 - The signer can name an uncertified commit with attestations that nobody made, or an uncertified handover of another shard. Closing that needs each host to read the survivors' logs.
 - The governance in the plan's `genesis.json` is not compared with the replayed one.

@@ -31,7 +31,8 @@ pub use self::finality::has_generation_run;
 pub use self::first_rows::build_first_rows;
 pub use self::generations::Generations;
 pub use self::planner::{
-    Cut, PlanEnvironment, ReplayedCommit, ShardCut, open_chains, plan_restore, replay_shard,
+    Cut, PlanEnvironment, ReplayedCommit, ShardCut, execute_next_commit, open_chains, plan_restore,
+    replay_shard,
 };
 pub use self::source::{CertificatePage, InputSource, RowPart, SourceTip, Sources, download_rows};
 pub use self::starts::{can_start_from_genesis, find_first_generation, list_checkpoints};

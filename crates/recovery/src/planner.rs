@@ -369,3 +369,37 @@ pub fn replay_shard(
         }
     })
 }
+
+/// Replays the shard of `chain` through the commit after `last_header`, whatever the other shards keep. Returns the last header
+/// of that commit and the blocks on which it depends, or `None` if the sources do not lead there.
+pub fn execute_next_commit(
+    chain: &ShardChain<'_>,
+    last_header: &BlockHeader,
+    environment: &dyn PlanEnvironment,
+    rng: &mut ChaCha20Rng,
+) -> Result<Option<(BlockHeader, Vec<BlockId>)>, PlanError> {
+    let mut limits = ShardLimits::default();
+    limits.starts.exclude_starts_after(last_header.height);
+    run_in_pool(|| {
+        loop {
+            let mut replay = match ShardReplay::open(chain, environment, &mut limits) {
+                Err(PlanError::NoCheckpoint(_)) => return Ok(None),
+                result => result?,
+            };
+            let mut is_usable = replay.load_next_commit(rng)?;
+            while is_usable && let Some(dependencies) = replay.get_dependencies().map(<[_]>::to_vec) {
+                let is_next = replay.get_executor().get_header() == last_header;
+                if !is_next && replay.get_executor().get_height() >= last_header.height {
+                    return Ok(None);
+                }
+                is_usable = replay.execute_next_commit(rng)?;
+                if is_usable && is_next {
+                    return Ok(Some((replay.get_executor().get_header().clone(), dependencies)));
+                }
+            }
+            if is_usable && !replay.skip_gap()? {
+                return Ok(None);
+            }
+        }
+    })
+}

@@ -29,6 +29,14 @@ pub struct CertificatePage {
     pub end_height: Height,
 }
 
+impl CertificatePage {
+    /// `certificates` are the next ones that a survivor has, with any gaps. None means that it has no later block.
+    pub fn from_survivor(certificates: Vec<Certificate>) -> Self {
+        let end_height = certificates.last().map_or(Height::MAX, |last| last.header.height.saturating_add(1));
+        Self { certificates, end_height }
+    }
+}
+
 /// What an archive or a surviving validator has of one shard. No result is trusted.
 ///
 /// An empty result means that the source lacks the data. An error ends the plan, since it proves no absence.

@@ -102,6 +102,10 @@ impl StartLimits {
         preferred.or(starts.first()).map(|(start, _)| *start).ok_or(PlanError::NoCheckpoint(chain.shard))
     }
 
+    pub fn exclude_starts_after(&mut self, height: Height) {
+        self.excluded_height = Some(height.saturating_add(1));
+    }
+
     pub fn mark_unusable(&mut self, start: Start) {
         self.unusable_starts.insert(start);
     }

@@ -7,7 +7,8 @@ use mojave_crypto::{Digest, Domain, Signature, hash_bulk};
 use mojave_types::checkpoint::{CertifiedCheckpoint, ManifestPage};
 use mojave_types::volume::{ProvenPages, VolumeKey};
 use mojave_types::{
-    BlockHeader, Certificate, ChannelState, Genesis, Height, Network, ServerMessage, decode, encode,
+    BlockHeader, Certificate, ChannelState, Genesis, Height, Network, ServerMessage, ShardId, ValidatorIndex,
+    decode, encode,
 };
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,25 @@ pub struct Plan {
     pub source_genesis: Option<Genesis>,
     /// A host checks its own shards against them, so that it need not trust the signer with the consistency of the cut.
     pub shard_ends: Vec<ShardEnd>,
+    /// At most one per shard.
+    pub fork_proofs: Vec<ForkProof>,
+}
+
+/// Certificates of two chains of one shard.
+#[derive(Serialize, Deserialize)]
+pub struct ForkProof(pub [Certificate; 2]);
+
+impl ForkProof {
+    /// Returns whether the second header or its parent is another block at the height of the first. It verifies no signature.
+    pub fn is_contradiction(&self) -> bool {
+        let [first, second] = self.0.each_ref().map(|certificate| &certificate.header);
+        (first.shard, first.epoch.get_generation()) == (second.shard, second.epoch.get_generation())
+            && match second.height.0.checked_sub(first.height.0) {
+                Some(0) => first != second,
+                Some(1) => second.parent != first.compute_hash(),
+                _ => false,
+            }
+    }
 }
 
 /// The last kept block of a shard.
@@ -39,6 +59,11 @@ pub struct ShardEnd {
 /// Returns what the operator of `network` signs for the JSON of a [`Plan`].
 pub fn compute_plan_message(network: &Network, json: &[u8]) -> (Domain, Digest) {
     (Domain::new("mojave/restore-plan", &network.id), hash_bulk(json))
+}
+
+/// Returns the domain in which a validator signs the digest of a plan's JSON, once its host has checked the cut of its shard.
+pub fn create_approval_domain(network: &Network) -> Domain {
+    Domain::new("mojave/restore-approval", &network.id)
 }
 
 /// It counts only on a connection with an archiver's credential or the operator's key.
@@ -75,6 +100,15 @@ pub enum HostRequest {
     Install(Signature),
     /// The plan has the final outcome of this validator, so its host may exit.
     Acknowledge,
+    /// Returns this validator's approval of the accepted plan, if it has given one.
+    GetApproval,
+    /// Replaces the approvals of one committee.
+    WriteApprovals {
+        shard: ShardId,
+        signatures: Vec<(ValidatorIndex, Signature)>,
+    },
+    /// No further approval follows.
+    EndApprovals,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -99,9 +133,11 @@ pub struct ValidatorSummary {
     pub handovers: Vec<mojave_types::Handover>,
 }
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum HostOutcome {
     Running,
+    /// The cut discards blocks of this host, which therefore needs the approvals of all committees.
+    AwaitingApprovals,
     Restored,
     Failed(String),
 }
@@ -121,6 +157,7 @@ pub enum HostReply {
     /// In place of a summary, since its host has accepted a plan and is replacing its disks.
     Installing,
     Received,
+    Approval(Option<Signature>),
 }
 
 pub fn encode_frame(call_id: u64, message: &impl BorshSerialize) -> Vec<u8> {

@@ -1,8 +1,7 @@
-"""A restore with every disk intact leaves a permanent gap for the unarchived blocks of a retired shard, so no index is
-ever complete.
+"""A restore with every disk intact must store the unarchived blocks of a retired shard, or no index is ever complete.
 
-Shard 1 retires while the archiver is down, and `proposal install` writes that to genesis.json. The plan then does not
-ask its validators. --control omits `proposal install`, so the plan asks them.
+Shard 1 retires while the archiver is down, and `proposal install` writes that to genesis.json. --control omits
+`proposal install`, so the plan takes the shard for a draining one.
 """
 
 import re
@@ -10,8 +9,6 @@ from typing import Any
 
 from support.host_network import Network, describe_command, settle_transfers
 from support.script import IS_CONTROL, print_step, report_result, wait_until
-
-EXPECTED_FAILURE = r"the plan has left a gap: True"
 
 
 def read_state(network: Network) -> Any:
@@ -43,7 +40,7 @@ with Network(2, "[parameters]\nmax_concurrent_moves=4096\n") as network:
     result = network.run_restore()
     print_step("plan:", describe_command(result))
     if result.returncode != 0:
-        report_result("--max-discarded-blocks" in result.stderr, "the plan has changed nothing")
+        report_result(False, "the restore is refused, although every disk is intact")
     network.start_archiver()
     for host in range(4):
         network.start_host(host)

@@ -1,6 +1,6 @@
 //! What is left in the data directory of a stopped validator.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, bail};
 use borsh::BorshDeserialize;
@@ -8,14 +8,17 @@ use mojave_crypto::Digest;
 use mojave_execution::{CacheConfig, Executor};
 use mojave_node::Tuning;
 use mojave_node::deployment::HostDirectory;
-use mojave_recovery::Generations;
+use mojave_recovery::{CertificatePage, Generations, InputSource, SourceTip};
 use mojave_storage::{DataDirectory, DiskArchive, StorageError};
 use mojave_sync::{StoredInputs, StoredRows};
+use mojave_types::archive::ArchiveError;
+use mojave_types::checkpoint::{CertifiedCheckpoint, ManifestPage};
 use mojave_types::storage::{BlockArchive, BlockReader, DiskCondition, Log, LogPosition};
 use mojave_types::volume::{ProvenPages, VolumeKey};
 use mojave_types::{Certificate, Height, Network, ValidatorId};
 use mojave_volume::{Extent, read_pages};
 
+use crate::progress::lock;
 use crate::protocol::DiskSummary;
 
 /// The subdirectory of a data directory that has its blocks. They outlast damage to the rest.
@@ -168,5 +171,36 @@ impl SurvivingDisk {
                 .as_ref()
                 .and_then(|state| read_pages(&*state.directory.volumes, &root, key, Extent::Node)),
         )
+    }
+}
+
+/// A disk as a source for its own host.
+pub struct DiskSource<'a>(pub &'a Mutex<SurvivingDisk>);
+
+impl InputSource for DiskSource<'_> {
+    fn read_tip(&self) -> Result<SourceTip, ArchiveError> {
+        Ok(SourceTip { certificate: lock(self.0).read_last_certificate(), ..SourceTip::default() })
+    }
+
+    fn read_certificates(&self, first_height: Height) -> Result<CertificatePage, ArchiveError> {
+        Ok(CertificatePage::from_survivor(lock(self.0).read_certificates(first_height)))
+    }
+
+    fn list_checkpoints(&self) -> Result<Vec<CertifiedCheckpoint>, ArchiveError> {
+        Ok(Vec::from_iter(lock(self.0).summarize().and_then(|summary| summary.checkpoint)))
+    }
+
+    fn read_manifest_page(&self, root: Digest, index: usize) -> Result<Option<ManifestPage>, ArchiveError> {
+        Ok(lock(self.0).find_rows(root).and_then(|rows| rows.manifest.get_page(index)))
+    }
+
+    fn read_chunk(&self, root: Digest, index: usize) -> Result<Option<Vec<u8>>, ArchiveError> {
+        Ok(lock(self.0).find_rows(root).and_then(|rows| rows.read_chunk(index)))
+    }
+
+    fn read_log_records(&self, generation: usize, first_index: usize) -> Result<Vec<Vec<u8>>, ArchiveError> {
+        let disk = lock(self.0);
+        let has_log = disk.summarize().is_some_and(|summary| summary.generation == generation as u64);
+        Ok(if has_log { disk.read_log_records(first_index) } else { Vec::new() })
     }
 }

@@ -1,6 +1,8 @@
 //! A host's part of a restore: it serves what is left of its disks, waits for the plan, and replays its own shards.
 
+mod approvals;
 mod disk;
+mod own_blocks;
 mod plan_checks;
 mod replay;
 mod server;
@@ -21,7 +23,9 @@ use mojave_recovery::Generations;
 use mojave_types::{Network, ValidatorId};
 use serde::Serialize;
 
+use self::approvals::{approve_plan, wait_for_approvals};
 use self::disk::SurvivingDisk;
+use self::own_blocks::{DiscardCause, KeptBlocks, OwnBlocks, add_certified_handovers};
 use self::plan_checks::{require_consistent_cut, require_current_signer};
 use self::replay::HostReplay;
 use self::server::{AcceptedPlan, HostState, Server};
@@ -58,7 +62,7 @@ fn start_server(
     );
     let address = &network.find_address(id).unwrap_or_default();
     let listener = mojave_node::bind_listener(address, None).context("stop this host's validators first")?;
-    let key = keys.secret_key.public_key();
+    let key = keys.secret_key.clone();
     let disk = SurvivingDisk::open(directory, generations, id)
         .with_context(|| format!("cannot read {}", directory.get_data_directory(id).display()))?;
     let endpoint = Endpoint::new(EndpointConfig {
@@ -71,6 +75,7 @@ fn start_server(
     Ok((
         Server {
             key,
+            approval: Default::default(),
             nonce: Digest(rand::random()),
             disk: Mutex::new(disk),
             is_acknowledged: false.into(),
@@ -96,15 +101,56 @@ fn check_network_ids(own_id: Digest, planned_id: Digest, source_id: Option<Diges
     Ok(())
 }
 
-fn install_plan(
-    (directory, workspace, own): (&HostDirectory, &Workspace, &Network),
-    location: &ArchiveLocation,
+/// Fails if the cut lacks more than `max_discarded_block_count` own blocks that a restore might keep. Returns that count with
+/// the blocks that depend on a lost one, which only the other shards can confirm.
+fn check_own_blocks(
+    own_blocks: &OwnBlocks<'_>,
+    (shards, replay): (&[KeptBlocks], &HostReplay<'_>),
     (validators, servers): (&[ValidatorId], &[Server]),
-    AcceptedPlan { plan, signer, .. }: &AcceptedPlan,
+    max_discarded_block_count: u64,
+) -> Result<u64> {
+    let list_disks = |kept: &KeptBlocks| {
+        let members = validators.iter().zip(servers).filter(|(id, _)| id.shard == kept.last_header.shard);
+        Vec::from_iter(members.map(|(_, server)| &server.disk))
+    };
+    let count_blocks = |kept: &KeptBlocks| {
+        list_disks(kept)
+            .into_iter()
+            .map(|disk| own_blocks.count_discarded_blocks(kept, disk))
+            .max()
+            .unwrap_or(0)
+    };
+    let counts = Vec::from_iter(shards.iter().map(count_blocks));
+    let mut unconfirmed_count = counts.iter().sum();
+    if unconfirmed_count <= max_discarded_block_count {
+        return Ok(unconfirmed_count);
+    }
+    let (total_count, mut avoidable_count) = (unconfirmed_count, 0);
+    for (kept, count) in shards.iter().zip(counts).filter(|(_, count)| *count > 0) {
+        match own_blocks.find_discard_cause(kept, &list_disks(kept), replay)? {
+            Some(DiscardCause::Fork) => unconfirmed_count -= count,
+            Some(DiscardCause::LostDependency) => {}
+            None => avoidable_count += count,
+        }
+        ensure!(
+            avoidable_count <= max_discarded_block_count,
+            "the plan discards {count} certified blocks of shard {} that this host has, and the host finds no cause; to \
+             accept that loss, run `mojave restore --max-discarded-blocks {total_count}` on this host",
+            kept.last_header.shard
+        );
+    }
+    Ok(unconfirmed_count)
+}
+
+fn install_plan(
+    (directory, workspace, host): (&HostDirectory, &Workspace, &HostState),
+    (location, max_discarded_block_count): (&ArchiveLocation, u64),
+    (all_validators, servers): (&[ValidatorId], &[Server]),
+    AcceptedPlan { plan, signer, digest, .. }: &AcceptedPlan,
     progress: &RestoreProgress,
 ) -> Result<HostReport> {
     progress.set_stage("Replaying this host's shards")?;
-    let Plan { genesis, source_genesis, shard_ends } = plan;
+    let (own, Plan { genesis, source_genesis, shard_ends, fork_proofs }) = (&*host.network, plan);
     let network = Arc::new(Network::new(genesis.clone())?);
     let source = source_genesis.clone().map(Network::new).transpose()?;
     check_network_ids(own.id, network.id, source.as_ref().map(|source| source.id))?;
@@ -112,9 +158,10 @@ fn install_plan(
     let is_live = |id: &ValidatorId| network.live_shards().any(|shard| shard == id.shard);
     // A host may also have the key of a former member, or of one that waits for its handover. Neither has a nonce.
     let is_member = |(id, server): &(&ValidatorId, &Server)| {
-        is_live(id) && network.get_validator(**id).is_some_and(|member| member.public_key == server.key)
+        is_live(id)
+            && network.get_validator(**id).is_some_and(|member| member.public_key == server.key.public_key())
     };
-    for (id, server) in validators.iter().zip(servers).filter(is_member) {
+    for (id, server) in all_validators.iter().zip(servers).filter(is_member) {
         let nonces = restore.manifest.get(id.shard.index()).into_iter().flat_map(|manifest| &manifest.nonces);
         ensure!(
             nonces.map(|nonce| (nonce.index, nonce.value)).any(|nonce| nonce == (id.index, server.nonce)),
@@ -125,9 +172,9 @@ fn install_plan(
     let close_disks = || servers.iter().for_each(|server| *lock(&server.disk) = SurvivingDisk::default());
     if source.is_some() {
         close_disks();
-        adopt_copied_network(directory, &network, validators)?;
+        adopt_copied_network(directory, &network, all_validators)?;
     }
-    let validators = Vec::from_iter(validators.iter().copied().filter(is_live));
+    let validators = Vec::from_iter(all_validators.iter().copied().filter(is_live));
     let generations = Generations::new(&source.map_or(network.clone(), Arc::new));
     let archive = Archive::open(location, network.clone())?.with_retries().without_later_restores();
     archive.probe_reading()?;
@@ -147,7 +194,7 @@ fn install_plan(
         }
         require_consistent_cut(executor, restore, shard_ends)
     };
-    std::thread::scope(|scope| {
+    let kept_shards = std::thread::scope(|scope| {
         let replay = &replay;
         let start_replay = |shard| {
             scope.spawn(move || replay.write_store(shard, &workspace.get_store_path(shard), check_state))
@@ -155,8 +202,37 @@ fn install_plan(
         let threads: Vec<_> = shards.into_iter().map(start_replay).collect();
         threads
             .into_iter()
-            .try_for_each(|thread| thread.join().map_err(|_| anyhow!("a replay has panicked"))?)
+            .map(|thread| thread.join().map_err(|_| anyhow!("a replay has panicked"))?)
+            .collect::<Result<Vec<_>>>()
     })?;
+    if source_genesis.is_none() {
+        let own = &add_certified_handovers(own, &network)?;
+        let own_blocks = OwnBlocks {
+            own,
+            network: &network,
+            generations: &generations,
+            location,
+            archive: &archive,
+            fork_proofs,
+        };
+        let unconfirmed_count = check_own_blocks(
+            &own_blocks,
+            (&kept_shards, &replay),
+            (all_validators, servers),
+            max_discarded_block_count,
+        )?;
+        let members = all_validators.iter().zip(servers).filter(|(id, _)| is_live(id));
+        members.for_each(|(_, server)| approve_plan(own, digest, server));
+        if unconfirmed_count > max_discarded_block_count {
+            let states = kept_shards.iter().map(|kept| &*kept.network);
+            wait_for_approvals((host, servers), (own, states), digest, progress).map_err(|error| {
+                anyhow!(
+                    "the plan discards {unconfirmed_count} certified blocks that this host has, and {error:#}; to accept that \
+                     loss, run `mojave restore --max-discarded-blocks {unconfirmed_count}` on this host"
+                )
+            })?;
+        }
+    }
     progress.set_stage("Writing the data directories")?;
     close_disks();
     install_stores(directory, workspace, &network, &validators)?;
@@ -181,9 +257,12 @@ fn wait_for_acknowledgements(plan: &Plan, servers: &[Server], progress: &Restore
 }
 
 /// Returns once this host has installed a plan. Until it starts to, it changes no ledger data.
+///
+/// It gives up at most `max_discarded_block_count` of its certified blocks without a cause that it has verified.
 pub fn restore_host(
     directory: &HostDirectory,
     location: &ArchiveLocation,
+    max_discarded_block_count: u64,
     progress: &RestoreProgress,
 ) -> Result<HostReport> {
     progress.set_stage("Reading the data directories")?;
@@ -198,11 +277,6 @@ pub fn restore_host(
         );
     }
     let network = crate::generations::load_host_network(directory)?;
-    ensure!(
-        validators.iter().any(|id| !network.is_retired(id.shard)),
-        "all validators in {} belong to retired shards, which take no part in a restore",
-        directory.0.display()
-    );
     let generations = Generations::new(&network);
     let started = validators.iter().map(|id| start_server(directory, &generations, *id));
     let (servers, endpoints): (Vec<_>, Vec<_>) = started.collect::<Result<_>>()?;
@@ -210,6 +284,9 @@ pub fn restore_host(
         network,
         plan: Default::default(),
         outcome: Default::default(),
+        is_awaiting_approvals: false.into(),
+        approvals: Default::default(),
+        has_all_approvals: false.into(),
         is_stopping: false.into(),
     };
     std::thread::scope(|scope| {
@@ -226,8 +303,8 @@ pub fn restore_host(
             loop {
                 if let Some(plan) = host.plan.get() {
                     return install_plan(
-                        (directory, &workspace, &host.network),
-                        location,
+                        (directory, &workspace, host),
+                        (location, max_discarded_block_count),
                         (&validators, &servers),
                         plan,
                         progress,

@@ -1,24 +1,37 @@
 //! Replays a host's shards up to the cut of a plan, and writes the stores from which their validators start.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
 use mojave_archive::{Archive, ArchivedInputs};
+use mojave_crypto::Digest;
 use mojave_execution::{CacheConfig, Executor};
 use mojave_recovery::{
     Generations, Origin, PlanEnvironment, PlanError, ReplayedCommit, ShardChain, ShardSources,
     build_first_rows, replay_shard,
 };
 use mojave_sync::StateStore;
-use mojave_types::{Certificate, Network, ShardId};
+use mojave_types::{BlockHeader, Certificate, Network, ShardId};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
+use super::own_blocks::KeptBlocks;
 use crate::installation::Workspace;
 use crate::progress::{RestoreProgress, lock};
 use crate::scratch_stores::{ScratchStores, convert_error, divide_cache};
+
+/// The end of one shard's replay.
+#[derive(Default)]
+struct ReplayedBlocks {
+    /// Of the last commit. It may be unsigned.
+    certificate: Option<Certificate>,
+    /// Of the last commit that no restore has named without a certificate.
+    certified_header: Option<BlockHeader>,
+    /// Of the blocks after that.
+    uncertified_hashes: BTreeSet<Digest>,
+}
 
 pub struct HostReplay<'a> {
     /// The network that is to run.
@@ -29,13 +42,12 @@ pub struct HostReplay<'a> {
     stores: ScratchStores<'a>,
     progress: &'a RestoreProgress,
     shard_count: usize,
-    /// Of each shard's last replayed block.
-    certificates: Mutex<BTreeMap<ShardId, Certificate>>,
+    replayed_blocks: Mutex<BTreeMap<ShardId, ReplayedBlocks>>,
 }
 
 impl PlanEnvironment for HostReplay<'_> {
     fn create_store(&self, shard: ShardId) -> Result<Arc<dyn StateStore>, PlanError> {
-        lock(&self.certificates).remove(&shard);
+        lock(&self.replayed_blocks).remove(&shard);
         self.stores.create_store(shard).map_err(convert_error)
     }
 
@@ -49,7 +61,16 @@ impl PlanEnvironment for HostReplay<'_> {
             certificate.header.height,
             self.network.get_last_kept_height(shard, self.network.get_generation() - 1),
         );
-        lock(&self.certificates).insert(shard, *certificate);
+        let mut shards = lock(&self.replayed_blocks);
+        let (replayed, generation) =
+            (shards.entry(shard).or_default(), certificate.header.epoch.get_generation());
+        if self.network.find_uncertified_hash(shard, height, generation).is_some() {
+            replayed.uncertified_hashes.extend(commit.blocks.iter().map(|block| block.header.compute_hash()));
+        } else {
+            replayed.certified_header = Some(certificate.header.clone());
+            replayed.uncertified_hashes.clear();
+        }
+        replayed.certificate = Some(*certificate);
         self.progress.set_height(shard, height, cut_height).map_err(convert_error)
     }
 
@@ -66,8 +87,8 @@ impl<'a> HostReplay<'a> {
         progress: &'a RestoreProgress,
         shard_count: usize,
     ) -> Self {
-        let (stores, certificates) = (ScratchStores::new(workspace), Mutex::default());
-        Self { network, generations, archive, stores, progress, shard_count, certificates }
+        let (stores, replayed_blocks) = (ScratchStores::new(workspace), Mutex::default());
+        Self { network, generations, archive, stores, progress, shard_count, replayed_blocks }
     }
 
     /// Writes the genesis store of the new generation of `shard` to `path`, unless `check_state` refuses the state at the cut.
@@ -76,15 +97,25 @@ impl<'a> HostReplay<'a> {
         shard: ShardId,
         path: &Path,
         check_state: impl Fn(&Executor) -> Result<()>,
-    ) -> Result<()> {
+    ) -> Result<KeptBlocks> {
         let (inputs, mut rng) =
             (ArchivedInputs::new(self.archive, shard), ChaCha20Rng::from_seed(rand::random()));
         let chain = ShardChain::open(self.generations, shard, ShardSources::from_archive(&inputs), &mut rng)?;
         let cut = replay_shard(&chain, self, &mut rng)?;
         check_state(cut.replay.get_executor())?;
-        let certificate = lock(&self.certificates).remove(&shard);
+        let ReplayedBlocks { certificate, certified_header, uncertified_hashes } =
+            lock(&self.replayed_blocks).remove(&shard).unwrap_or_default();
+        let start_header =
+            cut.checkpoint.as_ref().map(|(_, checkpoint)| checkpoint.certificate.header.clone());
+        let kept = KeptBlocks {
+            last_header: cut.get_header().clone(),
+            network: cut.replay.get_executor().get_network().clone(),
+            certified_header: certified_header.or(start_header),
+            uncertified_hashes,
+        };
         let rows = build_first_rows(self.network, cut, certificate)
             .context("the archive has commits after the new restore")?;
-        Ok(mojave_storage::write_genesis_store(path, self.network.compute_generation_id(), shard, rows)?)
+        mojave_storage::write_genesis_store(path, self.network.compute_generation_id(), shard, rows)?;
+        Ok(kept)
     }
 }

@@ -1,14 +1,14 @@
 //! Answers `mojave restore plan` at the address of one stopped validator.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
-use mojave_crypto::{Digest, PublicKey, Signature};
+use mojave_crypto::{Digest, PublicKey, SecretKey, Signature};
 use mojave_network::{Endpoint, Event, Peer};
-use mojave_types::{Lane, Network};
+use mojave_types::{Lane, Network, ShardId, ValidatorIndex};
 
 use super::disk::SurvivingDisk;
 use crate::progress::lock;
@@ -23,6 +23,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub struct AcceptedPlan {
     pub plan: Plan,
     pub signer: PublicKey,
+    /// Of its JSON.
+    pub digest: Digest,
     signature: Signature,
 }
 
@@ -31,11 +33,17 @@ pub struct HostState {
     pub network: Arc<Network>,
     pub plan: OnceLock<AcceptedPlan>,
     pub outcome: OnceLock<HostOutcome>,
+    pub is_awaiting_approvals: AtomicBool,
+    /// They are not verified.
+    pub approvals: Mutex<BTreeMap<ShardId, Vec<(ValidatorIndex, Signature)>>>,
+    pub has_all_approvals: AtomicBool,
     pub is_stopping: AtomicBool,
 }
 
 pub struct Server {
-    pub key: PublicKey,
+    pub key: SecretKey,
+    /// Of the accepted plan.
+    pub approval: OnceLock<Signature>,
     pub nonce: Digest,
     /// It is emptied before the directory is replaced.
     pub disk: Mutex<SurvivingDisk>,
@@ -59,7 +67,7 @@ impl Server {
         let signer = signer.context("the plan lacks the signature of the operator's key")?;
         let plan: Plan = serde_json::from_slice(json).context("the plan is from another release")?;
         ensure!(self.is_in_plan(&plan), "the plan was made before this host's `mojave restore` started");
-        Ok(AcceptedPlan { plan, signer, signature })
+        Ok(AcceptedPlan { plan, signer, digest, signature })
     }
 
     /// Returns the outcome of the plan with `signature`, and of no other.
@@ -72,7 +80,10 @@ impl Server {
             }
         };
         ensure!(accepted.signature == signature, "its host is installing another plan");
-        Ok(host.outcome.get().cloned().unwrap_or(HostOutcome::Running))
+        Ok(host.outcome.get().cloned().unwrap_or(match host.is_awaiting_approvals.load(Ordering::Acquire) {
+            true => HostOutcome::AwaitingApprovals,
+            false => HostOutcome::Running,
+        }))
     }
 
     fn handle_request(&self, host: &HostState, json: &mut Vec<u8>, request: HostRequest) -> HostReply {
@@ -113,6 +124,16 @@ impl Server {
             ),
             HostRequest::Acknowledge => {
                 self.is_acknowledged.store(host.outcome.get().is_some(), Ordering::Relaxed);
+                HostReply::Received
+            }
+            HostRequest::GetApproval => HostReply::Approval(self.approval.get().copied()),
+            HostRequest::WriteApprovals { shard, mut signatures } => {
+                signatures.truncate(host.network.committee_size.0);
+                lock(&host.approvals).insert(shard, signatures);
+                HostReply::Received
+            }
+            HostRequest::EndApprovals => {
+                host.has_all_approvals.store(host.plan.get().is_some(), Ordering::Release);
                 HostReply::Received
             }
         }

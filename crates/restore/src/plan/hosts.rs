@@ -1,8 +1,8 @@
 //! The plan's connections to the hosts.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow, bail, ensure};
@@ -15,7 +15,7 @@ use mojave_types::{ClientCredential, Height, Network, ShardId, ValidatorId};
 
 use crate::host_calls::HostCalls;
 use crate::other_members::OtherMembers;
-use crate::progress::RestoreProgress;
+use crate::progress::{RestoreProgress, lock};
 use crate::protocol::{HostOutcome, HostReply, HostRequest, Plan, ValidatorSummary, compute_plan_message};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -25,6 +25,9 @@ const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(10);
 const PLAN_PART_BYTES: usize = 48 << 10;
 /// Far more than any validator keeps. It ends the log of a faulty survivor.
 const MAX_LOG_BYTES: u64 = 16 << 30;
+
+/// The validators whose hosts have checked the plan or failed, each with its approval.
+type Approvals = Mutex<BTreeMap<ValidatorId, Option<Signature>>>;
 
 pub struct Hosts<'a> {
     network: Arc<Network>,
@@ -59,12 +62,12 @@ fn describe_wait(missing_ids: &[ValidatorId], foreign_ids: &BTreeSet<ValidatorId
 impl<'a> Hosts<'a> {
     /// Waits until the hosts of all but `max_missing_count` validators of each committee run `mojave restore`. It asks
     /// none of `excluded_ids`, which count towards f but not towards `max_missing_count`. It goes on without enough hosts of
-    /// `optional_shards`.
+    /// `optional_shards`. These include `retired_shards`, whose validators may keep running.
     pub fn connect(
         network: &Arc<Network>,
         credential: &ClientCredential,
         (max_missing_count, excluded_ids): (usize, &[ValidatorId]),
-        optional_shards: &BTreeSet<ShardId>,
+        (optional_shards, retired_shards): (&BTreeSet<ShardId>, &BTreeSet<ShardId>),
         progress: &'a RestoreProgress,
     ) -> Result<Self> {
         let max_faulty = network.committee_size.max_faulty();
@@ -111,6 +114,7 @@ impl<'a> Hosts<'a> {
                         }
                     }
                     HostReply::Installing => _ = installing_ids.insert(id),
+                    _ if retired_shards.contains(&id.shard) => {}
                     _ => _ = running_ids.insert(id),
                 }
             }
@@ -188,8 +192,14 @@ impl<'a> Hosts<'a> {
         let json = serde_json::to_vec(plan)?;
         let (domain, digest) = compute_plan_message(&self.network, &json);
         let (json, signature) = (&json[..], credential.secret_key.sign(&domain, &digest));
+        let approvals = &Approvals::default();
+        let install = move |id| {
+            let result = self.install_on_host(id, (json, signature), approvals);
+            lock(approvals).entry(id).or_default();
+            result
+        };
         std::thread::scope(|scope| {
-            let start_thread = |&id| (id, scope.spawn(move || self.install_on_host(id, json, signature)));
+            let start_thread = |&id| (id, scope.spawn(move || install(id)));
             let mut threads = BTreeMap::from_iter(self.summaries.keys().map(start_thread));
             let mut failures = BTreeMap::new();
             loop {
@@ -207,17 +217,49 @@ impl<'a> Hosts<'a> {
         })
     }
 
-    fn install_on_host(&self, id: ValidatorId, json: &[u8], signature: Signature) -> Result<()> {
+    /// Sends the approvals to the host of `id`, if those of all hosts are known. Returns whether it has.
+    fn send_approvals(&self, id: ValidatorId, approvals: &Approvals) -> Result<bool> {
+        let approvals = lock(approvals).clone();
+        if approvals.len() < self.summaries.len() {
+            return Ok(false);
+        }
+        for shard in self.network.shards() {
+            let members = approvals.iter().filter(|(id, _)| id.shard == shard);
+            let signatures = members.filter_map(|(id, signature)| Some((id.index, (*signature)?))).collect();
+            self.calls.call_host(id, &HostRequest::WriteApprovals { shard, signatures })?;
+        }
+        self.calls.call_host(id, &HostRequest::EndApprovals).map(|_| true)
+    }
+
+    fn install_on_host(
+        &self,
+        id: ValidatorId,
+        (json, signature): (&[u8], Signature),
+        approvals: &Approvals,
+    ) -> Result<()> {
         for (bytes, offset) in json.chunks(PLAN_PART_BYTES).zip((0..).step_by(PLAN_PART_BYTES)) {
             self.calls.call_host(id, &HostRequest::WritePlan { offset, bytes: bytes.to_vec() })?;
         }
+        let mut has_sent_approvals = false;
         let result = loop {
-            match self.calls.call_host(id, &HostRequest::Install(signature))? {
-                HostReply::Outcome(HostOutcome::Running) => std::thread::sleep(POLL_INTERVAL),
-                HostReply::Outcome(HostOutcome::Restored) => break Ok(()),
-                HostReply::Outcome(HostOutcome::Failed(cause)) => break Err(anyhow!(cause)),
-                _ => bail!("its host has sent no outcome"),
+            let HostReply::Outcome(outcome) = self.calls.call_host(id, &HostRequest::Install(signature))?
+            else {
+                bail!("its host has sent no outcome")
+            };
+            if !matches!(outcome, HostOutcome::Running) && !lock(approvals).contains_key(&id) {
+                let reply = self.calls.call_host(id, &HostRequest::GetApproval)?;
+                let approval = if let HostReply::Approval(approval) = reply { approval } else { None };
+                lock(approvals).insert(id, approval);
             }
+            match outcome {
+                HostOutcome::Running => {}
+                HostOutcome::AwaitingApprovals => {
+                    has_sent_approvals = has_sent_approvals || self.send_approvals(id, approvals)?;
+                }
+                HostOutcome::Restored => break Ok(()),
+                HostOutcome::Failed(cause) => break Err(anyhow!(cause)),
+            }
+            std::thread::sleep(POLL_INTERVAL);
         };
         self.calls.notify_host(id, &HostRequest::Acknowledge);
         result
@@ -267,8 +309,7 @@ impl InputSource for Survivor<'_> {
         let reply = self.call_host(&HostRequest::GetCertificates { first_height })?;
         let certificates =
             if let HostReply::Certificates(certificates) = reply { certificates } else { Vec::new() };
-        let end_height = certificates.last().map_or(Height::MAX, |last| last.header.height.saturating_add(1));
-        Ok(CertificatePage { certificates, end_height })
+        Ok(CertificatePage::from_survivor(certificates))
     }
 
     fn list_checkpoints(&self) -> Result<Vec<CertifiedCheckpoint>, ArchiveError> {

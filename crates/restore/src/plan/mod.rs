@@ -3,6 +3,7 @@
 
 mod archive_gaps;
 mod cut_search;
+mod fork_proofs;
 mod hosts;
 mod publication;
 mod recorder;
@@ -26,11 +27,12 @@ use mojave_types::{
 
 use self::archive_gaps::GapRepair;
 use self::cut_search::{PlannedCut, find_cut, list_sources};
+use self::fork_proofs::find_fork_proof;
 use self::hosts::{Hosts, Survivor};
 use self::publication::ShardPublication;
 use self::recorder::{Recorder, Recording};
 pub use self::report::{PlanReport, PlannedShard};
-use self::retired_shards::RetiredCut;
+use self::retired_shards::{RetiredCut, list_history_shards};
 use self::undone_restores::{list_restores, require_known_generations, undo_unstarted_restores};
 use crate::disk_reserve::DiskReserve;
 use crate::generations::{
@@ -341,15 +343,21 @@ fn run_plan(
     archive.probe_reading()?;
     // Its clones share their handovers, and the hosts may know later ones than the archive.
     let own = if new_genesis.is_none() { &lost } else { own };
+    let mut optional_shards = &lost.governance.draining_shards - required_shards;
+    let mut history_shards = BTreeSet::new();
+    if new_genesis.is_none() {
+        history_shards = &list_history_shards(&lost, &archive)? - required_shards;
+        optional_shards.extend(&history_shards);
+    }
     let mut retired_shards = lost.governance.retired_shards.clone();
-    retired_shards.retain(|shard, _| !required_shards.contains(shard));
+    retired_shards.retain(|shard, _| !required_shards.contains(shard) && !history_shards.contains(shard));
     let own =
         Arc::new(own.with_governance(Governance { retired_shards, ..Governance::clone(&own.governance) }));
     let mut hosts = Hosts::connect(
         &own,
         credential,
         (options.max_missing_validator_count, &options.excluded_validators),
-        &(&lost.governance.draining_shards - required_shards),
+        (&optional_shards, &history_shards),
         progress,
     )?;
     let mut survivors: Vec<_> = lost.shards().map(|_| Vec::new()).collect();
@@ -408,6 +416,11 @@ fn run_plan(
             channels: cut.replay.get_executor().get_channel_states(),
         };
         let shard_ends = cuts.iter().map(describe_end).collect();
+        let mut fork_proofs = Vec::new();
+        for cut in &cuts {
+            let survivors = &survivors[cut.get_header().shard.index()];
+            fork_proofs.extend(find_fork_proof(&generations, (&archive, survivors), cut)?);
+        }
         let mut plan = match copy {
             Some((governance, genesis)) => Plan {
                 genesis: Genesis {
@@ -419,8 +432,9 @@ fn run_plan(
                 },
                 source_genesis: Some(restored.genesis.clone()),
                 shard_ends,
+                fork_proofs,
             },
-            None => Plan { genesis: restored.genesis.clone(), source_genesis: None, shard_ends },
+            None => Plan { genesis: restored.genesis.clone(), source_genesis: None, shard_ends, fork_proofs },
         };
         // The ledger may have the addresses of lost machines.
         plan.genesis = Network::new(plan.genesis)?
@@ -455,6 +469,7 @@ fn run_plan(
     // The manifest has no nonce of theirs.
     hosts.summaries.retain(|id, _| id.shard.index() < restored.shard_count());
     let mut failures = hosts.install_plan(&plan, credential, progress)?;
+    failures.retain(|id, _| !restored.is_retired(id.shard));
     let mut absences = BTreeMap::new();
     for id in own.live_validators().filter(|id| !restored.is_retired(id.shard)) {
         let [key, restored_key] =

@@ -1,8 +1,9 @@
 //! The cut of a shard whose retirement every other shard has executed.
 //!
 //! **Invariant:** its history extends to `Retirement::height`, whatever the archive has of it, since the other shards keep
-//! its effects. It needs neither inputs nor validators.
+//! its effects. It needs neither inputs nor validators, but those may have blocks that the archive lacks.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 use std::time::UNIX_EPOCH;
 
@@ -32,6 +33,20 @@ fn read_last_header(archive: &Archive, shard: ShardId, last_height: Height) -> R
         (height, distance) = (height.saturating_sub(distance), distance.saturating_mul(2));
     }
     Ok(None)
+}
+
+/// Returns the retired shards whose hosts a plan asks for blocks: those that no restore has left out yet, and those whose last
+/// blocks the archive lacks.
+pub fn list_history_shards(network: &Network, archive: &Archive) -> Result<BTreeSet<ShardId>> {
+    let mut shards = BTreeSet::new();
+    for retirement in network.governance.retired_shards.values() {
+        if !network.is_omitted_by_restore(retirement.shard)
+            || RetiredCut::read(network, archive, *retirement)?.find_missing_heights().is_some()
+        {
+            shards.insert(retirement.shard);
+        }
+    }
+    Ok(shards)
 }
 
 impl RetiredCut {

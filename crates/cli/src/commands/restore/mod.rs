@@ -56,7 +56,8 @@ pub struct Arguments {
     /// The archive of the network to copy, which is only read [default: --archive]
     #[arg(long, value_name = "DIR|URL", requires = "as_new_network")]
     source_archive: Option<ArchiveLocation>,
-    /// Restore even if this many certified blocks are discarded, with their payments
+    /// Restore even if this many certified blocks are discarded, with their payments. A host counts only its own blocks
+    /// whose loss it cannot verify as unavoidable
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     max_discarded_blocks: u64,
     /// Restore a ledger on which `mojave audit` has failed before, although value in flight is on no channel
@@ -125,7 +126,8 @@ fn restore_single_host(
     let host_progress = RestoreProgress::default();
     std::thread::scope(|scope| {
         let host = scope.spawn(|| {
-            restore_host(&options.directory, &options.archive, &host_progress)
+            // Its operator has given the consent to the plan.
+            restore_host(&options.directory, &options.archive, u64::MAX, &host_progress)
                 .inspect_err(|_| progress.cancel())
         });
         let result = restore_network(options, credential, progress);
@@ -165,15 +167,16 @@ impl Arguments {
 
     fn run_host(&self, options: &PlanOptions) -> Result<()> {
         ensure!(
-            (self.max_discarded_blocks, self.max_missing_validators) == (0, 0)
+            self.max_missing_validators == 0
                 && !self.allow_imbalance
                 && self.exclude.is_empty()
                 && self.archived_restores.is_none()
                 && self.as_new_network.is_none(),
-            "a host takes only --directory and --archive; give the other options to `mojave restore plan`"
+            "a host takes only --directory, --archive and --max-discarded-blocks; give the other options to `mojave restore plan`"
         );
-        let report =
-            run_with_progress(|progress| restore_host(&options.directory, &options.archive, progress))?;
+        let report = run_with_progress(|progress| {
+            restore_host(&options.directory, &options.archive, self.max_discarded_blocks, progress)
+        })?;
         self.print_report(
             format!("Restored. Restore {} has the id {}.", report.generation, report.generation_id),
             &report,

@@ -53,8 +53,12 @@ fn describe_shard(report: &PlannedShard) -> Vec<String> {
         )
     };
     lines.extend(report.unlisted_heights.iter().map(describe_unlisted));
+    let remedy = match report.is_retired {
+        true => "; if a disk of this shard is left, repeat the restore with its host before the start",
+        false => "",
+    };
     let describe_missing = |heights| {
-        format!("  the archive keeps a gap at {}, which no survivor has", describe_heights(heights))
+        format!("  the archive keeps a gap at {}, which no survivor has{remedy}", describe_heights(heights))
     };
     lines.extend(report.missing_heights.iter().map(describe_missing));
     lines.extend(

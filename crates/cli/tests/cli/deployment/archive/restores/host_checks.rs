@@ -5,7 +5,8 @@ use std::sync::Arc;
 use mojave_crypto::Digest;
 use mojave_network::{CallClient, Endpoint, EndpointConfig, Identity, Limits};
 use mojave_restore::protocol::{
-    HostOutcome, HostReply, HostRequest, Plan, ShardEnd, compute_plan_message, decode_reply, encode_frame,
+    HostOutcome, HostReply, HostRequest, Plan, ShardEnd, compute_plan_message, create_approval_domain,
+    decode_reply, encode_frame,
 };
 use mojave_types::{
     BlockHeader, ChannelState, ClientCredential, Genesis, HeaderTree, Restore, RestoreNonce, ShardManifest,
@@ -26,11 +27,15 @@ struct Operator {
 
 impl Operator {
     fn connect(fixture: &Fixture) -> Self {
+        Self::connect_with_options(fixture, "")
+    }
+
+    fn connect_with_options(fixture: &Fixture, options: &str) -> Self {
         // The cleanup process of a killed restore holds the lock for a moment.
         let is_unlocked = || fs::File::open(fixture.get_path("h1")).unwrap().try_lock().is_ok();
         wait_until("no restore runs", is_unlocked);
-        let host =
-            fixture.start_script("restore", &format!(r#"exec "$0" restore {ARCHIVE_OPTION} --directory h1"#));
+        let script = format!(r#"exec "$0" restore {ARCHIVE_OPTION} --directory h1 {options}"#);
+        let host = fixture.start_script("restore", &script);
         let network = fixture.client.network().clone();
         let credential = mojave_client::load_credential(fixture.get_path("h1/keys/operator.key")).unwrap();
         let config = EndpointConfig {
@@ -75,11 +80,11 @@ impl Operator {
         };
         let genesis = Genesis { restores: vec![restore], ..self.network.genesis.clone() };
         fixture.open_archive(Arc::new(Network::new(genesis.clone()).unwrap())).record_start().unwrap();
-        Plan { genesis, source_genesis: None, shard_ends }
+        Plan { genesis, source_genesis: None, shard_ends, fork_proofs: Vec::new() }
     }
 
-    /// Returns the cause for which the host refuses `plan`, without acknowledging it.
-    fn read_refusal(&self, plan: &Plan) -> String {
+    /// Sends `plan`, and returns the first outcome for which `is_awaited` holds. It acknowledges none.
+    fn wait_for_outcome(&self, plan: &Plan, is_awaited: impl Fn(&HostOutcome) -> bool) -> HostOutcome {
         let (bytes, mut outcome) = (serde_json::to_vec(plan).unwrap(), HostOutcome::Running);
         let (domain, digest) = compute_plan_message(&self.network, &bytes);
         self.call_host(self.ids[0], &HostRequest::WritePlan { offset: 0, bytes });
@@ -89,8 +94,15 @@ impl Operator {
                 panic!("no outcome")
             };
             outcome = reply;
-            !matches!(outcome, HostOutcome::Running)
+            is_awaited(&outcome)
         });
+        outcome
+    }
+
+    /// Returns the cause for which the host refuses `plan`.
+    fn read_refusal(&self, plan: &Plan) -> String {
+        let is_final = |outcome: &_| matches!(outcome, HostOutcome::Restored | HostOutcome::Failed(_));
+        let outcome = self.wait_for_outcome(plan, is_final);
         let HostOutcome::Failed(cause) = outcome else { panic!("the host has installed the plan") };
         cause
     }
@@ -185,15 +197,80 @@ fn replaced_operator_key_restores_no_host_with_an_old_genesis() {
     }
 }
 
-/// An open bug: the signer of a plan can reverse payments by choosing an older cut.
 #[test]
-#[should_panic(expected = "the host has installed the plan")]
 fn host_refuses_a_cut_below_its_own_certified_blocks_without_consent() {
     let _lock = lock_machine();
     let mut fixture = Fixture::create_for_execution("");
     fixture.settle_transfer(1, 0);
     fixture.stop_archived_network();
-    let operator = Operator::connect(&fixture);
     let headers = [0, 1].map(|shard| BlockHeader { shard: ShardId(shard), ..BlockHeader::default() });
-    operator.read_refusal(&operator.build_plan(&fixture, headers, Vec::new()));
+    let mut cause = String::new();
+    // The signer can delete the archived commits after its cut.
+    for deletes_commits in [false, true] {
+        let paths = [0, 1].map(|shard| fixture.list_inputs(shard, "commits")).concat();
+        paths.iter().filter(|_| deletes_commits).for_each(|path| fs::remove_file(path).unwrap());
+        let operator = Operator::connect(&fixture);
+        cause = operator.read_refusal(&operator.build_plan(&fixture, headers.clone(), Vec::new()));
+        assert!(cause.contains("the host finds no cause"), "{cause}");
+        let reply = operator.call_host(operator.ids[0], &HostRequest::GetApproval);
+        assert!(matches!(reply, HostReply::Approval(None)));
+        assert_eq!(
+            mojave_node::load_network(fixture.get_path("h1/genesis.json")).unwrap().get_generation(),
+            0
+        );
+    }
+
+    let option = &cause[cause.find("--max-discarded-blocks").unwrap()..cause.rfind('`').unwrap()];
+    let operator = Operator::connect_with_options(&fixture, option);
+    let plan = operator.build_plan(&fixture, headers, Vec::new());
+    let outcome = operator.wait_for_outcome(&plan, |outcome| !matches!(outcome, HostOutcome::Running));
+    assert!(matches!(outcome, HostOutcome::Restored));
+}
+
+#[test]
+fn host_discards_blocks_behind_a_lost_dependency_only_with_the_approval_of_that_shard() {
+    let _lock = lock_machine();
+    // Shard 0 then has no block before it receives from shard 1.
+    let mut fixture = Fixture::create_for_execution("[parameters]\nload_report_interval_ms = 86400000");
+    fixture.settle_transfer(1, 0);
+    fixture.stop_archived_network();
+    fixture.delete_data(1, "1-");
+    let archive = fixture.open_archive(fixture.client.network().clone());
+    let mut headers = [0, 1].map(|shard| BlockHeader { shard: ShardId(shard), ..BlockHeader::default() });
+    // The last block of shard 0 that has neither an entry nor the receipt.
+    let blocks = archive.read_verified_blocks(ShardId(0), Height(1)).unwrap();
+    if let Some(block) = blocks.iter().take_while(|block| block.entries.is_empty()).last() {
+        headers[0] = block.certificate.header.clone();
+    }
+
+    for approving_shard_count in [1, 2] {
+        let operator = Operator::connect(&fixture);
+        let plan = operator.build_plan(&fixture, headers.clone(), Vec::new());
+        let outcome = operator.wait_for_outcome(&plan, |outcome| !matches!(outcome, HostOutcome::Running));
+        assert!(matches!(outcome, HostOutcome::AwaitingApprovals), "{outcome:?}");
+        let (_, digest) = compute_plan_message(&operator.network, &serde_json::to_vec(&plan).unwrap());
+        let sign_approval = |shard: u16, index: u16| {
+            let path = fixture.get_path(&format!("h{}/validators/{shard}-{index}/validator.key", index + 1));
+            let (id, keys) = mojave_node::ValidatorKeys::load_for_network(&path, &operator.network).unwrap();
+            (id.index, keys.secret_key.sign(&create_approval_domain(&operator.network), &digest))
+        };
+        for shard in 0..2 {
+            let mut signatures = Vec::from_iter((0..3).map(|index| sign_approval(shard, index)));
+            if shard >= approving_shard_count {
+                // A repeated member and a key of another shard do not complete a quorum.
+                signatures[2] = signatures[1];
+                signatures.push(sign_approval(0, 3));
+            }
+            let request = HostRequest::WriteApprovals { shard: ShardId(shard), signatures };
+            operator.call_host(operator.ids[0], &request);
+        }
+        operator.call_host(operator.ids[0], &HostRequest::EndApprovals);
+        match operator.wait_for_outcome(&plan, |outcome| !matches!(outcome, HostOutcome::AwaitingApprovals)) {
+            HostOutcome::Failed(cause) if approving_shard_count == 1 => {
+                assert!(cause.contains("fewer than 3 members of shard 1 approve"), "{cause}")
+            }
+            HostOutcome::Restored if approving_shard_count == 2 => {}
+            outcome => panic!("{approving_shard_count} shards have approved: {outcome:?}"),
+        }
+    }
 }
