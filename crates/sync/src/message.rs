@@ -166,6 +166,11 @@ impl Message {
         }
     }
 
+    /// Returns whether it belongs to the transfer of a bucket, or paces transfers.
+    pub fn is_transfer_traffic(&self) -> bool {
+        self.concerns_move() || matches!(self, Self::Probe { .. } | Self::ProbeReply { .. })
+    }
+
     /// Returns whether a validator of another shard may send it.
     pub(crate) fn concerns_move(&self) -> bool {
         match self {

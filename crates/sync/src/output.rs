@@ -46,7 +46,7 @@ pub struct Completion(pub(crate) JobResult);
 pub(crate) enum JobResult {
     Flushed(Snapshot),
     Installed { snapshot: Snapshot, roots: CertifiedRoots, move_partitions: Vec<Partition> },
-    Scanned(ScanStep),
+    Scanned(Vec<ScanStep>),
     Hashed { height: Height, chunks: Option<Vec<ChunkInfo>> },
     Scrubbed { is_intact: bool },
     ChunkRead(Option<SnapshotRead>),
@@ -69,8 +69,9 @@ pub(crate) struct ScanStep {
     pub subject: Subject,
     pub snapshot_read: Option<SnapshotRead>,
     pub first_index: usize,
-    /// Each entry with its chunk. There is none if the checkpoint is damaged.
+    /// Each entry with its chunk. There is none if the job has ended before this subject.
     pub chunks: Vec<(ChunkInfo, Vec<u8>)>,
+    pub is_damaged: bool,
 }
 
 #[derive(Default)]

@@ -19,6 +19,9 @@ const LOW_BYTES_PER_S: u64 = 30_000_000;
 /// A faulty peer can supply that sample, so it counts only while the delay of f+1 peers is below this.
 const MAX_CPU_DELAY: Micros = 50_000;
 const BURST_MS: u64 = 3;
+/// A chunk that waits for credit gets it from its due time, however late the next turn is, up to this much. The rate then
+/// does not depend on how busy the protocol thread is.
+const MAX_CATCH_UP_BYTES: u64 = 1 << 20;
 /// A smaller transfer ends before a measurement could affect it.
 const MIN_PROBED_BYTES: u64 = 1 << 20;
 /// A transfer has ended after this long without traffic.
@@ -90,6 +93,8 @@ pub struct Pacer {
     bytes_per_s: u64,
     max_bytes_per_s: u64,
     limiters: [RateLimiter; 2],
+    /// For each direction, the last turn in which a chunk has waited for credit, unless none has in a later turn.
+    blocked_at: [Option<Micros>; 2],
     paths: Vec<(ValidatorId, Path)>,
     max_faulty: usize,
     probe_count: usize,
@@ -115,6 +120,7 @@ impl Pacer {
             bytes_per_s,
             max_bytes_per_s,
             limiters: [RateLimiter::new(bytes_per_s, bytes_per_s * BURST_MS / 1000); 2],
+            blocked_at: [None; 2],
             paths: config.list_peers(config.id.shard).map(|peer| (peer, Path::default())).collect(),
             max_faulty: config.network.committee_size.max_faulty(),
             probe_count: 0,
@@ -135,8 +141,12 @@ impl Pacer {
     }
 
     /// Returns whether a chunk may be sent or requested, and otherwise schedules a poll for then.
-    pub fn poll_credit(&self, direction: Direction, now: Micros, outbox: &mut Outbox) -> bool {
-        outbox.poll_timer(self.limiters[direction as usize].get_credit_time(), now)
+    pub fn poll_credit(&mut self, direction: Direction, now: Micros, outbox: &mut Outbox) -> bool {
+        let has_credit = outbox.poll_timer(self.limiters[direction as usize].get_credit_time(), now);
+        if !has_credit {
+            self.blocked_at[direction as usize] = Some(now);
+        }
+        has_credit
     }
 
     pub fn spend_bytes(&mut self, direction: Direction, size_bytes: usize, now: Micros, outbox: &mut Outbox) {
@@ -148,13 +158,17 @@ impl Pacer {
             // These probes precede the transfer, so they measure the base round trips.
             (0..self.paths.len()).for_each(|_| self.send_probe(now, outbox));
         }
-        self.limiters[direction as usize].spend(size_bytes as u64, now);
+        let earliest = now.saturating_sub(MAX_CATCH_UP_BYTES * 1_000_000 / self.bytes_per_s.max(1));
+        let due_at = self.blocked_at[direction as usize].map_or(now, |blocked_at| blocked_at.max(earliest));
+        self.limiters[direction as usize].spend(size_bytes as u64, due_at);
         self.transfer_bytes += size_bytes as u64;
         self.bytes_since_adjustment += size_bytes as u64;
         self.spent_at = now;
     }
 
+    /// Must follow the chunks of each turn.
     pub fn poll(&mut self, now: Micros, outbox: &mut Outbox) {
+        self.blocked_at.iter_mut().for_each(|blocked_at| _ = blocked_at.take_if(|time| *time < now));
         if self.transfer_bytes >= MIN_PROBED_BYTES && now.saturating_sub(self.spent_at) <= IDLE_TIMEOUT {
             if now.saturating_sub(self.adjusted_at) > ADJUSTMENT_TIMEOUT {
                 let delay = self.select_delay(now);

@@ -441,7 +441,7 @@ impl SyncService {
                 self.catalog.staged_partitions = move_partitions.into_iter().collect();
                 self.handle_installed(snapshot, now)
             }
-            JobResult::Scanned(step) => self.server.handle_scan_step(step, now, &mut self.outbox),
+            JobResult::Scanned(steps) => self.server.handle_scan_steps(steps, now, &mut self.outbox),
             JobResult::Hashed { height, chunks } => {
                 self.server.hasher.handle_job_result(&self.catalog, height, chunks)
             }

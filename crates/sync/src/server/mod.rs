@@ -289,9 +289,10 @@ impl Server {
         }
     }
 
-    pub fn handle_scan_step(&mut self, mut step: ScanStep, now: Micros, outbox: &mut Outbox) {
-        step.snapshot_read.take().into_iter().for_each(|read| self.budgets.charge_read(read, 0, now));
-        self.scanner.apply_step(step, &mut self.uploader.cache, outbox);
+    pub fn handle_scan_steps(&mut self, mut steps: Vec<ScanStep>, now: Micros, outbox: &mut Outbox) {
+        let reads = steps.iter_mut().filter_map(|step| step.snapshot_read.take());
+        reads.for_each(|read| self.budgets.charge_read(read, 0, now));
+        self.scanner.finish_job(steps, &mut self.uploader.cache, outbox);
     }
 
     pub fn handle_chunk_read(&mut self, read: Option<SnapshotRead>, now: Micros) {

@@ -13,10 +13,64 @@ use crate::output::{JobQueue, JobResult, Outbox, ScanStep, SnapshotRead};
 
 /// A job does about this many chunks' worth of reading, so that no other job waits long on the bulk queue.
 const STEP_CHUNK_COUNT: usize = 8;
-/// Enough that the bulk thread does not idle between small buckets.
+/// Enough that the bulk thread does not idle between jobs.
 const MAX_MOVE_JOB_COUNT: usize = 2;
+/// Small buckets share a job, since each job waits for a turn of the protocol thread.
+const MAX_BUCKETS_PER_JOB: usize = 32;
 /// A scan pauses this far ahead of the highest requested index.
 const MAX_LEAD_CHUNK_COUNT: usize = MAX_PAGE_CHUNK_COUNT;
+
+/// The part of one scan that a job may do.
+struct ScanRequest {
+    subject: Subject,
+    payer: Option<(ValidatorId, Height)>,
+    rows: ServedRows,
+    first_index: usize,
+    start_key: Vec<u8>,
+}
+
+impl ScanRequest {
+    /// Reads chunks, and adds their cost to `job_cost_bytes`, until that is over the limit of a job. It blocks.
+    fn read_chunks(self, chunk_bytes: usize, job_cost_bytes: &mut usize) -> ScanStep {
+        let Self { subject, payer, rows, first_index, start_key } = self;
+        let (mut chunks, mut last_key, mut cost_bytes, mut is_damaged) = (Vec::new(), Vec::new(), 0, false);
+        let mut next_key = Some(start_key.clone());
+        while *job_cost_bytes + cost_bytes <= STEP_CHUNK_COUNT * chunk_bytes
+            && let Some(key) = next_key.take()
+        {
+            let Some(mut chunk) = rows.read_chunk(key, chunk_bytes) else {
+                is_damaged = true;
+                break;
+            };
+            next_key.clone_from(&chunk.end_key);
+            last_key = last_key.max(std::mem::take(&mut chunk.last_key));
+            cost_bytes += chunk.cost_bytes;
+            if next_key.is_none() {
+                chunk.bytes.shrink_to_fit();
+            }
+            chunks.push((chunk.compute_info(), chunk.bytes));
+        }
+        *job_cost_bytes += cost_bytes;
+        let snapshot_read = payer.map(|(requester, height)| SnapshotRead {
+            requester,
+            is_scan: true,
+            height,
+            start_key,
+            last_key,
+            cost_bytes,
+        });
+        ScanStep { subject, snapshot_read, first_index, chunks, is_damaged }
+    }
+}
+
+fn start_job(requests: Vec<ScanRequest>, chunk_bytes: usize, outbox: &mut Outbox) {
+    outbox.run(JobQueue::Bulk, move || {
+        let mut cost_bytes = 0;
+        JobResult::Scanned(
+            requests.into_iter().map(|request| request.read_chunks(chunk_bytes, &mut cost_bytes)).collect(),
+        )
+    });
+}
 
 #[derive(Default)]
 struct Scan {
@@ -42,41 +96,17 @@ impl Scan {
         self.manifest.last().and_then(|chunk| chunk.end_key.clone()).unwrap_or_default()
     }
 
-    /// Starts the job that scans the next chunks, unless the rows are not flushed yet.
-    fn start_job(
-        &mut self,
-        subject: Subject,
-        payer: Option<(ValidatorId, Height)>,
-        chunk_bytes: usize,
-        outbox: &mut Outbox,
-    ) {
-        let Some(rows) = self.rows.clone() else { return };
-        let (first_index, start_key) = (self.manifest.len(), self.get_next_key());
+    /// Returns what a job must scan next, unless the rows are not flushed yet.
+    fn start_step(&mut self, subject: Subject, payer: Option<(ValidatorId, Height)>) -> Option<ScanRequest> {
+        let rows = self.rows.clone()?;
         self.is_running = true;
-        outbox.run(JobQueue::Bulk, move || {
-            let (mut chunks, mut last_key, mut cost_bytes) = (Vec::new(), Vec::new(), 0);
-            let mut next_key = Some(start_key.clone());
-            while cost_bytes <= STEP_CHUNK_COUNT * chunk_bytes
-                && let Some(mut chunk) = next_key.take().and_then(|key| rows.read_chunk(key, chunk_bytes))
-            {
-                next_key.clone_from(&chunk.end_key);
-                last_key = last_key.max(std::mem::take(&mut chunk.last_key));
-                cost_bytes += chunk.cost_bytes;
-                if next_key.is_none() {
-                    chunk.bytes.shrink_to_fit();
-                }
-                chunks.push((chunk.compute_info(), chunk.bytes));
-            }
-            let snapshot_read = payer.map(|(requester, height)| SnapshotRead {
-                requester,
-                is_scan: true,
-                height,
-                start_key,
-                last_key,
-                cost_bytes,
-            });
-            JobResult::Scanned(ScanStep { subject, snapshot_read, first_index, chunks })
-        });
+        Some(ScanRequest {
+            subject,
+            payer,
+            rows,
+            first_index: self.manifest.len(),
+            start_key: self.get_next_key(),
+        })
     }
 
     fn answer_peers(&mut self, subject: Subject, outbox: &mut Outbox) {
@@ -163,17 +193,21 @@ impl Scanner {
         scan.answer_peers(subject, outbox);
     }
 
-    pub fn apply_step(&mut self, step: ScanStep, cache: &mut ChunkCache, outbox: &mut Outbox) {
-        let ScanStep { subject, first_index, chunks, .. } = step;
-        match subject {
+    pub fn finish_job(&mut self, steps: Vec<ScanStep>, cache: &mut ChunkCache, outbox: &mut Outbox) {
+        match steps.first().expect("a job has a step").subject {
             Subject::Snapshot(_) => self.has_snapshot_job = false,
             Subject::Move(_) => self.move_job_count -= 1,
         }
+        steps.into_iter().for_each(|step| self.apply_step(step, cache, outbox));
+    }
+
+    fn apply_step(&mut self, step: ScanStep, cache: &mut ChunkCache, outbox: &mut Outbox) {
+        let ScanStep { subject, first_index, chunks, is_damaged, .. } = step;
         let Some(scan) = self.scans.get_mut(&subject).filter(|scan| scan.manifest.len() == first_index)
         else {
             return;
         };
-        (scan.is_running, scan.is_damaged) = (false, chunks.is_empty());
+        (scan.is_running, scan.is_damaged) = (false, is_damaged);
         for (info, bytes) in chunks {
             if let Subject::Move(id) = subject {
                 self.exported_bytes += bytes.len() as u64;
@@ -191,15 +225,27 @@ impl Scanner {
         chunk_bytes: usize,
         outbox: &mut Outbox,
     ) {
-        for (subject, scan) in &mut self.scans {
-            if let Subject::Move(id) = *subject
-                && self.move_job_count < MAX_MOVE_JOB_COUNT
-                && scan.needs_job()
-            {
-                scan.rows = scan.rows.take().or_else(|| find_rows(id));
-                scan.start_job(*subject, None, chunk_bytes, outbox);
-                self.move_job_count += usize::from(scan.is_running);
+        while self.move_job_count < MAX_MOVE_JOB_COUNT {
+            let mut requests = Vec::new();
+            for (subject, scan) in &mut self.scans {
+                // A bucket that has filled a job would leave nothing for the others in it.
+                let is_large = scan.manifest.len() >= STEP_CHUNK_COUNT;
+                if let Subject::Move(id) = *subject
+                    && scan.needs_job()
+                    && (!is_large || requests.is_empty())
+                {
+                    scan.rows = scan.rows.take().or_else(|| find_rows(id));
+                    requests.extend(scan.start_step(*subject, None));
+                    if is_large && scan.is_running || requests.len() == MAX_BUCKETS_PER_JOB {
+                        break;
+                    }
+                }
             }
+            if requests.is_empty() {
+                return;
+            }
+            start_job(requests, chunk_bytes, outbox);
+            self.move_job_count += 1;
         }
     }
 
@@ -220,8 +266,9 @@ impl Scanner {
         if let Some((credit_time, peer, subject @ Subject::Snapshot(id))) = next
             && outbox.poll_timer(credit_time, now)
             && let Some(scan) = self.scans.get_mut(&subject)
+            && let Some(request) = scan.start_step(subject, Some((peer, id.height)))
         {
-            scan.start_job(subject, Some((peer, id.height)), chunk_bytes, outbox);
+            start_job(vec![request], chunk_bytes, outbox);
             self.has_snapshot_job = true;
         }
     }

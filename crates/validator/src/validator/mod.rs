@@ -27,7 +27,7 @@ use mojave_volume::VolumeService;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha20Rng;
 
-use self::offloaded_commits::{DeferredInput, DeferredInputs, is_urgent_message, is_urgent_result};
+use self::offloaded_commits::{DeferredInput, DeferredInputs};
 use self::terms::Terms;
 pub use self::terms::choose_term;
 use self::uncertified_blocks::CertificationStall;
@@ -171,7 +171,7 @@ impl Validator {
 
     /// Handles a message from the validator `from`, which the transport has authenticated.
     pub fn handle_peer_message(&mut self, from: ValidatorId, message: PeerMessage, now: Micros) {
-        if self.pipeline.find_running_job().is_some() && !is_urgent_message(&message) {
+        if self.should_defer_message(&message) {
             return self.defer_input(DeferredInput::Peer(from, Box::new(message)), now);
         }
         let class = PeerClass::for_message(from, &message);
@@ -343,7 +343,7 @@ impl Validator {
     }
 
     pub fn handle_completion(&mut self, completion: Completion, now: Micros) {
-        if self.pipeline.find_running_job().is_some() && !is_urgent_result(&completion.0) {
+        if self.should_defer_result(&completion.0) {
             return self.defer_input(DeferredInput::Completion(Box::new(completion)), now);
         }
         match completion.0 {

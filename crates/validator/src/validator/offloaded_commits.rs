@@ -1,5 +1,5 @@
-//! What the protocol thread does while a job executes a large commit: it votes, proposes and verifies, and defers the
-//! inputs that need the executor. See `journal/decisions/execution-thread.md`.
+//! What the protocol thread does while a job executes a large commit: it votes, proposes, verifies and transfers buckets,
+//! and defers the inputs that need the executor. See `journal/decisions/execution-thread.md`.
 
 use mojave_types::storage::allow_blocking_reads;
 use mojave_types::{ClientId, ClientMessage, Micros, ValidatorId};
@@ -16,6 +16,7 @@ pub(super) enum DeferredInput {
     Client(ClientId, ClientMessage),
     ClientClosed(ClientId),
     Completion(Box<Completion>),
+    SyncOutput(mojave_sync::Output),
 }
 
 #[derive(Default)]
@@ -24,29 +25,53 @@ pub(super) struct DeferredInputs {
     size_bytes: usize,
 }
 
-/// Returns whether a round or the next commit may wait for `message`. None of those needs the executor.
-pub(super) fn is_urgent_message(message: &PeerMessage) -> bool {
-    matches!(message, PeerMessage::Consensus(_) | PeerMessage::BatchesVerified(_))
-}
-
-/// Like [`is_urgent_message`], for the result of a job.
-pub(super) fn is_urgent_result(result: &JobResult) -> bool {
-    matches!(
-        result,
-        JobResult::Executed(_)
-            | JobResult::Submissions(..)
-            | JobResult::Batch { .. }
-            | JobResult::LoadedBatch(_)
-    )
-}
-
 impl Validator {
+    /// A saturated validator nearly always executes, so the moves that relieve it must not wait for the executor. Only a
+    /// state sync does, since it replaces the store that the job reads. None ends during a job.
+    fn can_sync_without_executor(&self) -> bool {
+        !self.sync.is_syncing()
+    }
+
+    /// Returns whether `message` must wait for the running job. A round, the next commit and a move never do.
+    pub(super) fn should_defer_message(&self, message: &PeerMessage) -> bool {
+        self.pipeline.find_running_job().is_some()
+            && !match message {
+                PeerMessage::Sync(message) => {
+                    message.is_transfer_traffic() && self.can_sync_without_executor()
+                }
+                _ => matches!(message, PeerMessage::Consensus(_) | PeerMessage::BatchesVerified(_)),
+            }
+    }
+
+    /// Like [`Self::should_defer_message`], for the result of a job.
+    pub(super) fn should_defer_result(&self, result: &JobResult) -> bool {
+        self.pipeline.find_running_job().is_some()
+            && !match result {
+                JobResult::Sync(_) => self.can_sync_without_executor(),
+                _ => matches!(
+                    result,
+                    JobResult::Executed(_)
+                        | JobResult::Submissions(..)
+                        | JobResult::Batch { .. }
+                        | JobResult::LoadedBatch(_)
+                ),
+            }
+    }
+
+    /// Like [`Self::should_defer_message`], for an output of the sync service.
+    pub(super) fn should_defer_sync_output(&self, output: &mojave_sync::Output) -> bool {
+        use mojave_sync::Output::{Attest, Run, Send};
+        self.pipeline.find_running_job().is_some() && !matches!(output, Send { .. } | Run { .. } | Attest(_))
+    }
+
     /// Keeps `input` until the running commit has ended.
     pub(super) fn defer_input(&mut self, input: DeferredInput, now: Micros) {
         let encoded_bytes = match &input {
             DeferredInput::Peer(_, message) => borsh::object_length(message),
             DeferredInput::Client(_, message) => borsh::object_length(message),
-            DeferredInput::ClientClosed(_) | DeferredInput::Completion(_) => Ok(0),
+            DeferredInput::ClientClosed(_) | DeferredInput::Completion(_) | DeferredInput::SyncOutput(_) => {
+                Ok(0)
+            }
         };
         self.deferred.size_bytes += size_of::<DeferredInput>() + encoded_bytes.unwrap_or(0);
         self.deferred.inputs.push(input);
@@ -77,6 +102,7 @@ impl Validator {
                 DeferredInput::Client(client, message) => self.handle_client_message(client, message, now),
                 DeferredInput::ClientClosed(client) => self.handle_client_closed(client),
                 DeferredInput::Completion(completion) => self.handle_completion(*completion, now),
+                DeferredInput::SyncOutput(output) => self.handle_sync_output(output, now),
             }
         }
         self.deferred.inputs = inputs;
@@ -86,6 +112,10 @@ impl Validator {
     /// The turn while the job runs. Its end causes a whole turn, which renews the timers of the other components.
     pub(super) fn poll_without_executor(&mut self, now: Micros) {
         self.outbox.timers.clear();
+        if self.can_sync_without_executor() {
+            self.sync.poll(now);
+            self.process_sync_outputs(now);
+        }
         self.poll_consensus(now);
         let status = self.consensus.get_status();
         self.pipeline.verification.prepare_received(status.eligible, &mut self.outbox, now);
@@ -100,6 +130,7 @@ impl Validator {
         let deadlines = [
             self.has_more_work.then_some(now),
             self.consensus.next_deadline(),
+            self.sync.next_deadline().filter(|_| self.can_sync_without_executor()),
             verification.get_deferred_deadline(),
             verification.verdicts.next_deadline().filter(|_| !self.outbox.has_held()),
             self.outbox.timers.get_earliest().map(|deadline| deadline.max(now)),

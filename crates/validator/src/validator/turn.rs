@@ -7,6 +7,7 @@ use mojave_types::storage::allow_blocking_reads;
 use mojave_types::{Micros, ValidatorId};
 
 use super::Validator;
+use super::offloaded_commits::DeferredInput;
 use crate::cost::{self, Cost};
 use crate::disk_reads::{FileResult, Reader};
 use crate::effect::{HaltCause, JobQueue, JobResult};
@@ -270,7 +271,10 @@ impl Validator {
         }
     }
 
-    fn handle_sync_output(&mut self, output: mojave_sync::Output, now: Micros) {
+    pub(super) fn handle_sync_output(&mut self, output: mojave_sync::Output, now: Micros) {
+        if self.should_defer_sync_output(&output) {
+            return self.defer_input(DeferredInput::SyncOutput(output), now);
+        }
         match output {
             mojave_sync::Output::Send { to, message } => self.outbox.send(to, PeerMessage::Sync(message)),
             mojave_sync::Output::Run { queue, job } => {
