@@ -73,6 +73,14 @@ impl ManifestAssembler {
         self.listings.get(&source).is_some_and(|listing| listing.unconfirmed.is_empty())
     }
 
+    /// Returns whether a source has sent the last entry, and at most `max_bytes` of its chunks are unconfirmed.
+    pub fn has_unconfirmed_end(&self, max_bytes: u64) -> bool {
+        self.listings.values().any(|Listing { unconfirmed, .. }| {
+            unconfirmed.back().is_some_and(|chunk| chunk.end_key.is_none())
+                && unconfirmed.iter().map(|chunk| u64::from(chunk.size_bytes)).sum::<u64>() <= max_bytes
+        })
+    }
+
     /// Returns whether two sources differ on the next entry.
     pub fn has_conflict(&self) -> bool {
         let mut entries = self.listings.values().filter_map(|listing| listing.unconfirmed.front());

@@ -134,6 +134,7 @@ impl Downloader {
         now: Micros,
     ) {
         if let Some(transfer) = self.transfers.get_mut(&subject) {
+            self.requests.record_page(from);
             transfer.add_certified_page(from, page, now);
         }
     }
@@ -204,7 +205,8 @@ impl Downloader {
         now: Micros,
     ) {
         if let Some(transfer) = self.transfers.get_mut(&subject) {
-            transfer.add_page(from, first_index, page, self.config.network.committee_size.weak_quorum(), now);
+            self.requests.record_page(from);
+            transfer.add_page(from, first_index, page, self.config.tuning.request_timeout, now);
         }
     }
 
@@ -252,13 +254,14 @@ impl Downloader {
         now: Micros,
     ) {
         let Some(transfer) = self.transfers.get_mut(&subject) else { return };
-        let retry_at = compute_deadline(now, self.config.tuning.retry_delay, 0);
+        let compute_retry_time = |time| compute_deadline(time, self.config.tuning.retry_delay, 0);
         transfer.refused_at = now;
         transfer.set_refusing(from, true);
         match index.map(|tag| split_tag(tag).0) {
-            None => transfer.handle_unavailable_manifest(from, retry_at),
-            Some(index) if self.requests.remove_request(from, (subject, index)) => {
-                transfer.record_failure(from, index, retry_at, now);
+            None => transfer.handle_unavailable_manifest(from, compute_retry_time(now)),
+            Some(index) if let Some(sent_at) = self.requests.remove_request(from, (subject, index)) => {
+                // A peer that has held the request for that long may have the chunk at any moment.
+                transfer.record_failure(from, index, compute_retry_time(sent_at), now);
                 if from.shard != self.config.id.shard {
                     transfer.handle_busy_source(now);
                 }

@@ -57,7 +57,15 @@ impl Relays {
             Some(fetchers) if fetchers.iter().all(|(id, _)| **id != self.own_id) => {
                 outbox.schedule_poll(now.saturating_add(self.delay - elapsed % self.delay));
                 let fetchers = fetchers.iter().copied();
-                Route::Relayed(choose_source(fetchers, chunk_number, requests, progressed_at, now, outbox))
+                Route::Relayed(choose_source(
+                    fetchers,
+                    |_| true,
+                    chunk_number,
+                    requests,
+                    progressed_at,
+                    now,
+                    outbox,
+                ))
             }
             _ => Route::Direct,
         }

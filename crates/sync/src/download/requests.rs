@@ -34,6 +34,8 @@ struct Peer {
     /// The first request that timed out since its last reply, and when it was sent. Its reply is still measured.
     overdue: Option<(ChunkKey, Micros)>,
     reply_times: DelayEstimator,
+    /// Whether it has sent a chunk or a part of a manifest.
+    has_replied: bool,
 }
 
 pub struct RequestTable {
@@ -75,14 +77,22 @@ impl RequestTable {
         self.peers.get(&source).is_some_and(|peer| peer.miss_count > 0)
     }
 
+    pub fn has_replied(&self, source: ValidatorId) -> bool {
+        self.peers.get(&source).is_some_and(|peer| peer.has_replied)
+    }
+
+    pub fn record_page(&mut self, source: ValidatorId) {
+        self.peers.entry(source).or_default().has_replied = true;
+    }
+
     pub fn insert_request(&mut self, source: ValidatorId, key: ChunkKey, size_bytes: usize, now: Micros) {
         self.peers.entry(source).or_default().requests.insert(key, Request { size_bytes, sent_at: now });
         self.unanswered_since.get_or_insert(now);
     }
 
-    /// Ends a request that `source` cannot serve, and returns whether it was open.
-    pub fn remove_request(&mut self, source: ValidatorId, key: ChunkKey) -> bool {
-        self.peers.get_mut(&source).is_some_and(|peer| peer.requests.remove(&key).is_some())
+    /// Ends a request that `source` cannot serve, and returns when it was sent if it was open.
+    pub fn remove_request(&mut self, source: ValidatorId, key: ChunkKey) -> Option<Micros> {
+        Some(self.peers.get_mut(&source)?.requests.remove(&key)?.sent_at)
     }
 
     /// Records that `source` has sent a chunk, and returns whether its request was open.
@@ -93,6 +103,7 @@ impl RequestTable {
         let Some(sent_at) = overdue_since.or(request.as_ref().map(|request| request.sent_at)) else {
             return false;
         };
+        peer.has_replied = true;
         peer.delivered_bytes += request.as_ref().map_or(0, |request| request.size_bytes);
         (peer.miss_count, peer.avoided_until, peer.overdue, self.unanswered_since) = (0, 0, None, None);
         peer.reply_times.record_sample(now.saturating_sub(sent_at));

@@ -22,6 +22,7 @@ pub struct Source {
 /// whatever the timers are.
 pub fn choose_source<'a>(
     sources: impl Iterator<Item = (&'a ValidatorId, &'a Source)>,
+    is_preferred: impl Fn(ValidatorId) -> bool,
     chunk_number: u64,
     requests: &RequestTable,
     progressed_at: Micros,
@@ -35,7 +36,7 @@ pub fn choose_source<'a>(
     });
     let rank_source = |(id, source): &(&ValidatorId, &Source)| {
         let recent_failure = Some(source.failed_at).filter(|time| *time >= progressed_at);
-        (recent_failure, compute_rendezvous_weight(chunk_number, **id))
+        (recent_failure, !is_preferred(**id), compute_rendezvous_weight(chunk_number, **id))
     };
     usable.min_by_key(rank_source).map(|(id, _)| *id)
 }

@@ -154,15 +154,18 @@ impl Transfer {
         from: ValidatorId,
         first_index: u32,
         page: Vec<ChunkInfo>,
-        weak_quorum: usize,
+        request_timeout: Micros,
         now: Micros,
     ) {
         self.set_refusing(from, false);
         let known_count = self.manifest.chunks.len();
-        self.manifest.add_page(from, first_index as usize, page, weak_quorum);
+        self.manifest.add_page(from, first_index as usize, page, self.committee_size.weak_quorum());
         self.adopt_entries(known_count, now);
         if self.manifest.has_conflict() {
             self.backups_start_at = 0;
+        } else if self.is_small_bucket() && self.manifest.has_unconfirmed_end(MAX_SMALL_BUCKET_BYTES) {
+            // One exporter has shown that the flush and the scan can be done by now, and a further scan is cheap.
+            self.backups_start_at = self.backups_start_at.min(now.saturating_add(request_timeout));
         }
     }
 
@@ -320,8 +323,13 @@ impl Transfer {
         let index = self.chunks.unrequested.iter().copied().find(is_direct)?;
         let uses_backups = self.needs_all_links || outbox.poll_timer(self.backups_start_at, now);
         let sources = self.sources.iter().filter(|(_, source)| uses_backups || !source.is_backup);
+        // Each source that is down would cost a timeout, which is longer than the whole download of a small bucket.
+        let is_preferred = |id| !self.is_small_bucket() || requests.has_replied(id);
         let chunk_number = self.get_chunk_number(index);
-        Some((index, choose_source(sources, chunk_number, requests, self.progressed_at, now, outbox)?))
+        Some((
+            index,
+            choose_source(sources, is_preferred, chunk_number, requests, self.progressed_at, now, outbox)?,
+        ))
     }
 
     /// Returns the first unrequested chunk whose relay has room for it.

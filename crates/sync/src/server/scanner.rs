@@ -77,6 +77,8 @@ struct Scan {
     /// `None` while the flush of an export is in progress.
     rows: Option<ServedRows>,
     manifest: Vec<ChunkInfo>,
+    /// The order in which buckets were opened.
+    serial: u64,
     requested_index: usize,
     /// The index that each peer waits for.
     waiting_peers: BTreeMap<ValidatorId, u32>,
@@ -128,6 +130,7 @@ pub struct Scanner {
     scans: BTreeMap<Subject, Scan>,
     /// Each peer has at most one scan of a snapshot.
     snapshot_requests: BTreeMap<ValidatorId, SnapshotId>,
+    next_serial: u64,
     move_job_count: usize,
     has_snapshot_job: bool,
     /// The size of all scanned chunks of buckets.
@@ -150,9 +153,12 @@ impl Scanner {
 
     /// Makes sure that the bucket of move `id` has a scan, which starts with the entries in `manifest`.
     pub fn open_move(&mut self, id: MoveId, manifest: &[ChunkInfo]) {
-        self.scans
-            .entry(Subject::Move(id))
-            .or_insert_with(|| Scan { manifest: manifest.to_vec(), ..Scan::default() });
+        self.next_serial += 1;
+        self.scans.entry(Subject::Move(id)).or_insert_with(|| Scan {
+            manifest: manifest.to_vec(),
+            serial: self.next_serial,
+            ..Scan::default()
+        });
     }
 
     /// Replaces the scan of `peer`. Returns false if the new one does not exist and there are no `rows` to start it.
@@ -218,7 +224,8 @@ impl Scanner {
         scan.answer_peers(subject, outbox);
     }
 
-    /// Scans buckets in the order of their moves. Each is scanned once, so no peer's budget pays for it.
+    /// Scans buckets in the order of their first requests, so those for which this validator is only a backup come last. Each is
+    /// scanned once, so no peer's budget pays for it.
     pub fn scan_moves(
         &mut self,
         find_rows: impl Fn(MoveId) -> Option<ServedRows>,
@@ -227,11 +234,12 @@ impl Scanner {
     ) {
         while self.move_job_count < MAX_MOVE_JOB_COUNT {
             let mut requests = Vec::new();
-            for (subject, scan) in &mut self.scans {
+            let mut waiting = Vec::from_iter(self.scans.iter_mut().filter(|(_, scan)| scan.needs_job()));
+            waiting.sort_by_key(|(_, scan)| scan.serial);
+            for (subject, scan) in waiting {
                 // A bucket that has filled a job would leave nothing for the others in it.
                 let is_large = scan.manifest.len() >= STEP_CHUNK_COUNT;
                 if let Subject::Move(id) = *subject
-                    && scan.needs_job()
                     && (!is_large || requests.is_empty())
                 {
                     scan.rows = scan.rows.take().or_else(|| find_rows(id));
