@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use mojave_types::storage::{Job, LogPosition, StateChanges, Watermarks};
-use mojave_types::{Certificate, Height, Micros};
+use mojave_types::{Certificate, Height, MAX_STAGGERED_EXPORT_COUNT, Micros};
 
 use crate::config::Config;
 use crate::export_order::compute_flush_delay;
@@ -12,9 +12,6 @@ use crate::metadata::FlushRecord;
 use crate::output::{JobQueue, JobResult, Outbox};
 use crate::store::{CheckpointId, StateStore};
 use crate::writes;
-
-/// A plan with more moves from one shard needs the links of all its validators, so none of them delays its flush.
-const MAX_STAGGERED_EXPORT_COUNT: usize = 32;
 
 pub struct FlushRequest {
     pub changes: StateChanges,

@@ -462,6 +462,10 @@ impl SyncService {
             return;
         }
         outbox.timers.clear();
+        // A destination's request can precede the certificate of the snapshot, and so its flush.
+        if self.server.has_request_above(self.flusher.get_queued_height()) {
+            self.flusher.start_delayed_flush(outbox);
+        }
         self.flusher.poll(now, outbox);
         self.state_sync.poll(catalog, downloader, now, outbox);
         self.stager.attest_stages(catalog, outbox);

@@ -13,6 +13,8 @@ use crate::{
 
 /// A ledger time that is at most this far ahead of another counts as the skew of correct clocks.
 pub const MAX_CLOCK_SKEW_MS: u64 = 5000;
+/// With more moves from one snapshot, all validators of the source flush at once and share the exports. Blocks depend on it.
+pub const MAX_STAGGERED_EXPORT_COUNT: usize = 32;
 
 /// The owner of every bucket in one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -284,7 +286,7 @@ pub enum MoveTask {
     },
     /// Download the bucket into `Partition::for_move(id)`. `needs_attestation` holds while this validator's
     /// `Attestation::Staged` is still useful. Once `is_required`, no further block may be executed without the copy.
-    /// `exporters` are the validators of `source` that attested to `manifest`, and `relays` those of this shard that share
+    /// `exporters` are the validators of `source` to ask first, and `relays` those of this shard that share
     /// the download.
     Stage {
         id: MoveId,

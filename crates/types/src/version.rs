@@ -198,6 +198,8 @@ pub struct ProtocolConfig {
     pub refuses_retired_keys: bool,
     /// Whether an order rate is divided among the shards that own a bucket. Otherwise every shard counts, even a retired one.
     pub shares_rates_among_owners: bool,
+    /// Whether a source chooses the exporters of a move, and sends `Manifest` at once. Otherwise f+1 must attest first.
+    pub sends_manifest_with_snapshot: bool,
 }
 
 /// Indexed by version, from 1. The entry of a released version never changes.
@@ -265,6 +267,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     splits_large_rows: false,
     refuses_retired_keys: false,
     shares_rates_among_owners: false,
+    sends_manifest_with_snapshot: false,
 };
 
 const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
@@ -328,6 +331,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     splits_large_rows: false,
     refuses_retired_keys: false,
     shares_rates_among_owners: false,
+    sends_manifest_with_snapshot: false,
 };
 
 const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
@@ -395,6 +399,7 @@ const PROTOCOL_6: ProtocolConfig = ProtocolConfig {
     splits_large_rows: true,
     refuses_retired_keys: true,
     shares_rates_among_owners: true,
+    sends_manifest_with_snapshot: true,
     ..PROTOCOL_5
 };
 

@@ -34,7 +34,7 @@ pub enum Message {
         id: MoveId,
         route: BucketMove,
         manifest: ManifestId,
-        /// The validators that attested to it.
+        /// The f+1 validators to ask first.
         exporters: ValidatorSet,
     },
     /// From the destination to the source.

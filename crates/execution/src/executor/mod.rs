@@ -440,6 +440,9 @@ impl Executor {
             );
         }
         let Self { state, channels, source, ledger_leads, .. } = self;
+        if self.protocol.sends_manifest_with_snapshot {
+            source.send_manifests(state, channels, self.network.committee_size, self.block.header.eligible);
+        }
         if self.protocol.aborts_moves_to_leading_shards {
             ledger_leads.advance_checks(state, channels, source.list_destinations(), ledger_time_ms);
         }

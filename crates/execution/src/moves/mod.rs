@@ -2,6 +2,7 @@
 
 mod backlog_credits;
 mod destination;
+mod exporters;
 mod ledger_leads;
 mod residues;
 mod source;

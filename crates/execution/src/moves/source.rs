@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use mojave_crypto::Digest;
 use mojave_state::keys::{BALANCE_TABLE, BacklogLayout, RowKey, get_backlog_partition, parse_partition};
 use mojave_state::{BucketSummary, BucketTable, Seals, State};
 use mojave_types::planted_bugs::{self, PlantedBug};
@@ -13,6 +14,7 @@ use mojave_types::{
 };
 
 use super::LedgerLeads;
+use super::exporters::choose_exporters;
 use crate::channels::{Channels, Message};
 
 /// The backlog rows that one commit sends for all moves together, besides making up for new ones.
@@ -71,6 +73,12 @@ impl OutgoingMove {
             needs_attestation: self.exporters.is_some() && !self.attesters.contains(validator),
             needs_loss_report: self.phase == Phase::Copying && !self.loss_reporters.contains(validator),
         })
+    }
+
+    /// It includes any residue, because a size that is too low would stop the execution of a slow destination validator.
+    fn estimate_size_bytes(&self, state: &State) -> u64 {
+        let BucketSummary { row_bytes, record_bytes, .. } = state.buckets[self.route.bucket].summary;
+        (row_bytes + record_bytes.iter().sum::<u64>()).max(1)
     }
 
     fn has_backlog(&self) -> bool {
@@ -225,11 +233,39 @@ impl MigrationSource {
             let (route, exporters) = (outgoing.route, *exporters);
             outgoing.exporters = None;
             if protocol.bounds_staging_grace {
-                // Exporters attest before they scan, so their `size_bytes` is 0, which means unknown. This estimate
-                // includes any residue, because one that is too low would stop a slow validator's execution.
-                let BucketSummary { row_bytes, record_bytes, .. } = state.buckets[route.bucket].summary;
-                manifest.size_bytes = (row_bytes + record_bytes.iter().sum::<u64>()).max(1);
+                // Exporters attest before they scan, so their `size_bytes` is 0, which means unknown.
+                manifest.size_bytes = outgoing.estimate_size_bytes(state);
             }
+            channels.send_message(
+                state,
+                route.destination,
+                Message::Manifest { id, route, manifest, exporters },
+            );
+        }
+    }
+
+    /// Sends each `Manifest` that is still missing. An attestation would cost a saturated source two more commits, and show
+    /// only that a flush has started: destinations confirm each entry themselves, and ask others if an exporter fails.
+    pub fn send_manifests(
+        &mut self,
+        state: &mut State,
+        channels: &mut Channels,
+        committee_size: CommitteeSize,
+        eligible: ValidatorSet,
+    ) {
+        let unsent =
+            Vec::from_iter(self.moves.iter_mut().filter(|(_, outgoing)| outgoing.exporters.is_some()));
+        if unsent.is_empty() {
+            return;
+        }
+        let sizes_bytes =
+            Vec::from_iter(unsent.iter().map(|(_, outgoing)| outgoing.estimate_size_bytes(state)));
+        let exporter_sets = choose_exporters(committee_size, eligible, &sizes_bytes);
+        for (((&id, outgoing), size_bytes), exporters) in
+            unsent.into_iter().zip(sizes_bytes).zip(exporter_sets)
+        {
+            outgoing.exporters = None;
+            let (route, manifest) = (outgoing.route, ManifestId { digest: Digest([0; 32]), size_bytes });
             channels.send_message(
                 state,
                 route.destination,

@@ -76,7 +76,7 @@ fn protocol_4_has_no_checkpoints() {
 fn ready_announces_the_root_to_which_two_validators_have_attested() {
     let mut test = TestNetwork::new(3);
     let id = test.start_move(BucketId(1), SHARD);
-    assert!(test.relay(0, 1) && test.attest(1) && test.relay(1, SHARD));
+    assert!(test.relay(0, 1) && test.finish_exports(1) && test.relay(1, SHARD));
     let rootless = [0, 1, 2, 3].map(|author| (author, Attestation::Staged { id }));
     assert_eq!(commit_attestations(&mut test, &rootless), []);
     let [correct, forged] =

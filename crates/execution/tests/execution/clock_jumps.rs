@@ -126,7 +126,9 @@ fn returned_outcome_is_forwarded_and_parked_while_its_sender_moves() {
     test.submit(&parked).unwrap();
     let bundle = test.build_missing_bundle(2, 1).unwrap();
     test.start_move(sender.bucket(), 0);
-    assert!(test.relay(0, 2) && test.attest(2) && test.relay(2, 0) && test.attest(0) && test.relay(0, 1));
+    assert!(
+        test.relay(0, 2) && test.finish_exports(2) && test.relay(2, 0) && test.attest(0) && test.relay(0, 1)
+    );
     test.commit(1, vec![bundle]);
     assert!(test.relay(1, 0));
     assert_eq!(
@@ -298,7 +300,7 @@ fn record_survives_an_operators_move_to_a_shard_that_is_two_days_ahead() {
 fn start_staging(test: &mut TestNetwork) -> BucketId {
     let bucket = test.get_wallet(1).bucket();
     test.start_move(bucket, 2);
-    assert!(test.relay(0, 1) && test.attest(1) && test.relay(1, 2));
+    assert!(test.relay(0, 1) && test.finish_exports(1) && test.relay(1, 2));
     bucket
 }
 

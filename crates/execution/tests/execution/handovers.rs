@@ -73,7 +73,7 @@ impl TestNetwork {
     /// Returns the id of a move from shard 0 that shard 1 is staging.
     fn start_staging(&mut self) -> MoveId {
         let id = self.start_move(BucketId(0), 1);
-        assert!(self.attest(0) && self.relay(0, 1));
+        assert!(self.finish_exports(0) && self.relay(0, 1));
         id
     }
 }
@@ -189,18 +189,21 @@ fn staged_copy_of_a_former_member_completes_no_quorum() {
 
 #[test]
 fn former_member_and_one_of_the_next_committee_neither_export_a_bucket_nor_abort_its_move() {
-    let mut test = TestNetwork::new(2);
-    let id = test.start_move(BucketId(1), 0);
-    test.relay(0, 1);
-    let manifest = ManifestId { digest: Digest([2; 32]), size_bytes: 1 };
-    let attestations = [Attestation::Exported { id, manifest }, Attestation::ExportLost { id }];
-    attestations.iter().for_each(|attestation| _ = test.commit_attestation(&[3], *attestation));
-    test.complete_handover();
-    attestations.iter().for_each(|attestation| _ = test.commit_attestation(&[2], *attestation));
-    test.relay(1, 0);
-    assert_eq!(test.get_executor(0).list_move_tasks(ValidatorIndex(0)), []);
-    test.drain();
-    assert_eq!(test.find_active_shard(BucketId(1)), Some(0));
+    for version in [ProtocolVersion::V5, ProtocolVersion::LATEST] {
+        let mut test = TestNetwork::with_protocol(2, version);
+        let id = test.start_move(BucketId(1), 0);
+        test.relay(0, 1);
+        let manifest = ManifestId { digest: Digest([2; 32]), size_bytes: 1 };
+        let attestations = [Attestation::Exported { id, manifest }, Attestation::ExportLost { id }];
+        attestations.iter().for_each(|attestation| _ = test.commit_attestation(&[3], *attestation));
+        test.complete_handover();
+        attestations.iter().for_each(|attestation| _ = test.commit_attestation(&[2], *attestation));
+        test.relay(1, 0);
+        let task_count = usize::from(version.get_config().sends_manifest_with_snapshot);
+        assert_eq!(test.get_executor(0).list_move_tasks(ValidatorIndex(0)).len(), task_count);
+        test.drain();
+        assert_eq!(test.find_active_shard(BucketId(1)), Some(0));
+    }
 }
 
 #[test]

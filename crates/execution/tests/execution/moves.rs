@@ -13,7 +13,7 @@ const BUCKET: BucketId = BucketId(1);
 /// Moves `BUCKET` from shard 1 towards shard 2 until the destination has sent `Ready`.
 fn advance_to_ready(test: &mut TestNetwork) -> MoveId {
     let id = test.start_move(BUCKET, 2);
-    assert!(test.relay(0, 1) && test.attest(1) && test.relay(1, 2) && test.attest(2));
+    assert!(test.relay(0, 1) && test.finish_exports(1) && test.relay(1, 2) && test.attest(2));
     id
 }
 
@@ -200,8 +200,41 @@ fn control_shard_is_source_and_destination() {
 }
 
 #[test]
-fn manifest_needs_matching_attestations_of_distinct_validators() {
+fn manifest_leaves_with_the_snapshot_and_no_attestation_sends_another() {
     let mut test = TestNetwork::new(3);
+    let id = test.start_move(BUCKET, 2);
+    assert!(test.relay(0, 1) && test.relay(1, 2));
+    let [MoveTask::Stage { manifest, exporters, .. }] = list_tasks(&mut test, 2)[..] else {
+        panic!("expected one Stage task")
+    };
+    assert!(manifest.size_bytes > 0 && exporters.len() == 2);
+    let attestation = Item::Attestation(Attestation::Exported { id, manifest });
+    let items = (0..4).map(|index| (ValidatorIndex(index), attestation.clone())).collect();
+    assert_eq!(test.commit_from(1, items)[0].sent, []);
+    test.drain();
+    assert_eq!(test.find_active_shard(BUCKET), Some(2));
+    test.verify_history();
+}
+
+#[test]
+fn move_that_lacks_its_attestations_at_the_activation_of_protocol_6_continues_without_them() {
+    let mut test = TestNetwork::with_protocol(3, ProtocolVersion::V5);
+    (0..3).for_each(|shard| test.report_version(shard, 0..4, ProtocolVersion::V6));
+    test.drain();
+    test.start_move(BUCKET, 2);
+    assert!(test.relay(0, 1));
+    let action = PlanAction::ActivateProtocol { version: ProtocolVersion::V6, ignored_validators: vec![] };
+    let plan = test.build_plan(action);
+    test.commit(0, vec![plan]);
+    assert!(test.relay(0, 1) && test.relay(1, 2) && test.attest(2));
+    test.drain();
+    assert_eq!(test.find_active_shard(BUCKET), Some(2));
+    test.verify_history();
+}
+
+#[test]
+fn manifest_needs_matching_attestations_of_distinct_validators() {
+    let mut test = TestNetwork::with_protocol(3, ProtocolVersion::V5);
     let id = test.start_move(BUCKET, 2);
     assert!(test.relay(0, 1));
     let forged = Item::Attestation(Attestation::Exported {
@@ -227,7 +260,7 @@ fn manifest_needs_matching_attestations_of_distinct_validators() {
 fn ready_waits_for_a_quorum_and_then_for_the_grace_period() {
     let mut test = TestNetwork::new(3);
     let id = test.start_move(BUCKET, 2);
-    assert!(test.relay(0, 1) && test.attest(1) && test.relay(1, 2));
+    assert!(test.relay(0, 1) && test.finish_exports(1) && test.relay(1, 2));
     let attestation = test.create_staged_attestation(2, id);
     let attest = |validator| (ValidatorIndex(validator), Item::Attestation(attestation));
     test.commit_from(2, [0, 1, 1, 0].map(attest).to_vec());
@@ -253,7 +286,7 @@ fn grace_period_grows_with_the_time_of_the_copy() {
     for (version, expected_ms) in [(ProtocolVersion::V2, 300), (ProtocolVersion::V3, 5000)] {
         let mut test = TestNetwork::with_protocol(3, version);
         let id = test.start_move(BUCKET, 2);
-        assert!(test.relay(0, 1) && test.attest(1) && test.relay(1, 2));
+        assert!(test.relay(0, 1) && test.finish_exports(1) && test.relay(1, 2));
         let attestation = test.create_staged_attestation(2, id);
         let attest = |validator| (ValidatorIndex(validator), Item::Attestation(attestation));
         test.now_ms += 9995;
@@ -271,7 +304,7 @@ fn outage_during_a_small_copy_lengthens_the_grace_period_by_at_most_five_seconds
     for (version, expected_s) in [(ProtocolVersion::V3, 1800), (ProtocolVersion::V4, 5)] {
         let mut test = TestNetwork::with_protocol(3, version);
         let id = test.start_move(BUCKET, 2);
-        assert!(test.relay(0, 1) && test.attest(1) && test.relay(1, 2));
+        assert!(test.relay(0, 1) && test.finish_exports(1) && test.relay(1, 2));
         let attestation = test.create_staged_attestation(2, id);
         let attest = |validator| (ValidatorIndex(validator), Item::Attestation(attestation));
         test.now_ms += 3_600_000;
@@ -308,7 +341,7 @@ fn grace_period_limit_grows_with_the_bucket_size() {
         let id = test.start_move(BUCKET, 2);
         assert!(test.relay(0, 1));
         test.sync_secondary(1);
-        assert!(test.attest(1) && test.relay(1, 2));
+        assert!(test.finish_exports(1) && test.relay(1, 2));
         test.restart_secondary(1);
         test.restart_secondary(2);
         assert_eq!(measure_grace_period_s(&mut test, id, copy_ms), expected_s);
@@ -319,7 +352,7 @@ fn grace_period_limit_grows_with_the_bucket_size() {
 fn grace_period_of_an_empty_bucket_is_limited() {
     let mut test = TestNetwork::new(3);
     let id = test.start_move(BucketId(4000), 2);
-    assert!(test.relay(0, 1) && test.attest(1) && test.relay(1, 2));
+    assert!(test.relay(0, 1) && test.finish_exports(1) && test.relay(1, 2));
     assert_eq!(measure_grace_period_s(&mut test, id, 60_000), 5);
 }
 
@@ -329,7 +362,7 @@ fn grace_period_of_a_manifest_from_protocol_3_has_no_limit() {
     (0..3).for_each(|shard| test.report_version(shard, 0..4, ProtocolVersion::V4));
     test.drain();
     let id = test.start_move(BUCKET, 2);
-    assert!(test.relay(0, 1) && test.attest(1));
+    assert!(test.relay(0, 1) && test.finish_exports(1));
     let action = PlanAction::ActivateProtocol { version: ProtocolVersion::V4, ignored_validators: vec![] };
     let plan = test.build_plan(action);
     test.commit(0, vec![plan]);
@@ -360,7 +393,7 @@ fn late_ready_of_an_aborted_move_does_not_advance_the_next() {
 fn abort_that_overtakes_the_manifest_leaves_no_task() {
     let mut test = TestNetwork::new(3);
     let id = test.start_move(BUCKET, 2);
-    assert!(test.relay(0, 1) && test.attest(1));
+    assert!(test.relay(0, 1) && test.finish_exports(1));
     abort_move(&mut test, id);
     assert!(test.relay(0, 2) && test.relay(1, 2));
     assert_eq!(list_tasks(&mut test, 2), []);
@@ -514,7 +547,7 @@ fn grace_period_ends_while_ledger_time_stands_still() {
         let id = test.start_move(BUCKET, 2);
         test.commit(2, vec![Item::Tick]);
         test.clock_lags_ms[2] = 540_000;
-        assert!(test.relay(0, 1) && test.attest(1) && test.relay(1, 2));
+        assert!(test.relay(0, 1) && test.finish_exports(1) && test.relay(1, 2));
         let attestation = test.create_staged_attestation(2, id);
         let attest = |validator| (ValidatorIndex(validator), Item::Attestation(attestation));
         test.commit_from(2, [0, 1, 2].map(attest).to_vec());
@@ -597,7 +630,7 @@ fn payments_to_a_bucket_whose_source_is_down_are_refused_past_the_backlog_limit(
     );
     let [sender, to] = test.get_wallets();
     test.start_move(to.bucket(), 2);
-    assert!(test.relay(0, 1) && test.attest(1) && test.relay(1, 2) && test.attest(2));
+    assert!(test.relay(0, 1) && test.finish_exports(1) && test.relay(1, 2) && test.attest(2));
     test.now_ms += 1000;
     for _ in 0..200 {
         test.drain_shards(&[0, 2]);
@@ -638,7 +671,7 @@ fn backlog_of_a_stalled_move_drops_expired_records() {
     let mut test = TestNetwork::new(3);
     let [_, sender] = test.get_wallets();
     let id = test.start_move(sender.bucket(), 2);
-    assert!(test.relay(0, 1) && test.attest(1));
+    assert!(test.relay(0, 1) && test.finish_exports(1));
     for _ in 0..100 {
         let signed = test.sign(sender, Operation::Transfer { to: sender, amount: 1 });
         test.submit(&signed).unwrap();

@@ -118,6 +118,10 @@ impl Exports {
         self.0.values().filter(|export| export.is_listed).map(|export| export.height)
     }
 
+    pub fn list_ids_above(&self, height: Height) -> impl Iterator<Item = MoveId> {
+        self.0.iter().filter(move |(_, export)| export.height > height).map(|(id, _)| *id)
+    }
+
     pub fn remove_ended(&mut self, catalog: &Catalog) {
         self.0.retain(|_, export| export.is_listed || catalog.snapshots.contains_key(&export.height));
     }

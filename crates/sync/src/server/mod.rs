@@ -245,6 +245,11 @@ impl Server {
         true
     }
 
+    /// Returns whether a peer has asked for an export whose snapshot is above `height`.
+    pub fn has_request_above(&self, height: Height) -> bool {
+        self.exports.list_ids_above(height).any(|id| self.scanner.is_open(id))
+    }
+
     /// Returns whether a bucket is being scanned on the bulk queue.
     pub fn has_move_job(&self) -> bool {
         self.scanner.has_move_job()

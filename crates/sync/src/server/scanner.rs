@@ -142,6 +142,10 @@ impl Scanner {
         self.move_job_count > 0
     }
 
+    pub fn is_open(&self, id: MoveId) -> bool {
+        self.scans.contains_key(&Subject::Move(id))
+    }
+
     pub fn is_damaged(&self, id: MoveId) -> bool {
         self.scans.get(&Subject::Move(id)).is_some_and(|scan| scan.is_damaged)
     }

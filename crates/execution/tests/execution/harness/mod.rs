@@ -273,6 +273,11 @@ impl TestNetwork {
         !items.is_empty() && !self.commit_from(shard, items).is_empty()
     }
 
+    /// Commits the attestations of the source `shard`, and returns whether there were any exactly if its protocol needs them.
+    pub fn finish_exports(&mut self, shard: u16) -> bool {
+        self.get_executor(shard).get_protocol().sends_manifest_with_snapshot != self.attest(shard)
+    }
+
     /// Relays, attests and ticks among `shards` until nothing is due. An idle network must get there.
     pub fn drain_shards(&mut self, shards: &[u16]) {
         for _ in 0..1000 {
