@@ -62,3 +62,25 @@ fn peers_that_invent_a_queue_cannot_idle_the_link() {
         [4, 7, 10].map(|size| run_upload(size, |number| if number < 10 { 0 } else { ROUND_TRIP }).1);
     assert!(percents.iter().all(|percent| *percent >= 70), "{percents:?}");
 }
+
+/// Returns the bytes that an endless upload sends in half a second, before any probe returns, with a turn every `interval`.
+fn count_sent_bytes(interval: usize) -> u64 {
+    let network = Arc::new(Network::new(build_genesis(1, 4)).unwrap());
+    let id = ValidatorId { shard: ShardId(0), index: ValidatorIndex(0) };
+    let mut pacer = Pacer::new(&Config { network, id, tuning: Tuning::default(), seed: [0; 32] });
+    let (mut outbox, mut sent_bytes) = (Outbox::default(), 0);
+    for now in (START..=START + 500_000).step_by(interval) {
+        while pacer.poll_credit(Direction::Upload, now, &mut outbox) {
+            pacer.spend_bytes(Direction::Upload, CHUNK_BYTES as usize, now, &mut outbox);
+            sent_bytes += CHUNK_BYTES;
+        }
+        pacer.poll(now, &mut outbox);
+    }
+    sent_bytes
+}
+
+#[test]
+fn late_turns_keep_the_rate_up_to_a_bounded_burst() {
+    assert_eq!(count_sent_bytes(50_000), count_sent_bytes(500));
+    assert!(count_sent_bytes(500_000) < MAX_CATCH_UP_BYTES + 5 * CHUNK_BYTES);
+}

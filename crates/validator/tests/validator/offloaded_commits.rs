@@ -1,7 +1,8 @@
 //! A validator whose executor is in a job.
 
-use mojave_types::{ClientMessage, Operation, ProtocolVersion, ServerMessage};
-use mojave_validator::Tuning;
+use mojave_sync::{Message, Subject};
+use mojave_types::{ClientMessage, MoveId, Operation, ProtocolVersion, ServerMessage};
+use mojave_validator::{PeerMessage, Tuning};
 
 use crate::committee::{ACCOUNT, Committee};
 
@@ -50,6 +51,22 @@ fn validator_votes_during_execution_and_answers_its_clients_afterwards() {
 
     resume_execution(&mut committee);
     assert_eq!(count_proven_entries(&committee), 2);
+}
+
+#[test]
+fn validator_answers_the_requests_of_a_move_during_execution() {
+    let mut committee = stall_execution();
+    let subject = Subject::Move(MoveId(0));
+    let requests =
+        [Message::Probe { sent_at: 7 }, Message::GetManifest { subject, first_index: 0, sections: None }];
+    committee.in_flight.extend(requests.map(|request| (1, 0, PeerMessage::Sync(request))));
+    committee.run_for_ms(1);
+    let replies = committee.in_flight.drain(..).filter_map(|sent| match sent {
+        (0, 1, PeerMessage::Sync(reply)) => Some(reply),
+        _ => None,
+    });
+    let expected = [Message::ProbeReply { sent_at: 7 }, Message::Unavailable { subject, index: None }];
+    assert_eq!(Vec::from_iter(replies), expected);
 }
 
 #[test]
