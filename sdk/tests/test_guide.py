@@ -61,7 +61,11 @@ def move_active_buckets(localnet, cursor):
 @pytest.mark.parametrize("prepare_program", [prepare_python, prepare_typescript])
 @pytest.mark.parametrize("guide_path", ["docs/guide.md", "sdk/tests/guide-0.1.0.txt", "sdk/tests/guide-protocol-4.txt"])
 def test_guide_runs_while_its_buckets_move(localnet, tmp_path, prepare_program, guide_path):
-    command = prepare_program((SDK_DIRECTORY.parent / guide_path).read_text(), tmp_path)
+    guide = (SDK_DIRECTORY.parent / guide_path).read_text()
+    if guide_path.endswith("protocol-4.txt"):
+        # The changelog's upgrade step: a statement of all entries so far has no end, instead of one in the future.
+        guide = guide.replace(", until_ms=until_ms)", ")").replace(", { untilMs })", ")")
+    command = prepare_program(guide, tmp_path)
     environment = {**os.environ, "MOJAVE_NETWORK": str(localnet.directory), "MOJAVE_GATEWAY": localnet.url}
     # Every run must pass. They repeat until one has had an account on both shards.
     for _ in range(10):

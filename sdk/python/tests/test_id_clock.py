@@ -89,3 +89,22 @@ def test_id_has_the_time_of_a_moved_bucket_up_to_the_certified_time(
     gateway.network_fields = {"ledger_leads": [{**LEAD, "time_ms": LEDGER_TIME_MS + offset_ms}]}
     with mojave.Ledger(gateway.url, NETWORK) as ledger:
         assert get_id_time_ms(ledger, SIGNER) == LEDGER_TIME_MS + expected_offset_ms
+
+
+@pytest.mark.parametrize(
+    ("gateway_time_ms", "certificate", "expected_ms"),
+    [
+        (LEDGER_TIME_MS + 5, VECTORS["certificate"], LEDGER_TIME_MS),
+        (WALL_TIME_MS + 600_000, VECTORS["certificate"], WALL_TIME_MS + 600_000),
+        (LEDGER_TIME_MS, "00", WALL_TIME_MS),
+        (WALL_TIME_MS - 600_000, VECTORS["certificate"], WALL_TIME_MS),
+        (WALL_TIME_MS - 600_000, None, WALL_TIME_MS - 600_000),
+    ],
+    ids=["slow device", "ledger ahead", "no certificate", "slow gateway", "fast device"],
+)
+def test_time_is_the_median_of_the_device_the_gateway_and_the_ledger(
+    gateway: Any, gateway_time_ms: int, certificate: str | None, expected_ms: int
+) -> None:
+    gateway.network_fields = {"time_ms": gateway_time_ms, "newest_certificate": certificate}
+    with mojave.Ledger(gateway.url, NETWORK) as ledger:
+        assert get_id_time_ms(ledger, SIGNER) == expected_ms

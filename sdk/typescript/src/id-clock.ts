@@ -1,4 +1,9 @@
-/** The time for new request ids: the wall clock, or a certified ledger time of the sender's shard if that is later. */
+/**
+ * The time for new request ids: the wall clock, or a certified ledger time of the sender's shard if that is later.
+ *
+ * The wall clock is the median of this device's clock, the gateway's and the newest certified time, so no single one of
+ * them can move it.
+ */
 
 import { RejectedError, UnresolvedError } from "./errors.js";
 import type { Network } from "./network.js";
@@ -10,6 +15,14 @@ const BUCKET_COUNT = 4096n;
 const MIN_OUTCOME_REFRESH_INTERVAL_MS = 5000;
 /** Reads carry no ledger time, so they refresh leads that are older than this. */
 const MAX_LEAD_AGE_MS = 30_000;
+/** A smaller offset may be the delay of a response. */
+const MIN_CLOCK_OFFSET_MS = 10_000;
+
+/** The members of a response to /v1/network that an older gateway lacks. */
+export interface GatewayClock {
+  time_ms?: unknown;
+  newest_certificate?: unknown;
+}
 
 export interface LedgerLead {
   certificate: string;
@@ -32,8 +45,15 @@ export class IdClock {
   #timesByBucketMs = new Map<number, number>();
   #refreshedAt = performance.now();
   #outcomeRefreshedAt = Number.NEGATIVE_INFINITY;
+  /** Both offsets are relative to this device's clock, which also runs while it is suspended. */
+  #gatewayOffsetMs = 0;
+  #certifiedOffsetMs = Number.NEGATIVE_INFINITY;
 
   constructor(private readonly network: Network) {}
+
+  #observeCertifiedTime(timeMs: number): void {
+    this.#certifiedOffsetMs = Math.max(this.#certifiedOffsetMs, timeMs - Date.now());
+  }
 
   /** Returns whether the caller must refresh the leads because of their age. */
   claimPeriodicRefresh(): boolean {
@@ -49,6 +69,7 @@ export class IdClock {
       return result.code === "id_in_future" || (result.code === "outcome_unknown" && !result.isFinal);
     }
     const outcome = result instanceof RejectedError ? result.outcome : result;
+    if (outcome) this.#observeCertifiedTime(outcome.ledger_time_ms);
     // A gateway reports no smaller lead.
     const toleranceMs = this.network.maxIdLeadMs;
     if (!outcome || outcome.ledger_time_ms <= this.getTimeMs(outcome.sender) + toleranceMs) return false;
@@ -68,8 +89,27 @@ export class IdClock {
     this.#timesByBucketMs = new Map(entries);
   }
 
+  updateOffsets({ time_ms: gatewayTimeMs, newest_certificate: certificate }: GatewayClock): void {
+    const offsetMs = Number.isSafeInteger(gatewayTimeMs) ? Number(gatewayTimeMs) - Date.now() : 0;
+    this.#gatewayOffsetMs = Math.abs(offsetMs) >= MIN_CLOCK_OFFSET_MS ? offsetMs : 0;
+    this.#certifiedOffsetMs = Number.NEGATIVE_INFINITY;
+    if (this.#gatewayOffsetMs === 0 || typeof certificate !== "string") return;
+    try {
+      this.#observeCertifiedTime(this.network.verifyLedgerTimeMs(certificate));
+    } catch {
+      // One that this object cannot verify only corrects nothing.
+    }
+  }
+
   getTimeMs(sender: AccountId): number {
-    if (this.#timesByBucketMs.size === 0) return Date.now();
-    return Math.max(Date.now(), this.#timesByBucketMs.get(computeBucket(sender)) ?? 0);
+    const [low, high] = [Math.min(0, this.#gatewayOffsetMs), Math.max(0, this.#gatewayOffsetMs)];
+    const wallTimeMs = Date.now() + Math.min(high, Math.max(low, this.#certifiedOffsetMs));
+    if (this.#timesByBucketMs.size === 0) return wallTimeMs;
+    return Math.max(wallTimeMs, this.#timesByBucketMs.get(computeBucket(sender)) ?? 0);
+  }
+
+  /** An earlier id does no harm, but an earlier token expires, so this time is never behind the device's clock. */
+  getTokenTimeMs(holder: AccountId): number {
+    return Math.max(Date.now(), this.getTimeMs(holder));
   }
 }

@@ -3,6 +3,7 @@
 export interface Page<T> {
   items: T[];
   next_cursor: string | null;
+  is_final?: boolean;
 }
 
 /** A generator reports its end after an error. This one reads the failed page again at the next call. */

@@ -149,7 +149,8 @@ export class Ledger {
     }
     const expectedId = network instanceof Network ? network.id : network.toLowerCase();
     const transport = new Transport(parseEndpoint(url, token, headers), expectedId);
-    const { genesis, leads, restores, recordHashes, handovers, additions } = await transport.fetchNetwork(timeoutMs);
+    const { genesis, leads, clock, restores, recordHashes, handovers, additions } =
+      await transport.fetchNetwork(timeoutMs);
     const actualId = computeNetworkId(genesis);
     if (actualId !== expectedId) {
       throw new LedgerError("wrong_network", `the gateway serves network ${actualId}, expected ${expectedId}`);
@@ -158,14 +159,16 @@ export class Ledger {
     const ledger = new Ledger(transport, pinned.withReportedRestores(restores, recordHashes), timeoutMs);
     ledger.network.addHandovers(handovers, additions);
     ledger.#idClock.updateLeads(leads);
+    ledger.#idClock.updateOffsets(clock);
     return ledger;
   }
 
   async #updateIdClock(): Promise<void> {
     try {
-      const { leads, handovers, additions } = await this.#transport.fetchNetwork(ID_CLOCK_TIMEOUT_MS);
+      const { leads, clock, handovers, additions } = await this.#transport.fetchNetwork(ID_CLOCK_TIMEOUT_MS);
       this.network.addHandovers(handovers, additions);
       this.#idClock.updateLeads(leads);
+      this.#idClock.updateOffsets(clock);
     } catch {
       // The caller's result matters more, and a later call tries again.
     }
@@ -237,7 +240,8 @@ export class Ledger {
 
   #createPermit(holder: AccountId, ticket: TicketId, scanner: AccountId, options: TokenOptions): ScanPermit {
     requireKnownKeys(options, ["lifetimeMs"], "option");
-    return { holder, ticket, scanner, expires_at_ms: this.#idClock.getTimeMs(holder) + (options.lifetimeMs ?? 60_000) };
+    const expiresAtMs = this.#idClock.getTokenTimeMs(holder) + (options.lifetimeMs ?? 60_000);
+    return { holder, ticket, scanner, expires_at_ms: expiresAtMs };
   }
 
   /** Returns the text with which the account `scanner` can redeem `ticket`. It makes no network call. */
@@ -285,7 +289,15 @@ export class Ledger {
   }
 
   #listItems<T>(segments: Segments, limit: number, filters: Query = {}): AsyncGenerator<T> {
-    return iterateItems((cursor) => this.#getJson<Page<T>>(buildPath(segments), { ...filters, limit, cursor }));
+    return iterateItems(async (cursor) => {
+      const page = await this.#getJson<Page<T>>(buildPath(segments), { ...filters, limit, cursor });
+      const { until_ms: untilMs } = filters;
+      if (untilMs !== undefined && untilMs !== null && !page.is_final) {
+        const message = `untilMs ${untilMs} is in the future; use an earlier one, or none for all entries so far`;
+        throw new LedgerError("invalid_parameter", message);
+      }
+      return page;
+    });
   }
 
   /**

@@ -2,7 +2,7 @@
 
 import type { Endpoint } from "./endpoint.js";
 import { LedgerError } from "./errors.js";
-import type { LedgerLead } from "./id-clock.js";
+import type { GatewayClock, LedgerLead } from "./id-clock.js";
 import type { Digest } from "./operations.js";
 import type { RestoreDocument } from "./restores.js";
 import { computeResponseTimeoutMs, RetryTimer, sleep, TRANSIENT_CODES } from "./retry.js";
@@ -130,7 +130,8 @@ export class Transport {
     const { url, headers } = this.#endpoint;
     const options = body
       ? { method: "POST", headers: { ...headers, ...POST_HEADERS }, body: JSON.stringify(body) }
-      : { headers };
+      : // A browser's cache would return a seat map with the age and the height of its first response.
+        { headers, cache: "no-store" as const };
     const deadline = new Deadline(timeoutMs);
     const { signal } = deadline;
     let isComplete = false;
@@ -190,6 +191,7 @@ export class Transport {
   async fetchNetwork(timeoutMs: number): Promise<{
     genesis: Buffer;
     leads: LedgerLead[];
+    clock: GatewayClock;
     restores: RestoreDocument[];
     recordHashes: string[];
     handovers: string[];
@@ -203,6 +205,7 @@ export class Transport {
       committee_records: recordHashes = [],
       handovers = [],
       shard_additions: additions = [],
+      ...clock
     } = await repeatCall(timer, TRANSIENT_CODES, () =>
       this.#getDocument<{
         genesis?: unknown;
@@ -211,10 +214,11 @@ export class Transport {
         committee_records?: string[];
         handovers?: string[];
         shard_additions?: string[];
+        time_ms?: unknown;
       }>("/v1/network", timer.getRemainingMs()),
     );
     if (typeof genesis === "string")
-      return { genesis: Buffer.from(genesis, "hex"), leads, restores, recordHashes, handovers, additions };
+      return { genesis: Buffer.from(genesis, "hex"), leads, clock, restores, recordHashes, handovers, additions };
     throw new LedgerError("invalid_response", "the response to /v1/network has no genesis");
   }
 

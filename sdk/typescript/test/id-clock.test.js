@@ -74,3 +74,18 @@ test("id has the time of a moved bucket, up to the certified time", async (conte
     assert.equal(getIdTimeMs(ledger, signer.account), LEDGER_TIME_MS + Math.min(offsetMs, 0));
   }
 });
+
+test("time is the median of the device's, the gateway's and the ledger's", async (context) => {
+  context.mock.method(Date, "now", () => WALL_TIME_MS);
+  const gateway = await startGateway(context, []);
+  for (const [gatewayTimeMs, certificate, expectedMs] of [
+    [LEDGER_TIME_MS + 5, vectors.certificate, LEDGER_TIME_MS],
+    [WALL_TIME_MS + 600_000, vectors.certificate, WALL_TIME_MS + 600_000],
+    [LEDGER_TIME_MS, "00", WALL_TIME_MS],
+    [WALL_TIME_MS - 600_000, vectors.certificate, WALL_TIME_MS],
+    [WALL_TIME_MS - 600_000, null, WALL_TIME_MS - 600_000],
+  ]) {
+    gateway.networkFields = { time_ms: gatewayTimeMs, newest_certificate: certificate };
+    assert.equal(getIdTimeMs(await Ledger.connect(gateway.url, network), signer.account), expectedMs);
+  }
+});

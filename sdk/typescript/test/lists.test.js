@@ -33,3 +33,18 @@ test("a shared iterator ends only after the last item", async (context) => {
     [1, 2, 3, undefined],
   );
 });
+
+test("reads bypass a browser's cache", async (context) => {
+  const { ledger } = await startGateway(context, [answerPage]);
+  const { mock } = context.mock.method(globalThis, "fetch");
+  await ledger.listUnsoldSeats(event).next();
+  assert.equal(mock.calls[0].arguments[1].cache, "no-store");
+});
+
+test("a statement with an end fails unless it is final", async (context) => {
+  const answerFinalPage = (target) => [200, { ...answerPage(target)[1], is_final: true }];
+  const { ledger } = await startGateway(context, [answerPage, answerFinalPage]);
+  const iterator = ledger.listStatement(other, { untilMs: 7 });
+  await assert.rejects(iterator.next(), { code: "invalid_parameter" });
+  assert.equal((await iterator.next()).value, 1);
+});

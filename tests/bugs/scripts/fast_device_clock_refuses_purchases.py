@@ -11,8 +11,6 @@ from support.accounts import describe_result
 from support.localnet import Deployment, run_scenario
 from support.script import IS_CONTROL, SETUP_TIMEOUT_S
 
-EXPECTED_FAILURE = r"'id_in_future'\]"
-
 CLOCK_OFFSET_NS = 0 if IS_CONTROL else 600 * 10**9
 
 

@@ -14,8 +14,6 @@ import mojave_ledger as mojave
 from support.localnet import Deployment, run_scenario
 from support.script import IS_CONTROL, SETUP_TIMEOUT_S, wait_or_raise
 
-EXPECTED_FAILURE = r"may keep it for \d+ s more"
-
 MAX_AGE_MS = 10_000
 
 

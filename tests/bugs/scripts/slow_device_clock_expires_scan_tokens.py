@@ -10,8 +10,6 @@ import mojave_ledger as mojave
 from support.localnet import Deployment, run_scenario
 from support.script import IS_CONTROL, SETUP_TIMEOUT_S
 
-EXPECTED_FAILURE = r"is token_expired"
-
 CLOCK_OFFSET_NS = 0 if IS_CONTROL else -600 * 10**9
 
 

@@ -130,7 +130,9 @@ async fn serve_view(
     let representation = snapshot.get_representation(view);
     // A shared cache would serve the response to callers without the token.
     let scope = if caller.token.is_some() { "private" } else { "public" };
-    let cache_control = format!("{scope}, max-age={}", query.get_max_age_ms()? / 1000);
+    // Some caches ignore `Age`, so the lifetime is what remains.
+    let lifetime_s = (query.get_max_age_ms()? / 1000).saturating_sub(age_ms / 1000);
+    let cache_control = format!("{scope}, max-age={lifetime_s}");
     let mut response = StatusCode::NOT_MODIFIED.into_response();
     let mut headers = HeaderMap::with_capacity(12);
     let mut age = HeaderValue::from(age_ms);
@@ -141,9 +143,6 @@ async fn serve_view(
     headers.insert(header::VARY, const { HeaderValue::from_static("accept-encoding") });
     headers.insert(const { HeaderName::from_static("mojave-height") }, snapshot.height.0.into());
     headers.insert(const { HeaderName::from_static("mojave-age-ms") }, age);
-    if age_ms >= 1000 {
-        headers.insert(header::AGE, (age_ms / 1000).into());
-    }
     if !matches_tag(&request.headers, &representation.tag) {
         let subject = Subject::for_api_call(services.client.network().id, &request.uri);
         let mut prefix = subject.map_or_else(|| b"{".to_vec(), |subject| subject.start_object(0));

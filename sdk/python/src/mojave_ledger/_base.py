@@ -64,7 +64,7 @@ class BaseLedger:
         return await SignedRequest.sign_async(self.network.id, signer, request)
 
     def _create_permit(self, holder: AccountId, ticket: TicketId, scanner: AccountId, lifetime_ms: int) -> ScanPermit:
-        return ScanPermit(holder, ticket, scanner, self._id_clock.get_time_ms(holder) + lifetime_ms)
+        return ScanPermit(holder, ticket, scanner, self._id_clock.get_token_time_ms(holder) + lifetime_ms)
 
     def create_scan_token(
         self, holder: Signer, ticket: TicketId, scanner: AccountId, *, lifetime_ms: int = 60_000

@@ -1,5 +1,10 @@
-"""The time for new request ids: the wall clock, or a certified ledger time of the sender's shard if that is later."""
+"""The time for new request ids: the wall clock, or a certified ledger time of the sender's shard if that is later.
 
+The wall clock is the median of this device's clock, the gateway's and the newest certified time, so no single one of
+them can move it.
+"""
+
+import contextlib
 import math
 import time
 from collections.abc import Iterable
@@ -16,6 +21,12 @@ _U64_MASK = 2**64 - 1
 _MIN_OUTCOME_REFRESH_INTERVAL_S = 5.0
 # Reads carry no ledger time, so they refresh leads that are older than this.
 _MAX_LEAD_AGE_S = 30.0
+# A smaller offset may be the delay of a response.
+_MIN_CLOCK_OFFSET_MS = 10_000
+
+
+def _get_device_time_ms() -> int:
+    return time.time_ns() // 1_000_000
 
 
 def _mix_bits(value: int) -> int:
@@ -34,6 +45,11 @@ class IdClock:
         self._network = network
         self._times_by_bucket_ms: dict[int, int] = {}
         self._refreshed_at, self._outcome_refreshed_at = time.monotonic(), -math.inf
+        # Both are relative to this device's clock, which also runs while it is suspended.
+        self._gateway_offset_ms, self._certified_offset_ms = 0, -math.inf
+
+    def _observe_certified_time(self, time_ms: int) -> None:
+        self._certified_offset_ms = max(self._certified_offset_ms, time_ms - _get_device_time_ms())
 
     def claim_periodic_refresh(self) -> bool:
         """Returns whether the caller must refresh the leads because of their age."""
@@ -53,6 +69,8 @@ class IdClock:
                     return True
                 continue
             outcome = result.outcome if isinstance(result, RejectedError) else result
+            if outcome and self._gateway_offset_ms:
+                self._observe_certified_time(outcome.ledger_time_ms)
             is_ahead = outcome and outcome.ledger_time_ms > self.get_time_ms(outcome.sender) + tolerance_ms
             if is_ahead and time.monotonic() - self._outcome_refreshed_at >= _MIN_OUTCOME_REFRESH_INTERVAL_S:
                 self._outcome_refreshed_at = time.monotonic()
@@ -71,9 +89,26 @@ class IdClock:
         except (KeyError, OverflowError, TypeError, ValueError):
             raise LedgerError("invalid_response", "the response to /v1/network has malformed ledger_leads") from None
         self._times_by_bucket_ms = times_by_bucket_ms
+        self._update_offsets(document)
+
+    def _update_offsets(self, document: dict[str, Any]) -> None:
+        gateway_time_ms, certificate = document.get("time_ms"), document.get("newest_certificate")
+        offset_ms = gateway_time_ms - _get_device_time_ms() if isinstance(gateway_time_ms, int) else 0
+        self._gateway_offset_ms = offset_ms if abs(offset_ms) >= _MIN_CLOCK_OFFSET_MS else 0
+        self._certified_offset_ms = -math.inf
+        if self._gateway_offset_ms and isinstance(certificate, str):
+            # One that this object cannot verify only corrects nothing.
+            with contextlib.suppress(LedgerError, ValueError):
+                self._observe_certified_time(self._network.verify_ledger_time_ms(bytes.fromhex(certificate)))
 
     def get_time_ms(self, sender: AccountId) -> int:
-        wall_time_ms = time.time_ns() // 1_000_000
+        wall_time_ms = _get_device_time_ms()
+        if self._gateway_offset_ms:
+            wall_time_ms += int(sorted([0, self._gateway_offset_ms, self._certified_offset_ms])[1])
         if not self._times_by_bucket_ms:
             return wall_time_ms
         return max(wall_time_ms, self._times_by_bucket_ms.get(_compute_bucket(sender), 0))
+
+    def get_token_time_ms(self, holder: AccountId) -> int:
+        """An earlier id does no harm, but an earlier token expires, so this time is never behind the device's clock."""
+        return max(_get_device_time_ms(), self.get_time_ms(holder))

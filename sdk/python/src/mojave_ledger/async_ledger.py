@@ -237,6 +237,9 @@ class AsyncLedger(BaseLedger):
     def _list_items(self, view: type[T], page_size: int, *segments: str | int, **filters: int | None) -> Items[T]:
         async def fetch_page(cursor: str | None) -> tuple[list[T], str | None]:
             page = await self._get_json(_build_path(*segments), {"limit": page_size, **filters, "cursor": cursor})
+            if (until_ms := filters.get("until_ms")) is not None and not page.get("is_final"):
+                message = f"until_ms {until_ms} is in the future; use an earlier one, or none for all entries so far"
+                raise LedgerError("invalid_parameter", message)
             return [convert_json(view, item) for item in page["items"]], page["next_cursor"]
 
         return Items(fetch_page)
