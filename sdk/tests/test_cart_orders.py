@@ -60,6 +60,17 @@ def test_cart_takes_effect_wholly_or_not_at_all(localnet):
     kinds = [entry.kind for entry in ledger.list_ticket_history(ticket)][::-1]
     assert kinds[2:] == ["list_ticket_for_buyer", "leg", "leg_return", "leg", "cart_settlement", "leg_payment"]
 
+    def list_cart_hops(event):
+        entries = ledger.read_changes(about=event).items
+        return [entry for entry in entries if entry.sender == fan.account]
+
+    # Each event's feed has every hop of both carts, whose last ones may be in transit.
+    wait_until(lambda: sum(entry.balance_change for entry in list_cart_hops(concert)) == 0)
+    hops = list_cart_hops(parking)
+    assert sum(entry.balance_change for entry in hops) == 0
+    assert [entry.kind for entry in hops if entry.status == "rejected"] == ["leg_refusal", "cart_rejection"]
+    assert sum(entry.kind == "leg_payment" for entry in hops) == 3
+
 
 def test_command_buys_and_pays_in_one_request(localnet):
     promoter, payee = localnet.open_wallets(2, 0)

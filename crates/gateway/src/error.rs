@@ -239,6 +239,7 @@ impl From<IndexError> for ApiError {
             }
             IndexError::BooksBehind { .. }
             | IndexError::OpenPeriod(_)
+            | IndexError::ReplacedBalances
             | IndexError::SkippedBlocks(_)
             | IndexError::MissingFacts { .. } => Self::new(Code::Unavailable, error),
             IndexError::BrokenChain { .. } => Self::new(Code::BrokenChain, error),

@@ -59,6 +59,10 @@ impl Books {
             postings
                 .extend(facts.get_event().map(|event| PostingKey::for_event(event).build_posting(*sequence)));
         }
+        let further_events = requests.further_events.drain(..);
+        postings.extend(
+            further_events.map(|(sequence, event)| PostingKey::for_event(event).build_posting(sequence)),
+        );
         let mut holdings = ChangedHoldings::take_rows(connection, entries)?;
         let mut prices = SeatPrices::load_rows(connection, &self.genesis_prices, entries)?;
         for indexed @ IndexedEntry { sequence, entry, .. } in &*entries {

@@ -23,7 +23,7 @@ pub(crate) enum DerivedFacts {
         event: Option<EventId>,
         counterparty: AccountId,
     },
-    /// A royalty or a fee.
+    /// A royalty, a fee, or a hop of a cart with one event that does not name it.
     Share {
         event: EventId,
     },
@@ -223,7 +223,11 @@ pub(crate) fn attach_facts(
     let needs_facts = |entry: &Entry| {
         matches!(get_hop_index(&entry.step), None | Some(REPLY_HOP)) || find_sold_event(entry).is_some()
     };
-    let entries: Vec<_> = entries.iter_mut().filter(|indexed| needs_facts(&indexed.entry)).collect();
+    let may_have_facts = |indexed: &IndexedEntry| {
+        needs_facts(&indexed.entry)
+            || indexed.get_cart_receipt().is_some() && find_event(&indexed.entry).is_none()
+    };
+    let entries: Vec<_> = entries.iter_mut().filter(|indexed| may_have_facts(indexed)).collect();
     if entries.is_empty() {
         return Ok(());
     }
@@ -239,7 +243,10 @@ pub(crate) fn attach_facts(
     let facts = HashMap::from_iter(rows);
     for indexed in entries {
         let sequence = indexed.sequence;
-        indexed.facts = Some(*facts.get(&sequence).ok_or(IndexError::MissingFacts { sequence })?);
+        indexed.facts = facts.get(&sequence).copied();
+        if indexed.facts.is_none() && needs_facts(&indexed.entry) {
+            return Err(IndexError::MissingFacts { sequence });
+        }
     }
     Ok(())
 }

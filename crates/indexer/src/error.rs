@@ -53,6 +53,8 @@ pub enum IndexError {
     ConcurrentWriter,
     #[error("the cursor is from another database, or from entries that a restore of this one has replaced")]
     ForeignCursor,
+    #[error("the database was restored or replaced while the balances were being read; read them again")]
+    ReplacedBalances,
     #[error(
         "gap in the log: the index needs {0}, which the validators no longer have; pass an --archive that has them, or \
          restore a newer copy of the database"

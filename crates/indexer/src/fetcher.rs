@@ -59,9 +59,9 @@ impl ChainTip {
         if header.height == self.height + 1 {
             return self.hash.is_some_and(|hash| hash != header.parent);
         }
-        let is_other_block = || {
-            header.ledger_time_ms != self.ledger_time_ms
-                || self.hash.is_some_and(|hash| hash != header.compute_hash())
+        let is_other_block = || match self.hash {
+            Some(hash) => hash != header.compute_hash(),
+            None => header.ledger_time_ms != self.ledger_time_ms,
         };
         header.height == self.height && is_other_block()
     }

@@ -1,9 +1,11 @@
 //! The carts that have a receipt in transit after the indexed entries. Their hops branch, so each has a bit of its own.
 
+use std::collections::BTreeSet;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::{
-    AccountAction, Amount, CartLeg, CartReceipt, Entry, EventId, MAX_CART_LEGS, Operation, ReceiptBody,
-    Status, Step,
+    AccountAction, Amount, CartLeg, CartReceipt, DecodeError, Entry, EventId, MAX_CART_LEGS, Operation,
+    ReceiptBody, Status, Step, decode, encode,
 };
 
 /// A set of hops of one cart. The lowest bits are those of the legs, followed by those of their answers.
@@ -53,6 +55,9 @@ pub(crate) struct OpenCart {
     awaited_count: i32,
     /// The royalties and fees in transit. Those with equal amounts are interchangeable.
     shares: Vec<Share>,
+    /// The events of its legs. They follow the stored fields, and an older release has not stored them.
+    #[borsh(skip)]
+    pub events: Vec<EventId>,
 }
 
 /// Returns the legs of the cart that `entry` starts.
@@ -61,7 +66,25 @@ pub(crate) fn find_started_legs(entry: &Entry) -> Option<&[CartLeg]> {
     (entry.status == Status::Saved).then_some(legs)
 }
 
+/// Returns each event of the cart that `entry` requests once.
+pub(crate) fn list_cart_events(entry: &Entry) -> Vec<EventId> {
+    let Step::Request { operation, .. } = &entry.step else { return Vec::new() };
+    Vec::from_iter(BTreeSet::from_iter(operation.get_legs().iter().filter_map(CartLeg::get_event)))
+}
+
 impl OpenCart {
+    pub fn new(events: Vec<EventId>) -> Self {
+        Self { events, ..Self::default() }
+    }
+
+    pub fn encode_row(&self) -> Vec<u8> {
+        encode(&(self, &self.events))
+    }
+
+    pub fn decode_row(bytes: &[u8]) -> Result<Self, DecodeError> {
+        decode(bytes).map(|(cart, events)| Self { events, ..cart }).or_else(|_| decode(bytes))
+    }
+
     pub fn has_hops(&self, hops: HopMask) -> bool {
         self.applied_hops & hops == hops
     }

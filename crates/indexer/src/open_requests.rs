@@ -10,7 +10,7 @@ use mojave_types::{AccountId, Entry, EventId, ReceiptBody, RequestKey, Status, S
 use crate::IndexError;
 use crate::database::{Connection, Parameter};
 use crate::entry_facts::{DerivedFacts, find_event};
-use crate::open_carts::{HopMask, OpenCart, find_started_legs};
+use crate::open_carts::{HopMask, OpenCart, find_started_legs, list_cart_events};
 
 /// The index of the hop on the counterparty's account. The request itself is hop 0.
 const COUNTERPARTY_HOP: u8 = 1;
@@ -74,6 +74,8 @@ pub(crate) struct OpenRequests {
     carts: HashMap<RequestKey, OpenCart>,
     /// The facts of the applied entries, by sequence number, until the writer takes them.
     pub derived_facts: Vec<(u64, DerivedFacts)>,
+    /// Likewise, the events of a cart with several whose feeds have an entry, besides that entry's own event.
+    pub further_events: Vec<(u64, EventId)>,
 }
 
 impl OpenRequests {
@@ -82,7 +84,7 @@ impl OpenRequests {
         connection.query_rows("SELECT request, state FROM open_requests", &[], |row| {
             let (key, state) = (row.get_bytes(0)?, row.get_bytes(1)?);
             match key.strip_suffix(CART_KEY_SUFFIX).filter(|key| key.len() == size_of::<RequestKey>()) {
-                Some(key) => _ = loaded.carts.insert(decode(key)?, decode(state)?),
+                Some(key) => _ = loaded.carts.insert(decode(key)?, OpenCart::decode_row(state)?),
                 None => _ = loaded.requests.insert(decode(key)?, decode(state)?),
             }
             Ok(())
@@ -92,8 +94,10 @@ impl OpenRequests {
 
     pub fn save_snapshot(&self, connection: &mut Connection) -> Result<(), IndexError> {
         connection.execute_statement("DELETE FROM open_requests", &[])?;
-        let carts =
-            self.carts.iter().map(|(key, cart)| [[&encode(key), CART_KEY_SUFFIX].concat(), encode(cart)]);
+        let carts = self
+            .carts
+            .iter()
+            .map(|(key, cart)| [[&encode(key), CART_KEY_SUFFIX].concat(), cart.encode_row()]);
         let rows: Vec<_> =
             self.requests.iter().map(|(key, request)| [encode(key), encode(request)]).chain(carts).collect();
         connection.insert_rows(
@@ -131,12 +135,20 @@ impl OpenRequests {
     }
 
     pub fn apply_entry(&mut self, sequence: u64, entry: &Entry) {
+        let cart_events = list_cart_events(entry);
         if find_started_legs(entry).is_some() {
-            self.carts.insert(entry.key, OpenCart::default());
+            self.carts.insert(entry.key, OpenCart::new(cart_events));
+        } else if cart_events.len() > 1 {
+            self.further_events.extend(cart_events.into_iter().map(|event| (sequence, event)));
         }
         if let Some(cart) = self.carts.get_mut(&entry.key) {
-            self.derived_facts
-                .extend(cart.apply_entry(entry).map(|event| (sequence, DerivedFacts::Share { event })));
+            let (named_event, share_event) = (find_event(entry), cart.apply_entry(entry));
+            let only_event = cart.events.first().copied().filter(|_| cart.events.len() == 1);
+            let derived_event = share_event.or(only_event).filter(|_| named_event.is_none());
+            self.derived_facts.extend(derived_event.map(|event| (sequence, DerivedFacts::Share { event })));
+            let further_events =
+                cart.events.iter().filter(|event| Some(**event) != named_event.or(derived_event));
+            self.further_events.extend(further_events.map(|event| (sequence, *event)));
             if cart.is_finished() {
                 self.carts.remove(&entry.key);
             }

@@ -1,6 +1,7 @@
 //! The single row that says how far the index has come. It is committed together with what it describes.
 
 use std::collections::BTreeMap;
+use std::sync::LazyLock;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::Digest;
@@ -8,7 +9,7 @@ use mojave_types::{BlockHeader, Epoch, Height, MoveId, Network, ShardId, decode,
 
 use crate::IndexError;
 use crate::chain::{Cursor, FeedChain};
-use crate::database::{Connection, Parameter};
+use crate::database::{Connection, Parameter, build_incomplete_table_count};
 use crate::gaps::{Gap, GapSpans};
 use crate::partitions::Partitions;
 use crate::postings::PostingIndex;
@@ -23,6 +24,13 @@ pub struct ShardProgress {
     pub height: Height,
     pub epoch: Epoch,
     pub ledger_time_ms: u64,
+}
+
+impl ShardProgress {
+    /// Returns whether `shard` has retired, and all its entries are indexed.
+    fn is_complete(&self, shard: ShardId, network: &Network) -> bool {
+        network.find_retirement(shard).is_some_and(|retirement| retirement.height <= self.height)
+    }
 }
 
 /// The sequencer's durable state.
@@ -166,10 +174,17 @@ impl Progress {
 
     /// Returns the row's revision and contents.
     pub fn load(connection: &mut Connection, network: &Network) -> Result<(u64, Self), IndexError> {
-        let rows =
-            connection.query_rows("SELECT revision, state FROM progress WHERE id = 0", &[], |row| {
-                Ok((row.get_unsigned(0)?, Self::decode_state(row.get_bytes(1)?)?))
-            })?;
+        static POSTGRES_SQL: LazyLock<String> = LazyLock::new(|| {
+            format!("SELECT revision, state, {} FROM progress WHERE id = 0", build_incomplete_table_count())
+        });
+        let sql =
+            connection.select_dialect("SELECT revision, state, 0 FROM progress WHERE id = 0", &POSTGRES_SQL);
+        let rows = connection.query_rows(sql, &[], |row| match row.get_unsigned(2)? {
+            0 => Ok((row.get_unsigned(0)?, Self::decode_state(row.get_bytes(1)?)?)),
+            table_count => Err(IndexError::Database(format!(
+                "{table_count} of the index's tables lack a primary key, so a pg_restore is running or has failed"
+            ))),
+        })?;
         let (revision, mut progress) =
             rows.into_iter().next().ok_or_else(|| IndexError::Damaged("table progress is empty".into()))?;
         if progress.network_id != network.id {
@@ -182,18 +197,18 @@ impl Progress {
             progress.chain.header_hashes.push(Some(network.id));
         }
         progress.postings.first_sequence = progress.books.retained.first_sequence;
-        // A retired shard adds no entry after its last one, so it holds the watermark back no longer.
-        let newest_time_ms = progress.cut.shards.iter().map(|tip| tip.ledger_time_ms).max().unwrap_or(0);
-        let is_complete = |shard, tip: &ShardProgress| {
-            network.find_retirement(shard).is_some_and(|retirement| retirement.height <= tip.height)
-        };
-        for (_, tip) in
-            network.shards().zip(&mut progress.cut.shards).filter(|(shard, tip)| is_complete(*shard, tip))
-        {
-            tip.ledger_time_ms = newest_time_ms;
-        }
-        for (shard, tip) in
-            network.shards().zip(&progress.cut.shards).filter(|(shard, tip)| !is_complete(*shard, tip))
+        // An older release has stored a later time for a retired shard's tip, and then taken that for a fork. A real one
+        // needs a restore, and no block follows that could refute it.
+        progress.chain.lost_block.take_if(|(shard, _)| {
+            progress.cut.shards.get(shard.index()).is_some_and(|tip| {
+                tip.is_complete(*shard, network)
+                    && tip.epoch.get_generation() == network.genesis.restores.len()
+            })
+        });
+        for (shard, tip) in network
+            .shards()
+            .zip(&progress.cut.shards)
+            .filter(|(shard, tip)| !tip.is_complete(*shard, network))
         {
             let ShardProgress { height, epoch, ledger_time_ms } = *tip;
             // Older releases compared the next block with that outdated hash, and recorded a loss that was none.
@@ -231,6 +246,17 @@ impl Progress {
             shard.ledger_time_ms = shard.ledger_time_ms.max(network.genesis.created_at_ms);
         }
         Ok((revision, progress))
+    }
+
+    /// A retired shard adds no entry after its last one, so it holds the watermark back no longer. The result is only
+    /// for queries: a stored tip has the time of its block.
+    pub fn advance_retired_shards(&mut self, network: &Network) {
+        let newest_time_ms = self.cut.shards.iter().map(|tip| tip.ledger_time_ms).max().unwrap_or(0);
+        for (shard, tip) in network.shards().zip(&mut self.cut.shards) {
+            if tip.is_complete(shard, network) {
+                tip.ledger_time_ms = newest_time_ms;
+            }
+        }
     }
 
     /// Increments the revision and locks the row. Fails unless the revision was `expected_revision`.

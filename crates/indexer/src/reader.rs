@@ -112,7 +112,8 @@ impl IndexReader {
             idle_connection.map_or_else(|| Connection::open_existing(&self.location, READ_TIMEOUT), Ok)?;
         connection.caller.clone_from(&self.caller);
         let result = connection.read_snapshot(|connection| {
-            let (_, progress) = Progress::load(connection, &self.network)?;
+            let (_, mut progress) = Progress::load(connection, &self.network)?;
+            progress.advance_retired_shards(&self.network);
             if let Some((shard, height)) = progress.chain.lost_block {
                 return Err(IndexError::BrokenChain { shard, height });
             }

@@ -81,6 +81,7 @@ impl IndexWriter {
                 requests.apply_entry(indexed.sequence, &indexed.entry);
             }
             requests.derived_facts.clear();
+            requests.further_events.clear();
         }
         Ok(Sequencer::new(self.progress.cut.clone(), requests))
     }

@@ -11,8 +11,6 @@ import mojave_ledger as mojave
 from support.script import IS_CONTROL, run_script, wait_or_raise
 from support.validator_network import Network
 
-EXPECTED_FAILURE = r"feed lacks [1-9]\d* hops"
-
 
 def main() -> tuple[bool, str]:
     with Network(2) as network:

@@ -7,9 +7,7 @@ The control completes the restore.
 import time
 
 from support.localnet import Deployment, fetch_json, run_scenario
-from support.script import IS_CONTROL, get_time_ms, require, wait_or_raise, wait_until
-
-EXPECTED_FAILURE = r"status 200, 0 of 2 entries and is_final=True"
+from support.script import IS_CONTROL, get_time_ms, require, wait_or_raise
 
 
 def run_test(deployment: Deployment) -> tuple[bool, str]:
@@ -31,12 +29,20 @@ def run_test(deployment: Deployment) -> tuple[bool, str]:
     options = [] if IS_CONTROL else ["--use-list=items", "--section=pre-data", "--section=data"]
     postgres.run_tool("pg_restore", *options, "--dbname", url, "index.dump")
     gateway = deployment.start_service("gateway", "gateway", "--database", url)
-    # A gateway connects to its database in the background, and may rightly refuse this one for ever.
-    wait_until(lambda: fetch_json(gateway.url + path)[0] == 200, 120)
+    # A gateway connects to its database in the background.
+    wait_or_raise(
+        lambda: fetch_json(gateway.url + path)[0] == 200 or "pg_restore" in gateway.log_path.read_text(),
+        "an answer, or a refusal of the database",
+    )
+    if fetch_json(gateway.url + path)[0] != 200:
+        require(not IS_CONTROL, "the gateway refuses a complete database")
+        postgres.run_tool("pg_restore", "--data-only", "--table=posting_pages", "--dbname", url, "index.dump")
+        postgres.run_tool("pg_restore", "--section=post-data", "--dbname", url, "index.dump")
+        wait_or_raise(lambda: fetch_json(gateway.url + path)[0] == 200, "an answer from the complete database")
     status, body = fetch_json(gateway.url + path)
     count = len(body.get("items", []))
     return (
-        status == 200 and body["items"] != expected,
+        body.get("items") != expected,
         f"the statement has the status {status}, {count} of "
         f"{len(expected)} entries and is_final={body.get('is_final')}",
     )

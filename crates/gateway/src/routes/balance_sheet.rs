@@ -6,7 +6,7 @@ use std::time::Duration;
 use axum::{Extension, Json};
 use futures_util::FutureExt;
 use futures_util::future::{BoxFuture, Shared};
-use mojave_indexer::{BalanceSheet, IndexReader, SheetPosition};
+use mojave_indexer::{BalanceSheet, IndexError, IndexReader, SheetPosition};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use utoipa::{IntoParams, ToSchema};
@@ -62,6 +62,11 @@ impl SheetCache {
         };
         sheets.push(CachedSheet { time_ms, used_at: Instant::now(), sheet: sheet.clone() });
         Ok(sheet)
+    }
+
+    fn remove_sheet(&self, sheet: &Arc<BalanceSheet>) {
+        self.lock_sheets()
+            .retain(|cached| !matches!(cached.sheet.peek(), Some(Ok(other)) if Arc::ptr_eq(other, sheet)));
     }
 
     /// Removes the sheet once it has failed or is idle.
@@ -120,14 +125,25 @@ pub async fn list_balances(
     Query(SheetQuery { time_ms: LedgerTimeMs(time_ms), cursor, limit }): Query<SheetQuery>,
 ) -> ApiResult<BalancePage> {
     wait_for_watermark(&services, caller, move |index| index.require_balances(time_ms)).await?;
-    let sheet = services.sheets.get_or_compute(services.get_index()?.clone(), time_ms)?;
-    let message = "the balances are being computed; repeat the call";
-    let sheet = tokio::time::timeout(MAX_WAIT, sheet)
-        .await
-        .map_err(|_| ApiError::new(Code::Unavailable, message))??;
-    let start = cursor.map(|cursor| cursor.0).unwrap_or_default();
-    let (rows, next) =
-        services.query_index(move |index| index.list_sheet_rows(&sheet, start, limit.0.into())).await?;
+    let (start, deadline) = (cursor.map(|cursor| cursor.0).unwrap_or_default(), Instant::now() + MAX_WAIT);
+    // The rows of one time are the same in every database, so a position outlasts its sheet.
+    let (rows, next) = loop {
+        let pending = services.sheets.get_or_compute(services.get_index()?.clone(), time_ms)?;
+        let message = "the balances are being computed; repeat the call";
+        let sheet = tokio::time::timeout_at(deadline, pending)
+            .await
+            .map_err(|_| ApiError::new(Code::Unavailable, message))??;
+        let read_sheet = sheet.clone();
+        let read_page =
+            move |index: &IndexReader| match index.list_sheet_rows(&read_sheet, start, limit.0.into()) {
+                Err(IndexError::ReplacedBalances) => Ok(None),
+                result => result.map(Some),
+            };
+        match services.query_index(read_page).await? {
+            Some(page) => break page,
+            None => services.sheets.remove_sheet(&sheet),
+        }
+    };
     let items = rows.into_iter().map(|row| BalanceRow {
         account: AccountId(row.account),
         request_id: row.request_id.map(RequestId),

@@ -47,6 +47,13 @@ impl Snapshot {
         )
     }
 
+    /// Returns whether the database has this snapshot, or it is genesis.
+    pub fn is_stored(&self, connection: &mut Connection) -> Result<bool, IndexError> {
+        let sql = "SELECT 1 FROM balance_snapshots WHERE end_sequence = $1";
+        let parameters = [Parameter::from_unsigned(self.end_sequence)];
+        Ok(self.end_sequence == 0 || connection.execute_statement(sql, &parameters)? > 0)
+    }
+
     pub fn read_in_flight(&self, connection: &mut Connection) -> Result<Vec<(RequestKey, i64)>, IndexError> {
         let sql = "SELECT in_flight FROM balance_snapshots WHERE end_sequence = $1";
         let parameters = [Parameter::from_unsigned(self.end_sequence)];

@@ -21,6 +21,7 @@ pub(crate) use self::chunks::run_in_chunks;
 pub use self::location::DatabaseLocation;
 pub(crate) use self::pool::ConnectionPool;
 use self::postgres::PostgresConnection;
+pub(crate) use self::schema::build_incomplete_table_count;
 use self::sqlite_file::SqliteFile;
 pub(crate) use self::values::{Parameter, Row};
 pub(crate) use self::writer_lock::WriterLock;

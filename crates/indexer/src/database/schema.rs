@@ -90,3 +90,16 @@ impl Connection {
         })
     }
 }
+
+/// A PostgreSQL expression that counts the tables and partitions without a primary key. `pg_restore` commits each table
+/// alone, and creates its key after its rows.
+pub(crate) fn build_incomplete_table_count() -> String {
+    let statements = MIGRATIONS.iter().flat_map(|(_, script)| script.split("CREATE TABLE ").skip(1));
+    let tables = statements.filter_map(|statement| statement.split(' ').next());
+    format!(
+        "(SELECT count(*) FROM pg_class WHERE oid = ANY(ARRAY[{}]::oid[] \
+          || ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = to_regclass('entries'))) AND relkind = 'r' \
+          AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = pg_class.oid AND indisprimary))",
+        Vec::from_iter(tables.map(|table| format!("to_regclass('{table}')"))).join(", ")
+    )
+}

@@ -167,3 +167,30 @@ fn retention_keeps_opening_balances_and_refuses_what_it_has_deleted() {
     ];
     assert!(errors.iter().all(|error| matches!(error, Some(IndexError::Pruned(_)))), "{errors:?}");
 }
+
+#[test]
+fn sheet_is_refused_after_a_restore_of_the_database() {
+    // The first backup lacks the entries of the sheet, and the second only its snapshot.
+    for has_entries in [false, true] {
+        let harness = Harness::new(2);
+        let backup_path = harness.get_database_path().with_file_name("backup");
+        let back_up = || create_backup(&harness.location, &harness.network, &backup_path).unwrap();
+        harness.index_until(&[0, 0]);
+        (!has_entries).then(back_up);
+        append_transfers(&harness);
+        harness.index_until(&[TRANSFER_COUNT + 1; 2]);
+        has_entries.then(back_up);
+        let indexer =
+            harness.start_indexer_with(|writer| writer.set_retention(Some(Duration::from_millis(150))));
+        let reader = harness.open_reader();
+        wait_until(|| reader.get_status().unwrap().retained.first_sequence > 0);
+        drop(indexer);
+        let sheet = reader.compute_balance_sheet(490).unwrap();
+
+        wait_until(|| restore_backup(&harness.location, &harness.network, &backup_path).is_ok());
+        harness.index_until(&[TRANSFER_COUNT + 1; 2]);
+        let result = reader.list_sheet_rows(&sheet, SheetPosition::default(), 100);
+        assert!(matches!(result, Err(IndexError::ReplacedBalances)), "{result:?}");
+        check_sheet(&reader, 490);
+    }
+}

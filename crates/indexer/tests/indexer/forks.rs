@@ -150,3 +150,42 @@ fn newest_indexed_block_is_valid_if_a_restore_has_kept_it_without_a_certificate(
         );
     }
 }
+
+/// Returns `network` after the retirement of shard 1 at `height`.
+fn retire_shard(network: &Network, height: u64) -> Network {
+    let (mut governance, shard) = (Governance::clone(&network.governance), ShardId(1));
+    let retirement = Retirement { shard, height: Height(height), totals: Totals::default() };
+    governance.retired_shards.insert(shard, retirement);
+    network.with_governance(governance)
+}
+
+#[test]
+fn indexer_that_does_not_know_of_a_retirement_continues_the_chain() {
+    let mut harness = Harness::new(2);
+    let first_network = harness.network.clone();
+    harness.append_ticks(100);
+    harness.ledger_time_ms.set(500);
+    harness.append_freezes(0, 1..2);
+    harness.index_until(&[2, 1]);
+    harness.network = retire_shard(&first_network, 1);
+    harness.append_freezes(0, 2..3);
+    harness.index_until(&[3, 1]);
+    assert_eq!(compute_watermark_ms(&harness.open_reader().get_status().unwrap().shards), 500);
+
+    harness.network = first_network;
+    assert_eq!(harness.open_reader().get_status().unwrap().shards[1].ledger_time_ms, 100);
+    harness.append_freezes(0, 3..4);
+    harness.index_until(&[4, 1]);
+}
+
+#[test]
+fn stored_loss_of_a_retired_shards_tip_is_ignored_without_a_restore() {
+    let mut harness = Harness::new(2);
+    harness.append_freezes(1, 1..3);
+    harness.index_until(&[0, 2]);
+    // It stores the verdict that an older release reached by a wrong time.
+    harness.truncate_log(1, 1);
+    assert!(matches!(wait_for_error(&mut harness.start_indexer()), IndexError::BrokenChain { .. }));
+    harness.network = retire_shard(&harness.network, 2);
+    assert!(harness.open_reader().get_status().is_ok());
+}
