@@ -17,7 +17,7 @@ A payout does not know the ids behind its indexes, so it waits until the channel
 | Follow the claim in the SDKs | Programs with a released SDK, or with none, would keep the bug |
 
 A gateway follows at most 64 claims at a time per sixteenth of the senders. That bound is a precaution: a second tester's 20,000 waiting duplicates delayed no other account without it.
-That tester also found a remainder: if another operation claims a released reference and settles, a resend of the old duplicate gets `duplicate_reference`. The query does not return the claim's operation.
+That tester also found [a remainder](duplicate-confirmed-by-other-operation.md).
 
 **Cost.** A duplicate takes three more reads, or up to 15 rounds of reads after the record retention. A duplicate, and a payout with skipped rows, now need the recipients' shards.
 A released SDK reports `reference_released` as an `UnresolvedError`.

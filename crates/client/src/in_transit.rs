@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use mojave_types::{
-    AccountId, Answer, Epoch, Query, Reference, Refusal, RequestId, RequestKey, SegmentCounts, ShardId,
-    Status,
+    AccountId, Answer, Epoch, ProtocolVersion, Query, Reference, Refusal, Request, RequestId, RequestKey,
+    SegmentCounts, ShardId, Status,
 };
 
 use crate::{Client, ClientError};
@@ -150,26 +150,38 @@ impl Client {
         })
     }
 
+    /// Returns the request that claims the reference of `duplicate` for the same operation. Before protocol 6, validators
+    /// do not tell the operation, so it is the request that claims it for any.
     async fn read_claim(
         &self,
-        sender: AccountId,
-        reference: Reference,
+        duplicate: &Request,
+        version: ProtocolVersion,
     ) -> Result<Option<RequestId>, ClientError> {
-        let query = Query::ReferenceClaim { sender, id: reference.id, code: reference.code };
-        let select_claim =
-            |answer| if let Answer::ReferenceClaim(claim) = answer { Some(claim) } else { None };
-        self.read_with(query, select_claim).await
+        let Some(Reference { id, code, .. }) = duplicate.reference else { return Ok(None) };
+        let sender = duplicate.key.account;
+        let query = match version >= ProtocolVersion::V6 {
+            true => Query::ClaimedOperation { sender, id, code },
+            false => Query::ReferenceClaim { sender, id, code },
+        };
+        match self.read(query).await?.answer {
+            Answer::ReferenceClaim(request_id) => Ok(request_id),
+            Answer::ClaimedOperation(claim) => Ok(claim
+                .filter(|claim| claim.has_operation(&duplicate.operation))
+                .map(|claim| claim.request_id)),
+            _ => Err(ClientError::Refused(Refusal::Malformed)),
+        }
     }
 
-    /// Resolves to true once the request of `sender` that claims `reference` has settled, and to false once none claims it.
-    /// `counterparty` is that of its operation.
+    /// Resolves to true once a request with the reference and the operation of `duplicate` has settled, and to false once
+    /// no such request claims the reference. `version` is at most the active one.
     pub async fn confirm_claim(
         &self,
-        (sender, reference): (AccountId, Reference),
-        counterparty: Option<AccountId>,
+        duplicate: &Request,
+        version: ProtocolVersion,
         timer: &impl PollTimer,
     ) -> Result<bool, ClientError> {
-        while let Some(id) = self.read_claim(sender, reference).await? {
+        let (sender, counterparty) = (duplicate.key.account, duplicate.operation.get_counterparty());
+        while let Some(id) = self.read_claim(duplicate, version).await? {
             match self.look_up(RequestKey { account: sender, id }).await {
                 Ok(Some(found)) if found.record.status == Status::Settled => return Ok(true),
                 Ok(Some(_)) => timer.sleep(POLL_INTERVAL).await?,
@@ -177,7 +189,7 @@ impl Client {
                 Ok(None) | Err(ClientError::Refused(Refusal::OutcomeUnknown)) => {
                     self.drain_channels(&self.read_owners(sender, counterparty.as_slice()).await?, timer)
                         .await?;
-                    if self.read_claim(sender, reference).await? == Some(id) {
+                    if self.read_claim(duplicate, version).await? == Some(id) {
                         return Ok(true);
                     }
                 }
@@ -188,11 +200,8 @@ impl Client {
     }
 
     /// Blocks for [`Self::confirm_claim`], up to the client's timeout.
-    pub fn wait_for_claim(
-        &self,
-        claim: (AccountId, Reference),
-        counterparty: Option<AccountId>,
-    ) -> Result<bool, ClientError> {
-        pollster::block_on(self.confirm_claim(claim, counterparty, &self.create_blocking_timer()))
+    pub fn wait_for_claim(&self, duplicate: &Request) -> Result<bool, ClientError> {
+        let version = self.fetch_protocol_version(duplicate.key.account)?;
+        pollster::block_on(self.confirm_claim(duplicate, version, &self.create_blocking_timer()))
     }
 }

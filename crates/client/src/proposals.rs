@@ -1,17 +1,20 @@
 //! Reads the governance, submits proposals, and lets a process follow them.
 
-use std::sync::mpsc;
+use std::collections::BTreeSet;
+use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use mojave_types::{
-    Answer, CONTROL_SHARD, ClientMessage, GovernanceView, ProposalRejection, Query, Refusal, SignedProposal,
-    encode,
+    AccountId, Answer, CONTROL_SHARD, ClientMessage, GovernanceView, Height, ProposalRejection,
+    ProtocolVersion, Query, Refusal, SignedProposal, ValidatorId, ValidatorStatus, encode,
 };
 
-use crate::{Client, ClientError};
+use crate::{Client, ClientError, Pending, ReadResult};
 
 const RESEND_INTERVAL: Duration = Duration::from_millis(200);
 const FOLLOW_INTERVAL: Duration = Duration::from_secs(1);
+const MIN_FALLBACK_DELAY: Duration = Duration::from_millis(500);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 #[derive(Debug, thiserror::Error)]
 pub enum ProposalError {
@@ -32,6 +35,43 @@ impl From<ProposalRejection> for ProposalError {
     }
 }
 
+/// The reads of the governance that need no quorum of the control shard.
+struct FallbackReads {
+    statuses: Vec<Pending<ValidatorStatus>>,
+    reads: Vec<Pending<ReadResult>>,
+    /// The heights of the control shard that `reads` has had.
+    heights: BTreeSet<Height>,
+}
+
+impl FallbackReads {
+    fn start(client: &Client) -> Self {
+        let network = client.with_known_governance().network().clone();
+        let get_status = |index| client.get_validator_status(ValidatorId { shard: CONTROL_SHARD, index });
+        let other_shards = network.live_shards().filter(|shard| *shard != CONTROL_SHARD);
+        Self {
+            statuses: network.committee_size.members().iter().map(get_status).collect(),
+            reads: other_shards.map(|shard| client.read_shard(shard, Query::GOVERNANCE)).collect(),
+            heights: BTreeSet::new(),
+        }
+    }
+
+    fn poll_replies(&mut self, client: &Client) {
+        self.statuses.retain_mut(|status| {
+            let Some(result) = status.try_take() else { return true };
+            let height = result.ok().map(|status| status.executed_height);
+            let new_height = height.filter(|height| self.heights.insert(*height));
+            self.reads
+                .extend(new_height.map(|height| client.read_at(CONTROL_SHARD, height, Query::GOVERNANCE)));
+            false
+        });
+        self.reads.retain_mut(|read| {
+            let Some(result) = read.try_take() else { return true };
+            result.iter().for_each(|read| client.adopt_governance(read));
+            false
+        });
+    }
+}
+
 impl Client {
     /// Reads the governance from the control shard, and makes it known to everything that shares the client's `Network`.
     /// Returns `None` if the validators run a release without proposals.
@@ -44,11 +84,47 @@ impl Client {
         }
     }
 
-    /// Like [`Self::fetch_governance`], for a caller that can go on without it after `max_wait`.
+    /// Makes the answer of `read`, a quorum read of the governance, known to everything that shares the `Network`.
+    pub fn adopt_governance(&self, read: &ReadResult) {
+        let Answer::Governance(view) = &read.answer else { return };
+        self.network().observe_governance(&Arc::new(view.governance.clone()));
+        if read.shard == CONTROL_SHARD {
+            self.network().observe_governance_height(read.height);
+        }
+    }
+
+    /// Like [`Self::fetch_governance`], for a caller that can go on without the newest one after `max_wait`.
+    ///
+    /// While the control shard is silent, it takes the governance of the other shards, and that on which f+1 validators
+    /// of the control shard agree. Those may be old, but the ledger has decided them.
     pub fn wait_for_governance(&self, max_wait: Duration) {
-        let (started_at, mut read) = (Instant::now(), self.read(Query::GOVERNANCE));
-        while read.try_take().is_none() && started_at.elapsed() < max_wait {
-            std::thread::sleep(Duration::from_millis(1));
+        let (started_at, mut newest_read) = (Instant::now(), self.read(Query::GOVERNANCE));
+        let fallback_delay = MIN_FALLBACK_DELAY.max(Duration::from_micros(self.get_max_round_trip()) * 4);
+        let mut fallback = None;
+        while started_at.elapsed() < max_wait {
+            if let Some(result) = newest_read.try_take() {
+                return result.iter().for_each(|read| self.adopt_governance(read));
+            }
+            if started_at.elapsed() >= fallback_delay {
+                fallback.get_or_insert_with(|| FallbackReads::start(self)).poll_replies(self);
+            }
+            std::thread::sleep(POLL_INTERVAL);
+        }
+    }
+
+    /// Returns the protocol that is active on the shard of `account`. It needs another shard only if the validators run a
+    /// release without proposals.
+    pub fn fetch_protocol_version(&self, account: AccountId) -> Result<ProtocolVersion, ClientError> {
+        if self.network().genesis.protocol_version == ProtocolVersion::LATEST {
+            return Ok(ProtocolVersion::LATEST);
+        }
+        let shard = self.read(Query::Account(account)).wait()?.shard;
+        match self.read_shard(shard, Query::GOVERNANCE).wait().map(|read| read.answer) {
+            Ok(Answer::Governance(view)) => Ok(view.next_shard.protocol_version),
+            Ok(_) | Err(ClientError::Refused(Refusal::Malformed)) => {
+                Ok(self.get_control_view().wait()?.system_config.protocol_version)
+            }
+            Err(error) => Err(error),
         }
     }
 
@@ -93,7 +169,7 @@ impl GovernanceFollower {
         std::thread::Builder::new().name("governance".to_owned()).spawn(move || {
             loop {
                 // The service itself reports an outage.
-                _ = client.fetch_governance();
+                client.wait_for_governance(Duration::from_micros(client.get_timeout()));
                 if stop_receiver.recv_timeout(FOLLOW_INTERVAL) != Err(mpsc::RecvTimeoutError::Timeout) {
                     return;
                 }

@@ -101,6 +101,7 @@ fn count_other_rows(answer: &Answer) -> usize {
         | Answer::PayoutBatch { .. }
         | Answer::Sale(_)
         | Answer::ReferenceClaim(_)
+        | Answer::ClaimedOperation(_)
         | Answer::AccountControls(_)
         | Answer::OrderLimits(_)
         | Answer::Draw { .. }
@@ -319,7 +320,11 @@ impl VersionHistory {
             }
             Query::Sale(event) => Answer::Sale(read_sale(reader, event)),
             Query::ReferenceClaim { sender, id, code } => {
-                Answer::ReferenceClaim(mojave_ledger::read_reference_claim(reader, sender, id, code))
+                let claim = mojave_ledger::read_reference_claim(reader, sender, id, code);
+                Answer::ReferenceClaim(claim.map(|claim| claim.request_id))
+            }
+            Query::ClaimedOperation { sender, id, code } => {
+                Answer::ClaimedOperation(mojave_ledger::read_reference_claim(reader, sender, id, code))
             }
             Query::Draw { event, account } => {
                 let opened_at_ms = mojave_ledger::load_opening_time_ms(reader, account);

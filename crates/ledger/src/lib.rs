@@ -33,7 +33,7 @@ mod step;
 mod tickets;
 
 pub use availability::read_availability;
-pub use carts::{is_cart_undecided, list_leg_receipts};
+pub use carts::{has_returning_seats, is_cart_undecided, list_leg_receipts};
 pub use controls::read_controls;
 pub use draws::{check_admission, load_opening_time_ms, load_scheduled_draw};
 pub use managed_sale::load_buyer;

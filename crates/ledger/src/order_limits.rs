@@ -4,6 +4,7 @@ use mojave_types::{
     AccountId, EventId, MAX_ORDERS_PER_S, MAX_RESERVATION_MS, OrderLimits, OrderRate, RejectCode,
 };
 
+use crate::draws::load_scheduled_draw;
 use crate::events::load_event;
 use crate::managed_sale::ManagedSale;
 use crate::rows::{SaleKey, SaleRow};
@@ -26,6 +27,12 @@ pub fn read_order_limits(state: &mut impl EventReader, event: EventId) -> Option
     Some(state.load_sale_row(SaleKey::OrderLimits(event)))
 }
 
+/// Returns the time from which neither a presale nor a draw keeps an account from ordering.
+fn find_last_admission_ms(state: &mut impl EventReader, event: EventId) -> Option<u64> {
+    let presale_end_ms = state.load_sale_row::<SaleRow>(SaleKey::Sale(event)).rules.presale_ends_at_ms;
+    presale_end_ms.max(load_scheduled_draw(state, event).map(|draw| draw.schedule.ends_at_ms))
+}
+
 /// Returns the rate that each of `shard_count` shards would enforce for `event`, whose issuer is in `state`.
 pub fn compute_order_rate(
     state: &mut impl LedgerState,
@@ -37,7 +44,10 @@ pub fn compute_order_rate(
     let limits: OrderLimits = state.load_sale_row(SaleKey::OrderLimits(event));
     let (orders_per_s, duration_ms) = match limits.orders_per_s {
         Some(orders_per_s) => {
-            let opens_at_ms = row.ranges.iter().map(|range| range.opens_at_ms).max()?;
+            let mut opens_at_ms = row.ranges.iter().map(|range| range.opens_at_ms).max()?;
+            if environment.protocol.extends_issuer_rates {
+                opens_at_ms = opens_at_ms.max(find_last_admission_ms(state, event).unwrap_or(0));
+            }
             let lead_ms = opens_at_ms.saturating_sub(environment.ledger_time_ms).min(MAX_RESERVATION_MS);
             (orders_per_s, lead_ms + ISSUER_DURATION_MS)
         }

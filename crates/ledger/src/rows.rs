@@ -152,6 +152,8 @@ pub enum SaleKey {
     /// It has the holder, and the hash of a ticket, whose id would not fit.
     ReturnedOffers(AccountId, [u8; 20]),
     ReturnedEscrowOffers(EventId),
+    /// It has a buyer and a seller, and counts the purchase legs of rejected carts that the seller has not answered.
+    ReturningLegCount(AccountId, AccountId),
 }
 
 impl SaleKey {
@@ -165,6 +167,7 @@ impl SaleKey {
             | Self::RecalledSeat(account, _)
             | Self::PendingCart(account, _)
             | Self::ReturnedOffers(account, _)
+            | Self::ReturningLegCount(account, _)
             | Self::ReferenceClaim(account, ..)
             | Self::SeatGrants(account, _) => account,
             Self::Sale(event)

@@ -226,6 +226,8 @@ pub struct Network {
     pub governance: Arc<Governance>,
     /// The newest one that this process has seen. Clones share it.
     pub(crate) known_governance: Arc<RwLock<Arc<Governance>>>,
+    /// A height of the control shard, up to which `known_governance` has every change.
+    pub(crate) governance_height: Arc<RwLock<crate::Height>>,
     /// Those of `governance`. Use them instead of the fields of `genesis`, which a proposal does not change.
     pub settings: Settings,
     /// The hash of genesis. Every signature covers it.
@@ -269,6 +271,7 @@ impl Network {
         let mut network = Self {
             settings: governance.settings.clone(),
             known_governance: Arc::new(RwLock::new(governance.clone())),
+            governance_height: Arc::default(),
             governance,
             genesis,
             id,

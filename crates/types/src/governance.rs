@@ -58,6 +58,17 @@ impl Network {
         self.known_governance.read().unwrap_or_else(PoisonError::into_inner).clone()
     }
 
+    /// Returns a height of the control shard, up to which [`Self::get_known_governance`] has every change.
+    pub fn get_governance_height(&self) -> crate::Height {
+        *self.governance_height.read().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// The governance of the control shard at `height` must have been observed.
+    pub fn observe_governance_height(&self, height: crate::Height) {
+        let mut known_height = self.governance_height.write().unwrap_or_else(PoisonError::into_inner);
+        *known_height = height.max(*known_height);
+    }
+
     /// Takes note of a `governance` that the ledger has decided. Returns whether it is newer than the known one.
     pub fn observe_governance(&self, governance: &Arc<Governance>) -> bool {
         let mut known = self.known_governance.write().unwrap_or_else(PoisonError::into_inner);

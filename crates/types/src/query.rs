@@ -104,6 +104,12 @@ pub enum Query {
     },
     /// Send it only from protocol 5.
     AccountControls(AccountId),
+    /// Like [`Self::ReferenceClaim`], with the request's operation. Send it only from protocol 6.
+    ClaimedOperation {
+        sender: AccountId,
+        id: crate::ReferenceId,
+        code: u16,
+    },
 }
 
 impl Query {
@@ -132,6 +138,7 @@ impl Query {
             | Self::Header
             | Self::Sale(_)
             | Self::ReferenceClaim { .. }
+            | Self::ClaimedOperation { .. }
             | Self::OrderLimits(_) => 1,
             Self::Tickets { .. }
             | Self::Event(_)
@@ -160,6 +167,7 @@ impl Query {
             | Self::Draw { account, .. }
             | Self::Record { account, .. }
             | Self::ReferenceClaim { sender: account, .. }
+            | Self::ClaimedOperation { sender: account, .. }
             | Self::PayoutBatch { payer: account, .. }
             | Self::Ticket { holder: account, .. }
             | Self::Tickets { holder: account, .. } => Some(account.bucket()),
@@ -363,6 +371,7 @@ pub enum Answer {
         opened_at_ms: u64,
     },
     AccountControls(Option<crate::AccountControls>),
+    ClaimedOperation(Option<crate::ReferenceClaim>),
 }
 
 /// The progress of a shard's two channels with one peer.

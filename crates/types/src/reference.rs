@@ -84,6 +84,25 @@ pub(crate) fn read_reference_and_variant<T: EnumExt, R: io::Read>(
     Ok((reference, T::deserialize_variant(reader, tag)?))
 }
 
+/// The request that has claimed a unique reference.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+pub struct ReferenceClaim {
+    pub request_id: crate::RequestId,
+    /// It only selects the rejection of a later request, so a collision moves no value.
+    operation_hash: [u8; 8],
+}
+
+impl ReferenceClaim {
+    pub fn new(request_id: crate::RequestId, operation: &crate::Operation) -> Self {
+        let digest = crate::hash_value("mojave/operation:", operation);
+        Self { request_id, operation_hash: std::array::from_fn(|index| digest.0[index]) }
+    }
+
+    pub fn has_operation(&self, operation: &crate::Operation) -> bool {
+        *self == Self::new(self.request_id, operation)
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

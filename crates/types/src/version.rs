@@ -200,6 +200,10 @@ pub struct ProtocolConfig {
     pub shares_rates_among_owners: bool,
     /// Whether a source chooses the exporters of a move, and sends `Manifest` at once. Otherwise f+1 must attest first.
     pub sends_manifest_with_snapshot: bool,
+    /// Whether a retry is refused while a rejected cart of its sender has an unanswered leg for the same seller.
+    pub orders_retries_after_returns: bool,
+    /// Whether an issuer's order rate follows later openings, draws and presales. Otherwise only orders renew it.
+    pub extends_issuer_rates: bool,
 }
 
 /// Indexed by version, from 1. The entry of a released version never changes.
@@ -268,6 +272,8 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     refuses_retired_keys: false,
     shares_rates_among_owners: false,
     sends_manifest_with_snapshot: false,
+    orders_retries_after_returns: false,
+    extends_issuer_rates: false,
 };
 
 const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
@@ -332,6 +338,8 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     refuses_retired_keys: false,
     shares_rates_among_owners: false,
     sends_manifest_with_snapshot: false,
+    orders_retries_after_returns: false,
+    extends_issuer_rates: false,
 };
 
 const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
@@ -400,6 +408,8 @@ const PROTOCOL_6: ProtocolConfig = ProtocolConfig {
     refuses_retired_keys: true,
     shares_rates_among_owners: true,
     sends_manifest_with_snapshot: true,
+    orders_retries_after_returns: true,
+    extends_issuer_rates: true,
     ..PROTOCOL_5
 };
 

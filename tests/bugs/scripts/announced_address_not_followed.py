@@ -10,8 +10,6 @@ import time
 from support.real_network import Network, fetch_json
 from support.script import IS_CONTROL, SETUP_TIMEOUT_S, print_step, require, run_script, wait_or_raise
 
-EXPECTED_FAILURE = r"reads with status 50[34], `proposal install` exits with 1"
-
 
 def main() -> tuple[bool, str]:
     with Network(shard_count=1) as network:

@@ -13,8 +13,6 @@ import mojave_ledger as mojave
 from support.script import IS_CONTROL, SETUP_TIMEOUT_S, run_script, wait_or_raise
 from support.validator_network import Network
 
-EXPECTED_FAILURE = r"the cart gets (?!.*shard 2)"
-
 
 def post_request(network: Network, signer: mojave.Signer, operation: mojave.Operation) -> str:
     """Returns the status of the call and the message of its error."""

@@ -1,6 +1,6 @@
 """A cart with held seats is rejected for its payment leg. The corrected cart follows at once, and must buy the seats.
 
-The seller's shard is paused until the corrected cart is saved, so the rejected cart still has the seats. The control
+The seller's shard is paused while the corrected cart is first sent, so the rejected cart still has the seats. The control
 sends the corrected cart once the seats are held again.
 """
 
@@ -12,8 +12,6 @@ import mojave_ledger as mojave
 from support.accounts import describe_result
 from support.script import IS_CONTROL, require, run_script
 from support.validator_network import Network
-
-EXPECTED_FAILURE = r"the corrected cart is hold_not_found"
 
 
 def main() -> tuple[bool, str]:
@@ -42,7 +40,7 @@ def main() -> tuple[bool, str]:
             network.signal_shard(1, signal.SIGCONT)
             time.sleep(10)
         request = ledger.sign(buyer, build_cart(shop))
-        ledger.submit_batch([request], wait_for="saved")
+        mojave.Ledger(network.url, network.genesis, 10).submit_batch([request], wait_for="saved")
         network.signal_shard(1, signal.SIGCONT)
         code = describe_result(ledger.submit_batch([request])[0])
         return code == "settled", f"the corrected cart is {code}, expected settled"

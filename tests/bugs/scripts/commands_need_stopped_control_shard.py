@@ -9,8 +9,6 @@ import mojave_ledger as mojave
 from support.script import IS_CONTROL, SETUP_TIMEOUT_S, get_time_ms, require, run_script, wait_until
 from support.validator_network import Network
 
-EXPECTED_FAILURE = r"failed \(expected 0\): \[.*'transfer --file'\]"
-
 
 def main() -> tuple[bool, str]:
     with Network(3) as network:

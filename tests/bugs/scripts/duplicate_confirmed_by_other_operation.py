@@ -9,8 +9,6 @@ import mojave_ledger as mojave
 from support.localnet import Deployment, run_scenario
 from support.script import IS_CONTROL
 
-EXPECTED_FAILURE = r"the resend of the duplicate gave duplicate_reference"
-
 
 def run_test(deployment: Deployment) -> tuple[bool, str]:
     deployment.start_network("--no-indexer", "--emulate-link", "20,0,0")

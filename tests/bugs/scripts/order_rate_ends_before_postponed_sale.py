@@ -15,8 +15,6 @@ import mojave_ledger as mojave
 from support.script import IS_CONTROL, SETUP_TIMEOUT_S, get_time_ms, run_script
 from support.validator_network import ENVIRONMENT, Network
 
-EXPECTED_FAILURE = r"\d{3} of 400 orders reached the issuer"
-
 FAN_COUNT, ORDERS_PER_S, HOUR_S = 400, 2, 3600
 
 

@@ -9,8 +9,6 @@ import mojave_ledger as mojave
 from support.real_network import Network, fetch_json
 from support.script import IS_CONTROL, SETUP_TIMEOUT_S, print_step, require, run_script, wait_until
 
-EXPECTED_FAILURE = r"fail as \['invalid_proof'\]"
-
 
 def main() -> tuple[bool, str]:
     with Network(shard_count=1) as network:

@@ -53,7 +53,10 @@ pub fn answer_query(bucket: &mut Bucket, query: &Query, account_time_ms: u64) ->
             Answer::Sale(sale.map(|(_, sale)| Sale { rules: sale.rules, escrow: sale.escrow }))
         }
         Query::ReferenceClaim { sender, id, code } => {
-            Answer::ReferenceClaim(bucket.claims.find_request(sender, id, code))
+            Answer::ReferenceClaim(bucket.claims.find_claim(sender, id, code).map(|claim| claim.request_id))
+        }
+        Query::ClaimedOperation { sender, id, code } => {
+            Answer::ClaimedOperation(bucket.claims.find_claim(sender, id, code))
         }
         Query::AccountControls(id) => Answer::AccountControls(bucket.controls.get(&id).copied()),
         Query::OrderLimits(event) => {

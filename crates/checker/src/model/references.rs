@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use mojave_types::{AccountId, Operation, Reference, ReferenceId, RejectCode, RequestId, RequestKey};
+use mojave_types::{
+    AccountId, Operation, Reference, ReferenceClaim, ReferenceId, RejectCode, RequestId, RequestKey,
+};
 
 use super::require;
 
@@ -11,8 +13,10 @@ use super::require;
 pub struct Claims(BTreeMap<(AccountId, ReferenceId, u16), (RequestId, Operation)>);
 
 impl Claims {
-    pub fn find_request(&self, sender: AccountId, id: ReferenceId, code: u16) -> Option<RequestId> {
-        self.0.get(&(sender, id, code)).map(|claim| claim.0)
+    pub fn find_claim(&self, sender: AccountId, id: ReferenceId, code: u16) -> Option<ReferenceClaim> {
+        self.0
+            .get(&(sender, id, code))
+            .map(|(request_id, operation)| ReferenceClaim::new(*request_id, operation))
     }
 
     pub fn check_reference(

@@ -94,7 +94,7 @@ fn create_keys(
 
 /// The answer to `Query::Account` has a released format, which shows a closure only as a freeze.
 fn read_is_closed(session: &Session, id: AccountId) -> Result<bool> {
-    let version = session.client.get_control_view().wait()?.system_config.protocol_version;
+    let version = session.client.fetch_protocol_version(id)?;
     Ok(version >= mojave_types::ProtocolVersion::V5
         && matches!(
             session.client.read(Query::AccountControls(id)).wait()?.answer,

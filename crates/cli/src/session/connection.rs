@@ -99,11 +99,10 @@ impl NetworkArguments {
     }
 
     /// Like [`Self::connect`], for a command that lists the shards or signs with a role key. It goes on with genesis.json
-    /// alone if the control shard does not answer.
+    /// alone if no shard answers.
     pub fn connect_with_governance(self) -> Result<Session> {
         let session = self.connect()?;
-        let max_wait = Duration::from_micros(session.client.get_max_round_trip()) * ID_CLOCK_ROUND_TRIP_COUNT;
-        session.client.wait_for_governance(max_wait.max(ID_CLOCK_TIMEOUT));
+        session.wait_for_governance();
         Ok(Session { client: session.client.with_known_governance(), ..session })
     }
 
@@ -136,6 +135,12 @@ pub struct Session {
 }
 
 impl Session {
+    /// Makes the client dial the addresses that validators have announced, and know the shards.
+    pub fn wait_for_governance(&self) {
+        let max_wait = Duration::from_micros(self.client.get_max_round_trip()) * ID_CLOCK_ROUND_TRIP_COUNT;
+        self.client.wait_for_governance(max_wait.max(ID_CLOCK_TIMEOUT));
+    }
+
     /// Makes the new request ids of `sender` follow the ledger time of its shard, in case that is ahead.
     pub fn synchronize_id_clock(&self, sender: AccountId) {
         let started_at = Instant::now();

@@ -89,11 +89,8 @@ impl SignerArguments {
         })?;
         let (mut text, mut json) = describe_entry(outcome.entry(), outcome.header())?;
         let mut is_reference_released = false;
-        if let (Status::Rejected(RejectCode::DuplicateReference), Some(reference)) =
-            (outcome.status(), reference)
-        {
-            let counterparty = request.operation.get_counterparty();
-            is_reference_released = !(session.client.wait_for_claim((account, reference), counterparty))
+        if outcome.status() == Status::Rejected(RejectCode::DuplicateReference) {
+            is_reference_released = !(session.client.wait_for_claim(&request))
                 .context("the first request with this reference may still be in transit; repeating the command is safe")?;
         }
         if is_reference_released {

@@ -60,6 +60,11 @@ impl HopExecutor<'_> {
         }
         let slot = self.load_account(bucket, account);
         let sender = mojave_ledger::authenticate_sender(&self.ledger, &self.environment, signed, slot)?;
+        if self.environment.protocol.orders_retries_after_returns
+            && mojave_ledger::has_returning_seats(&mut self.ledger, account, &request.operation)
+        {
+            return Err(orders::UNMATCHED_CONFIRMATION);
+        }
         let verdict = self.decide_order(signed, &sender)?;
         if matches!(verdict, OrderVerdict::Unlimited | OrderVerdict::Slot(_) | OrderVerdict::LegSlots) {
             check_backlog(
@@ -120,6 +125,14 @@ impl HopExecutor<'_> {
         if let (&Operation::ScheduleDraw { event_number, .. }, Status::Settled) = (&request.operation, status)
         {
             self.announce_draw(EventId { issuer: account, number: event_number });
+        }
+        if let Operation::IssueTickets { event_number, .. }
+        | Operation::UpdateSeats { event_number, .. }
+        | Operation::SetSaleRules { event_number, .. }
+        | Operation::ScheduleDraw { event_number, .. } = request.operation
+            && status == Status::Settled
+        {
+            self.extend_issuer_rate(EventId { issuer: account, number: event_number });
         }
         self.records.start_request(status);
         let compact_request = self.environment.protocol.omits_implied_digests.then_some(request);

@@ -111,6 +111,12 @@ impl OrderRates {
         self.find_active(event).map(|active| self.time_ms - active.received_at_ms)
     }
 
+    /// Returns 0 if `event` has no active rate.
+    pub fn get_remaining_ms(&self, event: EventId) -> u64 {
+        self.find_active(event)
+            .map_or(0, |active| active.rate.duration_ms - (self.time_ms - active.received_at_ms))
+    }
+
     /// Applies an announcement. A new rate starts with full credit, and a renewed one keeps its credit and waits.
     pub fn insert_rate(&mut self, rate: OrderRate) {
         let time_ms = self.time_ms;

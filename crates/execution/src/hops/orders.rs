@@ -16,7 +16,7 @@ use crate::channels::Message;
 const RENEWAL_INTERVAL_MS: u64 = 1000;
 /// It bounds the broadcasts that orders can cause.
 const MAX_ANNOUNCEMENTS_PER_WINDOW: usize = 16;
-/// A grant follows its hold by one hop.
+/// A grant follows its hold by one hop, and a late offer the rejection of its cart by at most two.
 pub(super) const UNMATCHED_CONFIRMATION: Refusal =
     Refusal::Overloaded { cause: OverloadCause::ChannelBacklog, retry_after_ms: 100 };
 
@@ -120,6 +120,22 @@ impl HopExecutor<'_> {
         let rate = OrderRate { duration_ms: if has_rate { rate.duration_ms } else { 0 }, ..rate };
         self.ledger.channels.broadcast_message(self.ledger.state, &Message::OrderRate(rate.clone()));
         self.apply_order_rate(rate);
+    }
+
+    /// Announces the issuer's rate of `event` again if a change of the sale has made it last longer. The renewal by
+    /// orders repairs what a congested channel misses.
+    #[cold]
+    pub(super) fn extend_issuer_rate(&mut self, event: EventId) {
+        if !self.environment.protocol.extends_issuer_rates
+            || read_order_limits(&mut self.ledger, event).is_none_or(|limits| limits.orders_per_s.is_none())
+        {
+            return;
+        }
+        let min_duration_ms = self.order_rates.get_remaining_ms(event) + RENEWAL_INTERVAL_MS;
+        if let Some(rate) = self.compute_rate(event).filter(|rate| rate.duration_ms >= min_duration_ms) {
+            self.ledger.channels.broadcast_hint(self.ledger.state, &Message::OrderRate(rate.clone()));
+            self.apply_order_rate(rate);
+        }
     }
 
     /// Returns the rate of the event if `demand` starts or renews it.

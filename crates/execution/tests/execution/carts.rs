@@ -389,3 +389,45 @@ fn failing_carts_do_not_keep_a_releasable_escrow_locked() {
         test.verify_history();
     }
 }
+
+#[test]
+fn retry_follows_the_return_of_a_rejected_cart() {
+    for (retry_kind, moves_buyer) in
+        [("cart", false), ("cart", true), ("named", false), ("purchase", false), ("release", false)]
+    {
+        let (mut test, event) = create_network(3);
+        let [buyer, _, reseller] = test.get_wallets();
+        set_rules(&mut test, event, SaleRules { hold_ms: Some(600_000), ..SaleRules::default() });
+        let ticket = test.buy_ticket(reseller, 40);
+        assert_eq!(test.run(reseller, Operation::ListTicket { ticket, price: 8000 }), Settled);
+        let hold = Operation::HoldSeats { event, seats: SeatChoice::Named(vec![7]), max_total: PRICE };
+        assert_eq!(test.run(buyer, hold), Settled);
+        let held = SeatChoice::Held(vec![7]);
+        let leg =
+            if retry_kind == "named" { build_seat_leg(event, 8) } else { build_leg(event, held.clone()) };
+        let rejected = test.sign(buyer, build_cart([leg.clone(), build_payment(get_unknown_account(2))]));
+        test.submit(&rejected).unwrap();
+        test.drain_shards(&[0, 2]);
+        assert_eq!(test.get_final_entry(rejected.request.key).status, Rejected(UnknownRecipient));
+        if moves_buyer {
+            test.start_move(buyer.bucket(), 2);
+            test.drain_shards(&[0, 2]);
+            assert_eq!(test.find_active_shard(buyer.bucket()), Some(2));
+        }
+
+        let retry = match retry_kind {
+            "purchase" => Operation::Purchase { seller: event.issuer, event, seats: held, max_total: PRICE },
+            "release" => Operation::ReleaseSeats { event, seats: vec![7] },
+            _ => build_cart([leg, build_payment(reseller)]),
+        };
+        let retry = test.sign(buyer, retry);
+        assert!(matches!(test.submit(&retry), Err(Refusal::Overloaded { .. })), "{retry_kind}");
+        let unrelated = test.sign(buyer, build_cart([build_resale_leg(reseller, ticket)]));
+        test.submit(&unrelated).unwrap();
+        test.drain_shards(&[0, 2]);
+        assert_eq!(test.get_final_entry(unrelated.request.key).status, Settled);
+        test.drain();
+        assert_eq!(test.settle(&retry).status, Settled, "{retry_kind}");
+        test.verify_history();
+    }
+}

@@ -382,3 +382,42 @@ fn shards_without_a_bucket_get_no_share_of_a_rate_from_protocol_6() {
         assert_eq!(count_status(&sale.commit_purchases(buyers.into_iter()), Saved), expected_count);
     }
 }
+
+#[test]
+fn issuer_rate_lasts_until_a_postponed_opening() {
+    const DELAY_MS: u64 = 48 * 3_600_000;
+    for kind in ["update", "issue", "presale", "draw"] {
+        let mut sale = LimitedSale::with_rate();
+        let time_ms = sale.test.now_ms + DELAY_MS;
+        let operation = match kind {
+            "update" => Operation::UpdateSeats {
+                event_number: 0,
+                seats: SeatSpan { first_seat: 0, seat_count: 100 },
+                face_price: None,
+                opens_at_ms: Some(time_ms),
+                is_withdrawn: None,
+            },
+            "issue" => Operation::IssueTickets {
+                event_number: 0,
+                range: SeatRange {
+                    first_seat: 1 << 30,
+                    seat_count: 100,
+                    terms: DERIVED_TICKET_TERMS,
+                    opens_at_ms: time_ms,
+                },
+            },
+            "presale" => Operation::SetSaleRules {
+                event_number: 0,
+                rules: SaleRules { presale_ends_at_ms: Some(time_ms), ..SaleRules::default() },
+            },
+            _ => Operation::ScheduleDraw {
+                event_number: 0,
+                schedule: DrawSchedule { closes_at_ms: time_ms, starts_at_ms: time_ms, ends_at_ms: time_ms },
+            },
+        };
+        assert_eq!(sale.test.run(sale.event.issuer, operation), Settled, "{kind}");
+        sale.test.now_ms = time_ms + 1000;
+        (0..2).for_each(|shard| _ = sale.test.commit(shard, vec![Item::Tick]));
+        assert_eq!(count_status(&sale.commit_purchases(0..100), Saved), 10, "{kind}");
+    }
+}

@@ -8,6 +8,7 @@ mod heights;
 mod leads;
 mod manifest_check;
 mod move_log;
+mod newest_certificate;
 mod outages;
 mod probe;
 mod sample;
@@ -37,6 +38,7 @@ pub use self::heights::Freshness;
 use self::leads::Leads;
 use self::manifest_check::ManifestCheck;
 use self::move_log::MoveLog;
+use self::newest_certificate::NewestCertificate;
 use self::outages::ShardOutage;
 use self::probe::SAMPLE_INTERVAL;
 use self::sample::{Sample, Sampler};
@@ -79,6 +81,7 @@ pub struct Monitor {
     client: Client,
     sampler: Arc<Sampler>,
     pub leads: Leads,
+    pub newest_certificate: NewestCertificate,
     pub traffic: Arc<Traffic>,
     outages: Vec<ShardOutage>,
     manifest_check: ManifestCheck,
@@ -95,6 +98,7 @@ impl Monitor {
         let monitor = Arc::new(Self {
             client: client.clone(),
             sampler: sampler.clone(),
+            newest_certificate: NewestCertificate::start(runtime, client.clone(), sampler.clone()),
             leads: Leads::start(runtime, client.clone(), sampler),
             traffic: Arc::default(),
             outages: client.network().shards().map(|_| ShardOutage::default()).collect(),

@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use mojave_client::Client;
 use mojave_types::{
-    Answer, BlockHeader, CommitteeSize, ControlView, Height, Query, Retirement, ShardId, ValidatorId,
-    ValidatorIndex, ValidatorStatus,
+    Answer, BlockHeader, CommitteeSize, ControlView, Height, ProtocolVersion, Query, Retirement, ShardId,
+    ValidatorId, ValidatorIndex, ValidatorStatus,
 };
 use tokio::runtime::Handle;
 use tokio::time::Instant;
@@ -57,6 +57,13 @@ impl ShardSample {
     /// Returns a height up to which a correct validator has read the blocks back from the archive.
     pub fn find_archived_height(&self) -> Option<Height> {
         find_median(self.list_statuses().map(|status| status.archived_height.0)).map(Height)
+    }
+
+    /// Returns the highest protocol that f+1 validators report, so that a correct one has activated it.
+    pub fn find_protocol_version(&self) -> Option<ProtocolVersion> {
+        let mut versions = Vec::from_iter(self.list_statuses().map(|status| status.active_protocol));
+        versions.sort_unstable();
+        versions.into_iter().nth_back(self.validators.len().saturating_sub(1) / 3)
     }
 
     /// A validator that replays its log or catches up executes old entries, which are no load.

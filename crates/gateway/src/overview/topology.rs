@@ -8,7 +8,7 @@ use mojave_types::{
     AccountId, BucketId, CONTROL_SHARD, ControlView, MovePhase, Ownership, ProtocolVersion, Request, ShardId,
 };
 
-use super::sample::Sample;
+use super::sample::{Sample, ShardSample};
 use crate::admission::{Route, RouteEnd};
 
 const MIN_LATENCY_LIMIT: Duration = Duration::from_secs(1);
@@ -20,7 +20,7 @@ const BASE_DRIFT_FACTOR: f64 = 1.02;
 /// It may be outdated, which affects only timeouts, refusals and the order in which requests are sent.
 #[derive(Clone, Default)]
 pub struct Topology {
-    /// It is `None` until the control shard has answered.
+    /// It is `None` until a shard has answered.
     pub protocol_version: Option<ProtocolVersion>,
     ownership: Option<Arc<Ownership>>,
     /// The source of each move that has switched, and whose bucket is not known to be active.
@@ -46,6 +46,8 @@ impl Topology {
 
     pub fn record_sample(&mut self, sample: &Sample) {
         sample.control.iter().for_each(|control| self.record_control_view(&control.value));
+        let versions = sample.shards.iter().filter_map(ShardSample::find_protocol_version);
+        self.protocol_version = self.protocol_version.max(versions.max());
         if let Some(latency) = sample.shards.iter().filter_map(|shard| shard.header_latency).max() {
             let floor = MIN_LATENCY_LIMIT / READS_PER_LATENCY_LIMIT;
             let drifted =
@@ -66,12 +68,18 @@ impl Topology {
         self.ownership.as_ref()?.owners.get(bucket.index()).copied()
     }
 
-    pub fn find_route(&self, request: &Request) -> Route {
+    /// A cart waits for all its legs, so its route ends at one for which `is_stopped` holds, if it has one.
+    pub fn find_route(&self, request: &Request, is_stopped: impl Fn(RouteEnd) -> bool) -> Route {
         let find_end = |account: AccountId| {
             let owner = self.find_owner(account)?;
             Some(RouteEnd { owner, handoff_source: self.handoff_sources.get(&account.bucket()).copied() })
         };
         let source = find_end(request.key.account).unwrap_or(RouteEnd::new(CONTROL_SHARD));
-        (source, request.operation.get_counterparty().and_then(find_end).unwrap_or(source))
+        let mut leg_ends = request.operation.get_legs().iter().filter_map(|leg| find_end(leg.get_account()));
+        let stopped_end = leg_ends.find(|end| is_stopped(*end));
+        (
+            source,
+            stopped_end.or_else(|| request.operation.get_counterparty().and_then(find_end)).unwrap_or(source),
+        )
     }
 }

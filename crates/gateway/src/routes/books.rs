@@ -118,6 +118,11 @@ pub async fn get_past_balance(
     let Answer::Account(Some(account)) = read.answer else {
         return Err(ApiError::new(Code::NotFound, format!("account {id} does not exist")));
     };
+    let find_balance =
+        || wait_for_watermark(&services, caller, move |index| index.find_balance(id, time_ms.0));
+    if let Some(balance) = find_balance().await? {
+        return Ok(Json(PastBalance { balance: balance.into() }));
+    }
     // The index must be as new as that read, which has the balance of an account without entries.
     // The shard may have been added after the start.
     while shards.get(read.shard.index()).is_none_or(|indexed| indexed.height < read.height) {
@@ -131,7 +136,5 @@ pub async fn get_past_balance(
         tokio::time::sleep(INDEX_POLL_INTERVAL).await;
         shards = services.query_index(IndexReader::get_status).await?.shards;
     }
-    let balance =
-        wait_for_watermark(&services, caller, move |index| index.find_balance(id, time_ms.0)).await?;
-    Ok(Json(PastBalance { balance: balance.unwrap_or(account.balance).into() }))
+    Ok(Json(PastBalance { balance: find_balance().await?.unwrap_or(account.balance).into() }))
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use mojave_client::{Client, ClientError, PollTimer, RELEASED_REFERENCE_MESSAGE};
-use mojave_types::{AccountId, Reference, RejectCode};
+use mojave_types::{ProtocolVersion, RejectCode, Request};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -37,19 +37,19 @@ pub fn is_duplicate(resolution: &Resolution) -> bool {
     resolution.error.as_ref().is_some_and(|error| error.get_code() == expected_code)
 }
 
-/// Returns what the caller may be told of `duplicate`. `outage` resolves if the first request cannot finish.
+/// Returns what the caller may be told of `duplicate`, the result of `request`. `outage` resolves if the first request cannot finish.
 pub async fn confirm_duplicate(
     (client, slots): (&Client, &ConfirmationSlots),
     duplicate: Resolution,
-    claim: (AccountId, Reference),
-    counterparty: Option<AccountId>,
+    request: &Request,
+    version: ProtocolVersion,
     (deadline, outage): (Instant, impl Future<Output = ApiError>),
 ) -> Resolution {
     let message =
         "timeout_ms passed while the first request with this reference was in transit; resend this one";
     let confirm_claim = async {
-        let _slot = slots.0[claim.0.bucket().index() % SENDER_GROUP_COUNT].acquire().await;
-        client.confirm_claim(claim, counterparty, &RuntimeTimer).await
+        let _slot = slots.0[request.key.account.bucket().index() % SENDER_GROUP_COUNT].acquire().await;
+        client.confirm_claim(request, version, &RuntimeTimer).await
     };
     let error = tokio::select! {
         biased;

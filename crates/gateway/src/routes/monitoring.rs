@@ -1,6 +1,9 @@
 //! The network's identity and its health.
 
+use std::time::SystemTime;
+
 use axum::Json;
+use mojave_types::{self as types, CONTROL_SHARD, Handover, Query};
 use serde::Serialize;
 use utoipa::ToSchema;
 
@@ -28,6 +31,10 @@ pub struct Network {
     handovers: Vec<Encoded>,
     /// An encoded `SignedProposal` for each shard that has been added, in order. The control shard's approvals prove it.
     shard_additions: Vec<Encoded>,
+    /// The gateway's clock, in milliseconds since the Unix epoch.
+    time_ms: u64,
+    /// The certificate of a recent block, whose ledger time shows a caller's clock to be slow.
+    newest_certificate: Option<Encoded>,
 }
 
 /// The last block that a restore has kept of each shard. Certificates of later blocks of earlier generations are invalid.
@@ -46,6 +53,16 @@ pub struct LedgerLead {
     buckets: Vec<u16>,
 }
 
+/// Returns whether the known governance has every shard that the committee which `handover` ends has added.
+///
+/// An SDK accepts no shard from a committee whose end it has seen, so it must get the additions with the handover.
+fn has_earlier_additions(network: &types::Network, handover: &Handover) -> bool {
+    let header = &handover.certificate.header;
+    header.shard != CONTROL_SHARD
+        || header.height <= network.get_governance_height()
+        || network.genesis.handovers.iter().any(|listed| listed.certificate.header == *header)
+}
+
 /// Read the network's identity
 ///
 /// It needs no validator. The gateway's health check is `/ready`.
@@ -53,6 +70,17 @@ pub struct LedgerLead {
     responses((status = OK, description = "The network", body = Network), ErrorResponses))]
 pub async fn get_network(services: State) -> Json<Network> {
     let network = services.client.network();
+    if !network.iter_handovers(&[]).all(|handover| has_earlier_additions(network, handover)) {
+        tokio::select! {
+            biased;
+            _ = services.monitor.wait_for_outage(CONTROL_SHARD) => {}
+            result = async { services.client.read(Query::GOVERNANCE).await } => {
+                result.iter().for_each(|read| services.client.adopt_governance(read));
+            }
+        }
+    }
+    let handovers = network.iter_handovers(&[]).filter(|handover| has_earlier_additions(network, handover));
+    let handovers = handovers.map(Encoded::new).collect();
     let (genesis, governance) = (&network.genesis, network.get_known_governance());
     let leads = services.monitor.leads.list_certified().into_iter().map(|certified| LedgerLead {
         certificate: Encoded::new(&certified.certificate),
@@ -70,8 +98,10 @@ pub async fn get_network(services: State) -> Json<Network> {
         fee_account: AccountId(genesis.fee_account),
         fee_bps: governance.settings.parameters.fee_bps,
         genesis: Encoded::new(genesis),
-        handovers: network.iter_handovers(&[]).map(Encoded::new).collect(),
+        handovers,
         shard_additions: governance.additions.iter().map(Encoded::new).collect(),
+        time_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
+        newest_certificate: services.monitor.newest_certificate.get().as_ref().map(Encoded::new),
         ledger_leads: leads.collect(),
         restores: restores.collect(),
         committee_records: network

@@ -18,7 +18,7 @@ use utoipa::ToSchema;
 
 use super::duplicates::{ConfirmationSlots, confirm_duplicate, is_duplicate};
 use crate::access::CallerId;
-use crate::admission::{Admission, Completion, Effect, Permit, ProgressKey, Route, RouteSlot};
+use crate::admission::{Admission, Completion, Effect, Permit, ProgressKey, Route, RouteEnd, RouteSlot};
 use crate::error::{ApiError, Code};
 use crate::overview::{Monitor, Topology};
 use crate::services::Services;
@@ -292,11 +292,14 @@ impl Batch {
         self.admission.route_progress.get_idle_duration(key, Instant::now()) > max_idle_duration
     }
 
+    fn is_end_stopped(&self, end: RouteEnd) -> bool {
+        let is_stopped = |shard| self.monitor.require_running_shard(shard).is_err();
+        end.handoff_source.into_iter().chain([end.owner]).any(is_stopped)
+    }
+
     fn is_route_stalled(&self, key: ProgressKey) -> bool {
         let (_, destination) = key.route;
-        let is_stopped = |shard| self.monitor.require_running_shard(shard).is_err();
-        destination.handoff_source.into_iter().chain([destination.owner]).any(is_stopped)
-            || self.is_route_idle(key)
+        self.is_end_stopped(destination) || self.is_route_idle(key)
     }
 
     /// Returns once the sender's shard is stopped, or `first` is saved and a later hop cannot execute.
@@ -332,7 +335,7 @@ impl Batch {
         let signed: SignedRequest =
             decode_hex(text).map_err(|error| ApiError::new(Code::Malformed, error))?;
         signed.request.operation.check_form().map_err(|error| ApiError::new(Code::Malformed, error))?;
-        let route = self.topology.find_route(&signed.request);
+        let route = self.topology.find_route(&signed.request, |end| self.is_end_stopped(end));
         self.monitor.require_running_shard(route.0.owner)?;
         self.admission.check_capacity(self.caller, &signed, route)?;
         Ok((signed, route))
@@ -398,7 +401,8 @@ impl Batch {
         let client = if permit.has_window() { &self.busy_client } else { &self.light_client };
         let progress_key = ProgressKey { route, is_round_trip: request.request.operation.is_round_trip() };
         let counterparty = request.request.operation.get_counterparty();
-        let claim = request.request.reference.map(|reference| (request.request.key.account, reference));
+        let has_unique_reference = request.request.reference.is_some_and(|reference| reference.is_unique);
+        let claim = has_unique_reference.then(|| Box::new(request.request.clone()));
         let [first, allocated, last] = client.submit_in_stages(request, self.wait_for == WaitFor::Allocated);
         let first = first.shared();
         let awaited_stage = match self.wait_for {
@@ -427,8 +431,8 @@ impl Batch {
             self.monitor.wait_for_outage(route.1.owner).await
         };
         let reader = (client, &*self.confirmation_slots);
-        Ok(Box::pin(confirm_duplicate(reader, resolution, claim, counterparty, (self.deadline, outage)))
-            .await)
+        let version = self.topology.protocol_version.unwrap_or(client.network().genesis.protocol_version);
+        Ok(Box::pin(confirm_duplicate(reader, resolution, &claim, version, (self.deadline, outage))).await)
     }
 }
 

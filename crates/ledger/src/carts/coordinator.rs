@@ -10,6 +10,7 @@ use mojave_types::{
 };
 
 use super::address_receipt;
+use super::returning_legs::{AwaitedSellers, change_returning_leg_count};
 use crate::receipts::ReceiptEffects;
 use crate::requests::Sender;
 use crate::reserves::change_escrow;
@@ -28,6 +29,8 @@ pub(super) struct PendingCart {
     reserved_amount: Amount,
     /// In the order of the legs.
     offers: Vec<LegOffer>,
+    /// It is empty for a cart that began before protocol 6.
+    awaited_sellers: AwaitedSellers,
 }
 
 pub fn is_cart_undecided(state: &mut impl EventReader, key: RequestKey) -> bool {
@@ -60,7 +63,10 @@ pub(crate) fn start_cart<S: LedgerState>(
         count_cart_leg(state, sender.id, &order);
     }
     let unanswered_mask = u16::MAX >> (u16::BITS as usize - legs.len());
-    PendingCart { is_undecided: true, unanswered_mask, reserved_amount, offers: Vec::new() }.save(state, key);
+    let awaited_sellers =
+        AwaitedSellers::from_legs(if environment.protocol.orders_retries_after_returns { legs } else { &[] });
+    PendingCart { is_undecided: true, unanswered_mask, reserved_amount, offers: Vec::new(), awaited_sellers }
+        .save(state, key);
     Ok(())
 }
 
@@ -85,10 +91,19 @@ impl PendingCart {
 
     /// Marks the cart as decided, and returns its offers and its reserved amount.
     fn take_contents(self, state: &mut impl LedgerState, key: RequestKey) -> (Vec<LegOffer>, Amount) {
-        Self { unanswered_mask: self.unanswered_mask, ..Self::default() }.save(state, key);
+        let Self { unanswered_mask, awaited_sellers, .. } = self;
+        awaited_sellers.count_returning_legs(state, key.account);
+        Self { unanswered_mask, awaited_sellers, ..Self::default() }.save(state, key);
         let ticket_count: usize = self.offers.iter().map(LegOffer::count_seats).sum();
         state.change_ticket_count(key.account, -(ticket_count as i64));
         (self.offers, self.reserved_amount)
+    }
+
+    fn mark_answered(&mut self, state: &mut impl LedgerState, buyer: AccountId, leg_index: u8) {
+        self.unanswered_mask &= !(1 << leg_index);
+        if let Some(seller) = self.awaited_sellers.remove_leg(leg_index).filter(|_| !self.is_undecided) {
+            change_returning_leg_count(state, buyer, seller, -1);
+        }
     }
 
     /// Stores the cart, and emits `rejection` if that is its first. The buyer's bucket applies it at once.
@@ -110,7 +125,7 @@ impl PendingCart {
         key: RequestKey,
         offer: &LegOffer,
     ) -> ReceiptEffects {
-        self.unanswered_mask &= !(1 << offer.leg_index);
+        self.mark_answered(state, key.account, offer.leg_index);
         if !self.is_undecided {
             self.save(state, key);
             let is_dropped = planted_bugs::is_selected(PlantedBug::LateOfferDropped);
@@ -139,7 +154,7 @@ impl PendingCart {
         leg_index: u8,
         code: RejectCode,
     ) -> ReceiptEffects {
-        self.unanswered_mask &= !(1 << leg_index);
+        self.mark_answered(state, key.account, leg_index);
         self.save_answer(state, key, Some((leg_index, code)))
     }
 

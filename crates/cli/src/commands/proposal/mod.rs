@@ -177,9 +177,14 @@ pub(super) fn submit_proposal(session: &Session, signed: &SignedProposal) -> Res
     session.options.print(format!("applied   {digest}"), json!({ "applied": digest }))
 }
 
+/// The control shard may have a quorum only with a validator whose address genesis.json lacks.
+fn connect(options: NetworkArguments) -> Result<Session> {
+    options.connect().inspect(Session::wait_for_governance)
+}
+
 fn announce_address(options: NetworkArguments, address: String, key_name: &str) -> Result<()> {
     let secret_key = load_secret_key(&options, key_name)?;
-    let (session, validator_key) = (options.connect()?, secret_key.public_key());
+    let (session, validator_key) = (connect(options)?, secret_key.public_key());
     let mut signed = SignedProposal::new(Proposal {
         network_id: session.client.network().id,
         number: session.client.require_governance()?.governance.get_next_number(Some(validator_key)),
@@ -192,20 +197,20 @@ fn announce_address(options: NetworkArguments, address: String, key_name: &str) 
 
 pub fn run(Arguments { command, network }: Arguments) -> Result<()> {
     match command {
-        Command::Create(arguments) => create::create_proposal(&network.connect()?, *arguments),
+        Command::Create(arguments) => create::create_proposal(&connect(network)?, *arguments),
         Command::Approve { file, key } => approve_proposal(&network, file, &key),
-        Command::Show { files } if files.is_empty() => show::show_governance(&network.connect()?),
+        Command::Show { files } if files.is_empty() => show::show_governance(&connect(network)?),
         Command::Show { files } => {
-            let (signed, session) = (read_proposal(&files)?, network.connect()?);
+            let (signed, session) = (read_proposal(&files)?, connect(network)?);
             show::show_proposal(&session, &session.client.require_governance()?, &signed)
         }
         Command::Submit { files } => {
             let signed = read_proposal(&files)?;
-            submit_proposal(&network.connect()?, &signed)
+            submit_proposal(&connect(network)?, &signed)
         }
         Command::Announce { address, key } => announce_address(network, address, &key),
         Command::Install => {
-            let session = network.connect()?;
+            let session = connect(network)?;
             let path = install_governance(&session, &session.client.require_governance()?.governance)?;
             let path = path.to_string_lossy();
             session.options.print(format!("installed {path}"), json!({ "installed": path }))

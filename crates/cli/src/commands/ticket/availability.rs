@@ -11,11 +11,8 @@ use serde_json::{Value, json};
 
 use crate::session::Session;
 
-/// Only a network that began with an earlier protocol needs the control shard for it.
-pub fn supports_availability(session: &Session) -> Result<bool> {
-    Ok(session.client.network().genesis.protocol_version >= MIN_AVAILABILITY_PROTOCOL
-        || session.client.get_control_view().wait()?.system_config.protocol_version
-            >= MIN_AVAILABILITY_PROTOCOL)
+pub fn supports_availability(session: &Session, event: EventId) -> Result<bool> {
+    Ok(session.client.fetch_protocol_version(event.issuer)? >= MIN_AVAILABILITY_PROTOCOL)
 }
 
 /// Reads all pages at one height.
@@ -43,7 +40,7 @@ fn describe_counts([available, held, sold, withdrawn]: [u64; 4]) -> (String, Val
 pub fn show_availability(session: &Session, name: &str) -> Result<()> {
     let event = session.names.resolve_event(name)?;
     ensure!(
-        supports_availability(session)?,
+        supports_availability(session, event)?,
         "availability needs protocol {MIN_AVAILABILITY_PROTOCOL}; run `mojave protocol activate`, or `mojave ticket show-sale`"
     );
     let (shard, height, availability) = read_availability(session, event)?;

@@ -45,7 +45,7 @@ pub struct ShowArguments {
 pub fn show_draw(session: &Session, arguments: ShowArguments) -> Result<()> {
     let event = session.names.resolve_event(&arguments.event)?;
     let buyer = arguments.account.map(|name| session.names.resolve_account(&name)).transpose()?;
-    let version = session.client.get_control_view().wait()?.system_config.protocol_version;
+    let version = session.client.fetch_protocol_version(buyer.unwrap_or(event.issuer))?;
     ensure!(version >= ProtocolVersion::V5, "draws need protocol 5, but {version} is active");
     let select = |answer| {
         if let Answer::Draw { draw, opened_at_ms } = answer { Some((draw, opened_at_ms)) } else { None }

@@ -91,7 +91,7 @@ pub fn show_event(session: &Session, name: &str) -> Result<()> {
 }
 
 fn read_seat_states(session: &Session, event: EventId) -> Result<Vec<(u32, SeatState)>> {
-    if supports_availability(session)? {
+    if supports_availability(session, event)? {
         let (_, _, availability) = read_availability(session, event)?;
         return Ok(availability.ranges.iter().flat_map(RangeAvailability::list_seats).collect());
     }
@@ -128,7 +128,7 @@ pub fn show_sale(session: &Session, name: &str) -> Result<()> {
 
 pub fn show_limits(session: &Session, name: &str) -> Result<()> {
     let event = session.names.resolve_event(name)?;
-    let version = session.client.get_control_view().wait()?.system_config.protocol_version;
+    let version = session.client.fetch_protocol_version(event.issuer)?;
     ensure!(version >= ProtocolVersion::V5, "order limits need protocol 5, but {version} is active");
     let select = |answer| if let Answer::OrderLimits(limits) = answer { Some(limits) } else { None };
     let limits = session.client.read_with(Query::OrderLimits(event), select).wait()?;

@@ -27,9 +27,8 @@ pub fn hash_batch_id(domain: &str, value: &impl BorshSerialize) -> PayoutBatchId
     PayoutBatchId(std::array::from_fn(|index| digest.0[index]))
 }
 
-pub fn require_payout_protocol(client: &Client) -> Result<()> {
-    let (active, required) =
-        (client.get_control_view().wait()?.system_config.protocol_version, ProtocolVersion::V3);
+pub fn require_payout_protocol(client: &Client, payer: AccountId) -> Result<()> {
+    let (active, required) = (client.fetch_protocol_version(payer)?, ProtocolVersion::V3);
     ensure!(
         active >= required,
         "payout files need protocol {required}, but the network runs protocol {active}; nothing was paid. Its \

@@ -55,7 +55,7 @@ struct RunPlan {
 impl NamedBatch<'_> {
     fn build_plan(&self, records: &RecordReader) -> Result<RunPlan> {
         let RecordReader { client, payer, .. } = *records;
-        require_payout_protocol(client)?;
+        require_payout_protocol(client, payer)?;
         let (batch_id, genesis) = (derive_batch_id(self.name), &client.network().genesis);
         let mut batch = LedgerBatch::read(client, payer, batch_id)?;
         let checks = BatchChecks::read(client, payer, batch_id)?;

@@ -153,6 +153,7 @@ impl Batch {
             (Query::PayoutBatch { .. }, _) => matches!(answer, Answer::PayoutBatch { .. }),
             (Query::Sale(_), _) => matches!(answer, Answer::Sale(_)),
             (Query::ReferenceClaim { .. }, _) => matches!(answer, Answer::ReferenceClaim(_)),
+            (Query::ClaimedOperation { .. }, _) => matches!(answer, Answer::ClaimedOperation(_)),
             (Query::Draw { .. }, _) => matches!(answer, Answer::Draw { .. }),
             (Query::AccountControls(_), _) => matches!(answer, Answer::AccountControls(_)),
             (Query::OrderLimits(_), _) => matches!(answer, Answer::OrderLimits(_)),

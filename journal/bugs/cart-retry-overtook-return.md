@@ -1,0 +1,21 @@
+# A corrected cart overtook the return of its own seats
+
+**Found by** a tester of earlier leads, a model.
+
+**Symptom.** 17 to 19 of 20 carts that were corrected right after a rejection got a final `hold_not_found`, although the hold existed a second later.
+
+**Cause.** One leg's refusal rejects a cart at once, but another leg's seats return only when its offer has arrived. The retry's leg left before that `LegReturn`.
+
+**Fix.** From protocol 6, the buyer's bucket counts each seller's unanswered legs of rejected carts. While the count is above 0, it refuses that buyer's carts for that seller, and its purchases and releases of held seats, without a record.
+The resend then follows the return in the same channel.
+
+| Option | Verdict |
+|---|---|
+| Decide a cart only after all answers | A stopped seller would delay every rejection by 20 s |
+| Count per buyer | One stopped seller would block the buyer's other purchases |
+| Accept the retry and hold its legs back | It needs another state of a cart, in the checker and the model too |
+
+**Cost.** 17 bytes per purchase leg in a pending cart, and one look-up of a row per purchase leg and per purchase or release of held seats. Its time was not measured.
+A plain purchase of named seats is not delayed, so that the main path reads no further row; it can still find the seat off sale. A move of the seller between the return and the retry can still reorder them.
+
+**Tests.** `retry_follows_the_return_of_a_rejected_cart`; `cart_retry_gets_hold_not_found` in `tests/bugs`
