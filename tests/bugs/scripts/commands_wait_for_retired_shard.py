@@ -13,8 +13,6 @@ from pathlib import Path
 from support.localnet import Deployment, fetch_json, run_scenario
 from support.script import IS_CONTROL, SETUP_TIMEOUT_S, get_time_ms, wait_or_raise
 
-EXPECTED_FAILURE = r"exit with \[1, 1\]; /v1/balances has status 200"
-
 
 def apply_proposal(deployment: Deployment, name: str, *options: object) -> None:
     deployment.run_command("proposal", "create", name, *options)

@@ -10,8 +10,6 @@ import mojave_ledger as mojave
 from support.localnet import Deployment, fetch_json, run_scenario
 from support.script import IS_CONTROL, SETUP_TIMEOUT_S, get_time_ms, require, wait_or_raise
 
-EXPECTED_FAILURE = r"statuses \[200, 200, 503\]"
-
 
 def run_test(deployment: Deployment) -> tuple[bool, str]:
     deployment.start_network("--no-indexer")

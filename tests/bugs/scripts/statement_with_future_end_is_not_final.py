@@ -11,8 +11,6 @@ import mojave_ledger as mojave
 from support.localnet import Deployment, run_scenario
 from support.script import IS_CONTROL, get_time_ms
 
-EXPECTED_FAILURE = r"the SDK \[\d+, \d+\]"
-
 
 def run_test(deployment: Deployment) -> tuple[bool, str]:
     deployment.start_network()

@@ -8,7 +8,7 @@ use serde_json::json;
 
 use super::index_wait::wait_for_answer;
 use super::indexer::DatabaseArgument;
-use super::statement::parse_time_ms;
+use super::statement::parse_end_ms;
 use crate::logging::print_notice;
 use crate::session::NetworkArguments;
 use crate::standard_output::ignore_closed_pipe;
@@ -32,8 +32,8 @@ pub struct Arguments {
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
 struct TimeArguments {
-    /// The end of a day in UTC, as 2027-01-31, or a time, as 2027-01-31T23:59:59.999+01:00
-    #[arg(long, value_name = "DATE", value_parser = |text: &str| parse_time_ms(text, "23:59:59.999"))]
+    /// The end of a day in UTC, as 2027-01-31, or of a second, as 2027-01-31T23:59:59+01:00, or a time with a fraction
+    #[arg(long, value_name = "DATE", value_parser = parse_end_ms)]
     at: Option<u64>,
     /// A ledger time, in milliseconds since the Unix epoch
     #[arg(long, value_name = "TIME")]
@@ -70,7 +70,7 @@ fn write_rows(index: &IndexReader, sheet: &BalanceSheet, prints_json: bool) -> R
 pub fn run(Arguments { time, database, network }: Arguments) -> Result<()> {
     let time_ms = time.at.or(time.at_ms).context("pass --at or --at-ms")?;
     let location = database.locate_database(&network.network)?;
-    let session = network.connect()?;
+    let session = network.connect_with_governance()?;
     let index =
         IndexReader::open(location, session.client.network()).context("past balances come from the index")?;
     let sheet = wait_for_answer(&session.client, || index.compute_balance_sheet(time_ms))?;

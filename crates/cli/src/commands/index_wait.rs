@@ -24,7 +24,11 @@ pub fn poll_until(timeout: Duration, mut is_done: impl FnMut() -> Result<bool>) 
 pub fn wait_for_block(client: &Client, index: &IndexReader, shard: ShardId, height: Height) -> Result<()> {
     let timeout = Duration::from_micros(client.get_timeout());
     ensure!(
-        poll_until(timeout, || Ok(index.get_status()?.shards[shard.index()].height >= height))?,
+        poll_until(timeout, || Ok(index
+            .get_status()?
+            .shards
+            .get(shard.index())
+            .is_some_and(|tip| tip.height >= height)))?,
         "the index lacks block {height} of shard {shard} after {timeout:?}; check the indexer, and that every shard answers"
     );
     Ok(())

@@ -2,7 +2,7 @@
 
 use std::io::{BufWriter, Write};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use chrono::{DateTime, NaiveDate};
 use mojave_indexer::{Cursor, EntryPage, IndexReader, IndexedEntry, TimeRange, list_entry_tickets};
 use mojave_types::{Answer, MAX_PAGE_SIZE, Query, ReferenceId, RequestId, RequestKey, Status, Step};
@@ -25,10 +25,10 @@ pub struct Arguments {
     /// An account id or one of its keys
     account: String,
     /// The first day in UTC, as 2027-01-31, or the earliest time, as 2027-01-31T09:00:00+01:00
-    #[arg(long, value_name = "DATE", conflicts_with = "since_ms", value_parser = |text: &str| parse_time_ms(text, "00:00:00"))]
+    #[arg(long, value_name = "DATE", conflicts_with = "since_ms", value_parser = parse_start_ms)]
     since: Option<u64>,
-    /// The last day in UTC, or the latest time
-    #[arg(long, value_name = "DATE", conflicts_with = "until_ms", value_parser = |text: &str| parse_time_ms(text, "23:59:59.999"))]
+    /// The last day in UTC, or the latest time. A time without a fraction includes its whole second
+    #[arg(long, value_name = "DATE", conflicts_with = "until_ms", value_parser = parse_end_ms)]
     until: Option<u64>,
     /// The earliest ledger time, in milliseconds since the Unix epoch
     #[arg(long, value_name = "TIME")]
@@ -49,13 +49,22 @@ pub struct Arguments {
 }
 
 /// A date without a time has `default_time` in UTC.
-pub(super) fn parse_time_ms(text: &str, default_time: &str) -> Result<u64> {
+fn parse_time_ms(text: &str, default_time: &str) -> Result<u64> {
     let text =
         if text.parse::<NaiveDate>().is_ok() { format!("{text}T{default_time}Z") } else { text.to_owned() };
     let time = DateTime::parse_from_rfc3339(&text).context(
         "expected a date such as 2027-01-31, or a time with an offset such as 2027-01-31T09:00:00Z",
     )?;
     time.timestamp_millis().try_into().context("the time is before 1970")
+}
+
+fn parse_start_ms(text: &str) -> Result<u64> {
+    parse_time_ms(text, "00:00:00")
+}
+
+/// Returns the last millisecond of the day or the second that `text` names, so that the next one starts a period.
+pub(super) fn parse_end_ms(text: &str) -> Result<u64> {
+    Ok(parse_time_ms(text, "23:59:59")? + if text.contains('.') { 0 } else { 999 })
 }
 
 /// Returns the name of a serialized variant, or nothing for null.
@@ -146,13 +155,16 @@ pub fn run(
     let range = TimeRange { since_ms: since.or(since_ms), until_ms: until.or(until_ms) };
     ensure!(until.is_none() || since <= until, "--since is after --until");
     let location = database.locate_database(&network.network)?;
-    let session = network.connect()?;
+    let session = network.connect_with_governance()?;
     let account = session.names.resolve_account(&account)?;
     let index =
         IndexReader::open(location, session.client.network()).context("a statement comes from the index")?;
     let read = session.client.read(Query::Account(account)).wait()?;
     ensure!(read.answer != Answer::Account(None), "account {account} does not exist");
-    wait_for_block(&session.client, &index, read.shard, read.height)?;
+    // An answer with an end waits for the watermark instead, and is final however far the index lags.
+    if range.until_ms.is_none() {
+        wait_for_block(&session.client, &index, read.shard, read.height)?;
+    }
     let retained = index.get_status()?.retained;
     if range.since_ms.is_none() && retained.first_sequence > 0 {
         print_notice(format_args!(
@@ -161,11 +173,17 @@ pub fn run(
         ));
     }
     let read_page = |cursor| {
-        wait_for_answer(&session.client, || match (request, reference) {
+        let page = wait_for_answer(&session.client, || match (request, reference) {
             (Some(id), _) => index.list_request_entries(RequestKey { account, id }),
             (_, Some(id)) => index.list_reference_entries(account, id, cursor, MAX_PAGE_SIZE.into()),
             _ => index.list_statement(account, range, cursor, MAX_PAGE_SIZE.into()),
-        })
+        })?;
+        if let Some(until_ms) = range.until_ms.filter(|_| !page.is_final) {
+            bail!(
+                "the end, ledger time {until_ms}, is in the future; use an earlier one, or none for all entries so far"
+            );
+        }
+        Ok(page)
     };
     write_rows(session.options.prints_json(), read_page)
         .or_else(|error| Ok(ignore_closed_pipe(Err(error.downcast()?))?))
@@ -183,7 +201,9 @@ mod tests {
 
     #[test]
     fn date_or_time_with_an_offset_is_parsed() {
-        assert_eq!(parse_time_ms("1970-01-02", "23:59:59.999").unwrap(), 2 * 86_400_000 - 1);
+        assert_eq!(parse_end_ms("1970-01-02").unwrap(), 2 * 86_400_000 - 1);
+        assert_eq!(parse_end_ms("1970-01-02T00:59:59+01:00").unwrap(), 86_400_000 - 1);
+        assert_eq!(parse_end_ms("1970-01-02T00:00:00.000Z").unwrap(), 86_400_000);
         assert_eq!(parse_time_ms("1970-01-02T01:00:00.5+01:00", "00:00:00").unwrap(), 86_400_500);
         for text in
             ["2027-01-31T09:00:00", "01/02/2027", "27-01-02", "2027-02-30", "1969-12-31", "1700000000000"]
