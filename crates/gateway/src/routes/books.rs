@@ -118,9 +118,9 @@ pub async fn get_past_balance(
     let Answer::Account(Some(account)) = read.answer else {
         return Err(ApiError::new(Code::NotFound, format!("account {id} does not exist")));
     };
-    let find_balance =
-        || wait_for_watermark(&services, caller, move |index| index.find_balance(id, time_ms.0));
-    if let Some(balance) = find_balance().await? {
+    let find_balance = move |index: &IndexReader| index.find_balance(id, time_ms.0);
+    // A balance that an entry shows is final, however far the index lags.
+    if let Ok(Some(balance)) = services.query_index(move |index| Ok(find_balance(index))).await? {
         return Ok(Json(PastBalance { balance: balance.into() }));
     }
     // The index must be as new as that read, which has the balance of an account without entries.
@@ -136,5 +136,6 @@ pub async fn get_past_balance(
         tokio::time::sleep(INDEX_POLL_INTERVAL).await;
         shards = services.query_index(IndexReader::get_status).await?.shards;
     }
-    Ok(Json(PastBalance { balance: find_balance().await?.unwrap_or(account.balance).into() }))
+    let balance = wait_for_watermark(&services, caller, find_balance).await?;
+    Ok(Json(PastBalance { balance: balance.unwrap_or(account.balance).into() }))
 }

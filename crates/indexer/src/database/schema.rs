@@ -99,7 +99,7 @@ pub(crate) fn build_incomplete_table_count() -> String {
     format!(
         "(SELECT count(*) FROM pg_class WHERE oid = ANY(ARRAY[{}]::oid[] \
           || ARRAY(SELECT inhrelid FROM pg_inherits WHERE inhparent = to_regclass('entries'))) AND relkind = 'r' \
-          AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = pg_class.oid AND indisprimary))",
+          AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = pg_class.oid AND indisunique))",
         Vec::from_iter(tables.map(|table| format!("to_regclass('{table}')"))).join(", ")
     )
 }
