@@ -16,6 +16,7 @@ use super::backup_watches::BackupWatches;
 use super::health::Health;
 use super::latency::LatencyEstimate;
 use super::liveness::{Liveness, PING_ID, PingStatus};
+use super::queueing_delay::QueueingDelay;
 use super::round_trips::{NOMINAL_ROUND_TRIP, RoundTrips, scale_timeout};
 use super::routing::Routes;
 use super::send_queues::SendQueues;
@@ -54,6 +55,7 @@ pub struct ShardState {
     pub last_heard_at: Option<Micros>,
     /// From a submission to its first certificate.
     pub save_latency: LatencyEstimate,
+    pub queueing_delay: QueueingDelay,
     /// From the first certificate to the last, with the counterparty on this shard: one way, then round trip.
     pub completion_latencies: [LatencyEstimate; 2],
     pub probe_latency: LatencyEstimate,
@@ -65,6 +67,11 @@ pub struct ShardState {
 }
 
 impl ShardState {
+    /// Returns how much later than expected a submission may be answered before it counts as lost.
+    pub fn get_save_margin(&self, config: &ClientConfig, now: Micros) -> Micros {
+        self.save_latency.get_margin(config) + self.queueing_delay.get_extra_timeout(now)
+    }
+
     /// A save takes about three block intervals.
     pub fn estimate_block_interval(&self, config: &ClientConfig) -> Micros {
         self.save_latency.get_mean().unwrap_or(config.initial_retry_timeout) / 3
@@ -106,6 +113,7 @@ impl ShardState {
             newest_height: Height(0),
             last_heard_at: None,
             save_latency: LatencyEstimate::default(),
+            queueing_delay: QueueingDelay::new(size),
             completion_latencies: Default::default(),
             probe_latency: LatencyEstimate::default(),
             read_latency: LatencyEstimate::default(),
@@ -261,8 +269,9 @@ impl Context {
     }
 
     pub fn check_ping(&mut self, validator: ValidatorId) {
-        let liveness = &mut self.shards[validator.shard.index()].liveness;
-        match liveness.check_ping(validator.index, &self.config, self.now) {
+        let state = &mut self.shards[validator.shard.index()];
+        let extra_timeout = state.queueing_delay.get_extra_timeout(self.now);
+        match state.liveness.check_ping(validator.index, &self.config, extra_timeout, self.now) {
             PingStatus::Expired => _ = self.failed_validators.insert(validator),
             PingStatus::Undecided(time) => self.timers.schedule(time, Timer::Ping(validator)),
             PingStatus::Closed => {}

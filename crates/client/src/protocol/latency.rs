@@ -9,11 +9,6 @@ use crate::ClientConfig;
 pub const MAX_RETRY_TIMEOUT: Micros = 8_000_000;
 /// The estimate averages about this many samples. Answers come in bursts, one per block, so it spans several.
 const WINDOW_SAMPLE_COUNT: u64 = 128;
-/// A period of `LoadedLatency` has at least this duration, and this many samples.
-const MEAN_PERIOD: Micros = 400_000;
-const MIN_PERIOD_SAMPLE_COUNT: u64 = 16;
-/// Its base may rise by the elapsed time divided by this, so that it follows a route that became longer.
-const BASE_DRIFT_DIVISOR: Micros = 4000;
 
 /// A moving average of a latency and of its absolute deviation.
 #[derive(Clone, Copy, Default)]
@@ -59,32 +54,5 @@ impl LatencyEstimate {
     pub fn get_timeout(&self, config: &ClientConfig, timeout_count: u8) -> Micros {
         let timeout = self.get_expected(config).saturating_add(self.get_margin(config));
         compute_backoff(timeout, timeout_count, MAX_RETRY_TIMEOUT)
-    }
-}
-
-/// The mean latency of the last period, and the lowest of those means. Both are 0 before the first period ends.
-#[derive(Default)]
-pub struct LoadedLatency {
-    pub mean: Micros,
-    pub base: Micros,
-    period_start: Micros,
-    total: Micros,
-    sample_count: u64,
-}
-
-impl LoadedLatency {
-    pub fn record(&mut self, latency: Micros, now: Micros) {
-        let duration = now.saturating_sub(self.period_start);
-        if duration >= MEAN_PERIOD && self.sample_count >= MIN_PERIOD_SAMPLE_COUNT {
-            self.mean = self.total / self.sample_count;
-            let drifted_base = self.base + duration / BASE_DRIFT_DIVISOR;
-            self.base = if self.base == 0 { self.mean } else { self.mean.min(drifted_base) };
-            (self.total, self.sample_count) = (0, 0);
-        }
-        if self.sample_count == 0 {
-            self.period_start = now;
-        }
-        self.total = self.total.saturating_add(latency);
-        self.sample_count += 1;
     }
 }

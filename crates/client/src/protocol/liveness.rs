@@ -166,17 +166,19 @@ impl Liveness {
     }
 
     /// A ping expires once it has timed out and 2f peers have replied since it was sent. Without those replies, the
-    /// client's own link may be the cause.
+    /// client's own link may be the cause. `extra_timeout` allows for the load of the shard.
     pub fn check_ping(
         &mut self,
         validator: ValidatorIndex,
         config: &ClientConfig,
+        extra_timeout: Micros,
         now: Micros,
     ) -> PingStatus {
         let pinged_at = self.validators[validator.index()].pinged_at;
         let Some(pinged_at) = pinged_at.filter(|_| !self.silent.contains(validator)) else {
             return PingStatus::Closed;
         };
+        let pinged_at = pinged_at.saturating_add(extra_timeout);
         let (age, timeout) = (now.saturating_sub(pinged_at), self.get_timeout(config));
         if age < timeout {
             PingStatus::Undecided(self.compute_check_time(pinged_at, config, now))

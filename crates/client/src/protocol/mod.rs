@@ -14,6 +14,7 @@ mod latency;
 mod liveness;
 mod outcome_wait;
 mod procedures;
+mod queueing_delay;
 mod reads;
 mod reply;
 mod round_trips;

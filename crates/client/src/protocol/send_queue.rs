@@ -1,7 +1,9 @@
 //! Holds the submissions of one class back while validators refuse it, and releases them as fast as the shard answers.
 //!
-//! Retrying each refused request on its own timer makes the load on the client and the shard grow with the backlog,
-//! until nothing settles. Calls are released in order. Only while the backlog yields do new ones that were refused go first.
+//! The rate of releases follows those of answers and of new calls, and never that of refusals. So a waiting call costs the
+//! validators nothing, however long the queue is. Once the refusals end, the rate at least doubles per round trip. Calls are
+//! released in order. Only while the backlog yields do new ones that were refused go first. See
+//! `journal/decisions/backlog-pacing.md`.
 
 use std::collections::BTreeMap;
 
@@ -9,23 +11,26 @@ use mojave_types::{Micros, ValidatorIndex, ValidatorSet};
 
 use crate::CallId;
 
-/// One release costs this much credit.
-pub const RELEASE_COST: i64 = 64;
-/// What an answer earns while validators refuse some requests, and otherwise.
-pub const STEADY_CREDIT: i64 = RELEASE_COST * 9 / 8;
-const GROWTH_CREDIT: i64 = RELEASE_COST * 2;
-/// A refusal returns this much, since the next validator may have room, or this one after its next commit.
-const REFUSAL_CREDIT: i64 = RELEASE_COST * 2 / 3;
-/// Answers come in bursts. Between them, new submissions cause this many releases on the credit of the next burst.
-const MAX_BORROWED_COUNT: i64 = 1024;
-/// This many submissions per interval are released while there are no answers.
-const PROBE_COUNT: i64 = 32;
-const PROBE_INTERVAL: Micros = 20_000;
+/// While its class is refused, a queue releases calls as fast as they arrive, within these multiples of the rate of answers.
+const MIN_GAIN: f64 = 1.25;
+const MAX_GAIN: f64 = 2.0;
+/// The upper bound also has this many releases per microsecond, unless there was no answer for `OUTAGE_DURATION`.
+const EXTRA_RATE: f64 = 250e-6;
+const OUTAGE_DURATION: Micros = 1_000_000;
+/// The rate of answers is a mean over about this long. A channel's slots become free in bursts, and not when the answers come.
+const RATE_DURATION: Micros = 500_000;
+/// Releases are collected for this long, so that they share writes.
+pub const RELEASE_INTERVAL: Micros = 20_000;
+/// The most calls that a move releases at once.
+const MAX_BURST_COUNT: f64 = 1024.0;
+/// A queue that has released nothing for `PROBE_INTERVAL` releases its length divided by this, within the two bounds.
+const PROBE_DIVISOR: usize = 32;
+const MIN_PROBE_COUNT: usize = 2;
+const MAX_PROBE_COUNT: usize = 64;
+const PROBE_INTERVAL: Micros = 150_000;
 /// While a shard answers nothing, the interval grows to the duration of that outage divided by this.
 const OUTAGE_DIVISOR: Micros = 16;
 const MAX_PROBE_INTERVAL: Micros = 2_000_000;
-/// A backlog yields for this long after a new submission.
-pub const MAX_NEW_AGE: Micros = 1_000_000;
 /// How long a refusal counts as evidence of an overload.
 const REFUSAL_LIFETIME: Micros = 1_000_000;
 
@@ -33,26 +38,30 @@ const REFUSAL_LIFETIME: Micros = 1_000_000;
 pub struct SendQueue {
     /// The start time of each call.
     calls: BTreeMap<CallId, Micros>,
-    credit: i64,
+    /// The number of calls that may be released.
+    credit: f64,
+    /// When `credit` last followed the rates, and the arrivals since then that have earned none.
+    updated_at: Micros,
+    arrival_count: u32,
+    /// The answers of about the last `RATE_DURATION`.
+    recent_answer_count: f64,
+    /// The time of the last answer, or of the first refusal.
+    answered_at: Micros,
     /// The validators that have refused the class since a time.
     refusers: (ValidatorSet, Micros),
-    /// When f+1 validators had last done so.
-    overloaded_at: Option<Micros>,
-    /// When the debt of new submissions was last cancelled.
-    forgiven_at: Micros,
-    /// The time of the last probe, or when the answer to a request that follows the last answer is due.
-    probed_at: Micros,
-    /// The releases that the last probe may still make although `credit` is negative.
-    unpaid_probe_count: i64,
-    /// The time of the first probe since the last answer.
-    unanswered_since: Option<Micros>,
-    /// The new submissions, less the releases, within `MAX_BORROWED_COUNT`.
-    owed_count: i64,
+    /// When f+1 validators had last done so, unless the shard has answered a call that was sent later.
+    refused_at: Option<Micros>,
+    /// When the queue last released a call, or began to hold one.
+    released_at: Micros,
     /// While the backlog yields, the first call that is not part of it.
     first_new_call: Option<CallId>,
 }
 
 impl SendQueue {
+    pub fn new(now: Micros) -> Self {
+        Self { updated_at: now, answered_at: now, ..Self::default() }
+    }
+
     pub fn len(&self) -> usize {
         self.calls.len()
     }
@@ -61,34 +70,30 @@ impl SendQueue {
         self.calls.is_empty()
     }
 
-    /// Returns whether it is empty, has no recent refusal, and no outage has lengthened its probe interval.
+    /// Returns whether it is empty and has no recent refusal.
     pub fn is_idle(&self, now: Micros) -> bool {
-        self.is_empty()
-            && self.unanswered_since.is_none()
-            && now.saturating_sub(self.refusers.1) > REFUSAL_LIFETIME
+        self.is_empty() && now.saturating_sub(self.refusers.1) > REFUSAL_LIFETIME
     }
 
-    /// Returns whether `weak_quorum` validators, and so an honest one, have recently refused the class.
+    /// Returns whether the refused call must wait. That needs `weak_quorum` validators, and so an honest one, to have
+    /// refused the class.
     pub fn record_refusal(&mut self, validator: ValidatorIndex, weak_quorum: usize, now: Micros) -> bool {
         if now.saturating_sub(self.refusers.1) > REFUSAL_LIFETIME {
             self.refusers = (ValidatorSet::default(), now);
         }
         self.refusers.0.insert(validator);
         if self.refusers.0.len() >= weak_quorum {
-            (self.refusers, self.overloaded_at) = ((ValidatorSet::default(), now), Some(now));
+            // Only a yielding backlog has credit left over.
+            self.credit = self.credit.fract();
+            (self.refusers, self.refused_at) = ((ValidatorSet::default(), now), Some(now));
         }
-        let is_overloaded = self.was_overloaded_within(REFUSAL_LIFETIME, now);
-        self.add_credit(if is_overloaded { REFUSAL_CREDIT } else { 0 });
-        is_overloaded
-    }
-
-    fn was_overloaded_within(&self, duration: Micros, now: Micros) -> bool {
-        self.overloaded_at.is_some_and(|time| now.saturating_sub(time) <= duration)
+        self.refused_at.is_some() || !self.is_empty()
     }
 
     pub fn push(&mut self, call: CallId, started_at: Micros, now: Micros) {
         if self.calls.is_empty() {
-            (self.credit, self.owed_count, self.probed_at) = (0, 0, now);
+            self.update_credit(now);
+            (self.credit, self.released_at) = (0.0, now);
         }
         self.calls.insert(call, started_at);
     }
@@ -97,46 +102,37 @@ impl SendQueue {
         self.calls.remove(&call);
     }
 
+    pub fn get_oldest_call(&self) -> Option<CallId> {
+        self.calls.keys().next().copied()
+    }
+
     /// Returns how long the oldest call has waited.
     pub fn get_wait(&self, now: Micros) -> Micros {
         self.calls.first_key_value().map_or(0, |(_, started_at)| now.saturating_sub(*started_at))
     }
 
-    /// Notes a new submission that joins the queue. The oldest call may borrow the credit to be sent in its stead.
+    /// Notes a new submission that joins the queue.
     pub fn record_arrival(&mut self) {
-        self.owed_count = (self.owed_count + 1).min(MAX_BORROWED_COUNT);
-    }
-
-    fn can_borrow(&self) -> bool {
-        self.first_new_call.is_none()
-            && self.owed_count > 0
-            && self.credit > -MAX_BORROWED_COUNT * RELEASE_COST
-    }
-
-    /// Returns what an answer earns if only refusals limit the rate. `latency` is the usual time to an answer.
-    pub fn compute_answer_credit(&self, latency: Micros, now: Micros) -> i64 {
-        if self.was_overloaded_within(latency, now) { STEADY_CREDIT } else { GROWTH_CREDIT }
-    }
-
-    pub fn add_credit(&mut self, credit: i64) {
-        if !self.is_empty() {
-            self.credit += credit;
+        match self.refused_at {
+            Some(_) => self.arrival_count += 1,
+            None => self.add_credit(1.0),
         }
     }
 
-    /// Cancels what new submissions have borrowed.
-    fn forgive_debt(&mut self) {
-        self.credit = self.credit.max(0);
+    /// Notes that a call has joined the queue because its bucket has moved. The refusals of its old route say nothing here.
+    pub fn record_moved_call(&mut self) {
+        self.add_credit(if self.credit < MAX_BURST_COUNT { 1.0 } else { 0.0 });
     }
 
-    /// Notes that the shard has saved a submission, which usually takes `latency`.
-    pub fn record_answer(&mut self, latency: Micros, now: Micros) {
-        (self.unanswered_since, self.probed_at) = (None, now.saturating_add(latency));
-        // The shard may have room for far more than the answers release, as after a probe of its windows.
-        if !self.was_overloaded_within(latency, now) && now.saturating_sub(self.forgiven_at) > latency {
-            self.forgiven_at = now;
-            self.forgive_debt();
-        }
+    pub fn add_credit(&mut self, credit: f64) {
+        self.credit += credit;
+    }
+
+    /// Notes that the shard has saved a submission that was sent at `sent_at`.
+    pub fn record_answer(&mut self, sent_at: Micros, now: Micros) {
+        (self.recent_answer_count, self.answered_at) = (self.recent_answer_count + 1.0, now);
+        self.refused_at.take_if(|refused_at| *refused_at <= sent_at);
+        self.add_credit(f64::from(self.refused_at.is_none()));
     }
 
     /// Removes a call that is so close to its `timeout` that sending it would waste capacity.
@@ -147,44 +143,54 @@ impl SendQueue {
 
     pub fn set_yielding(&mut self, is_yielding: bool) {
         if !is_yielding {
-            self.first_new_call = None;
+            // The credit that the pace has left over would release the whole backlog.
+            self.first_new_call.take().inspect(|_| self.credit = self.credit.min(MAX_BURST_COUNT));
         } else if self.first_new_call.is_none() {
             self.first_new_call = Some(CallId(self.calls.last_key_value().map_or(0, |(call, _)| call.0 + 1)));
-            self.forgive_debt();
         }
     }
 
-    /// Returns the next call that may be sent. `queue_count` queues share the probes of one.
-    pub fn release(&mut self, queue_count: usize, now: Micros) -> Option<CallId> {
-        self.next_deadline(queue_count).filter(|deadline| *deadline <= now)?;
-        if !self.can_release() {
-            self.credit += PROBE_COUNT * RELEASE_COST;
-            self.probed_at = now;
-            // In an outage no answer repays what new submissions have borrowed, and that must not stop the probes.
-            if now.saturating_sub(*self.unanswered_since.get_or_insert(now)) > MAX_NEW_AGE {
-                self.unpaid_probe_count = PROBE_COUNT;
-            }
+    /// Grants the credit for the time since the last update, and that for a probe if one is due.
+    pub fn update_credit(&mut self, now: Micros) {
+        let elapsed = now.saturating_sub(self.updated_at);
+        if elapsed < RELEASE_INTERVAL {
+            return;
         }
-        if !self.can_release() {
-            return None;
+        let answer_count = self.recent_answer_count * (elapsed as f64 / RATE_DURATION as f64).min(1.0);
+        let extra_rate = if now - self.answered_at < OUTAGE_DURATION { EXTRA_RATE } else { 0.0 };
+        let max_count = MAX_GAIN * answer_count + extra_rate * elapsed as f64;
+        self.credit += f64::from(self.arrival_count).clamp(MIN_GAIN * answer_count, max_count);
+        self.recent_answer_count -= answer_count;
+        (self.updated_at, self.arrival_count) = (now, 0);
+        if self.credit < 1.0 && self.get_probe_time() <= now {
+            self.credit += (self.len() / PROBE_DIVISOR).clamp(MIN_PROBE_COUNT, MAX_PROBE_COUNT) as f64;
         }
-        let new_call = self.first_new_call.and_then(|first| self.calls.range(first..).next());
-        let call = *new_call.or(self.calls.first_key_value())?.0;
-        self.credit -= RELEASE_COST;
-        self.owed_count = (self.owed_count - 1).max(0);
-        self.unpaid_probe_count = (self.unpaid_probe_count - 1).max(0);
-        self.calls.remove(&call).map(|_| call)
     }
 
-    fn can_release(&self) -> bool {
-        self.credit >= RELEASE_COST || self.unpaid_probe_count > 0 || self.can_borrow()
+    fn get_probe_time(&self) -> Micros {
+        let outage = self.released_at.saturating_sub(self.answered_at);
+        self.released_at.saturating_add((outage / OUTAGE_DIVISOR).clamp(PROBE_INTERVAL, MAX_PROBE_INTERVAL))
     }
 
-    pub fn next_deadline(&self, queue_count: usize) -> Option<Micros> {
-        let outage = self.unanswered_since.map_or(0, |since| self.probed_at.saturating_sub(since));
-        let interval = (outage / OUTAGE_DIVISOR).max(PROBE_INTERVAL * queue_count as Micros);
-        let probe_at = self.probed_at.saturating_add(interval.min(MAX_PROBE_INTERVAL));
-        (!self.is_empty()).then_some(if self.can_release() { 0 } else { probe_at })
+    pub fn has_credit(&self) -> bool {
+        self.credit >= 1.0 && !self.is_empty()
+    }
+
+    /// Returns the oldest call that may be sent although the backlog yields.
+    pub fn find_new_call(&self) -> Option<CallId> {
+        Some(*self.calls.range(self.first_new_call.filter(|_| self.has_credit())?..).next()?.0)
+    }
+
+    pub fn release_call(&mut self, call: CallId, now: Micros) {
+        (self.credit, self.released_at) = (self.credit - 1.0, now);
+        self.calls.remove(&call);
+    }
+
+    /// Returns when `update_credit` may next grant a release.
+    pub fn next_deadline(&self) -> Option<Micros> {
+        let has_rate = self.recent_answer_count >= 1.0 || self.arrival_count > 0;
+        let due_at = if has_rate { 0 } else { self.get_probe_time() };
+        (!self.is_empty()).then_some(due_at.max(self.updated_at.saturating_add(RELEASE_INTERVAL)))
     }
 }
 
@@ -194,90 +200,83 @@ mod tests {
 
     const NOW: Micros = 10_000_000;
 
-    /// Returns a queue with the calls 0 to 9,999, which have waited for `wait`.
-    fn create_backlog(wait: Micros) -> SendQueue {
-        let mut queue = SendQueue::default();
-        (0..10_000).for_each(|call| queue.push(CallId(call), NOW - wait, NOW));
+    /// Returns a refused queue with the calls 0 to 9,999.
+    fn create_backlog() -> SendQueue {
+        let mut queue = SendQueue::new(NOW);
+        assert!(queue.record_refusal(ValidatorIndex(0), 1, NOW));
+        (0..10_000).for_each(|call| queue.push(CallId(call), 0, NOW));
         queue
     }
 
     fn release_calls(queue: &mut SendQueue, now: Micros) -> Vec<u64> {
-        std::iter::from_fn(|| queue.release(1, now)).map(|call| call.0).collect()
+        queue.update_credit(now);
+        let release_call = || {
+            let call = queue.find_new_call().or(queue.get_oldest_call()).filter(|_| queue.has_credit())?;
+            queue.release_call(call, now);
+            Some(call.0)
+        };
+        std::iter::from_fn(release_call).collect()
     }
 
     #[test]
-    fn answers_release_new_calls_first_only_while_the_backlog_yields() {
+    fn new_calls_go_first_only_while_the_backlog_yields() {
         for (is_yielding, expected) in [(true, [10_000, 10_001, 0, 1]), (false, [0, 1, 2, 3])] {
-            let mut queue = create_backlog(NOW);
+            let mut queue = create_backlog();
             queue.set_yielding(is_yielding);
             (10_000..10_002).for_each(|call| queue.push(CallId(call), NOW, NOW));
-            assert_eq!(queue.release(1, NOW), None);
-            queue.add_credit(4 * STEADY_CREDIT);
+            assert!(release_calls(&mut queue, NOW).is_empty());
+            queue.add_credit(4.0);
             assert_eq!(release_calls(&mut queue, NOW), expected);
             assert_eq!(queue.pop_expiring_call(2 * NOW, NOW), None);
             assert_eq!(std::iter::from_fn(|| queue.pop_expiring_call(NOW, 2 * NOW)).count(), 9998);
-            assert_eq!(queue.next_deadline(1), None);
+            assert_eq!(queue.next_deadline(), None);
         }
     }
 
     #[test]
-    fn new_calls_borrow_a_bounded_credit_which_is_forgiven_once_refusals_end() {
-        let mut queue = create_backlog(NOW);
-        for (is_refused, expected_count) in
-            [(true, MAX_BORROWED_COUNT), (true, 0), (false, MAX_BORROWED_COUNT)]
-        {
-            queue.overloaded_at = is_refused.then_some(NOW);
-            queue.record_answer(200_000, NOW);
-            (0..5000).for_each(|_| queue.record_arrival());
-            assert_eq!(release_calls(&mut queue, NOW).len() as i64, expected_count);
+    fn releases_follow_the_arrivals_within_multiples_of_the_answers() {
+        for (arrival_count, expected_count) in [(0, 125), (150, 150), (5000, 205)] {
+            let mut queue = create_backlog();
+            // These are 100 per `RELEASE_INTERVAL`.
+            (0..2500).for_each(|_| queue.record_answer(NOW - 1, NOW));
+            (0..arrival_count).for_each(|_| queue.record_arrival());
+            assert_eq!(release_calls(&mut queue, NOW + RELEASE_INTERVAL).len(), expected_count);
         }
+    }
+
+    #[test]
+    fn each_new_call_releases_one_once_refusals_end() {
+        let mut queue = create_backlog();
+        queue.record_answer(NOW, NOW);
+        (0..5000).for_each(|_| queue.record_arrival());
+        assert_eq!(release_calls(&mut queue, NOW).len(), 5001);
     }
 
     #[test]
     fn refusals_of_f_validators_queue_nothing() {
-        let mut queue = SendQueue::default();
+        let mut queue = SendQueue::new(NOW);
         assert!((0..300).all(|number| !queue.record_refusal(
             ValidatorIndex((number % 3) as u8),
             4,
             NOW + number
         )));
         assert!(queue.record_refusal(ValidatorIndex(9), 4, NOW + 300));
-        assert!(!queue.record_refusal(ValidatorIndex(0), 4, NOW + 2 * REFUSAL_LIFETIME));
+        queue.record_answer(NOW + 300, NOW + 400);
+        assert!(!queue.record_refusal(ValidatorIndex(0), 4, NOW + 500));
     }
 
     #[test]
-    fn probes_need_no_answers() {
-        let mut queue = create_backlog(NOW);
-        assert_eq!(queue.next_deadline(1), Some(NOW + PROBE_INTERVAL));
-        assert_eq!(release_calls(&mut queue, NOW + PROBE_INTERVAL).len(), PROBE_COUNT as usize);
-    }
-
-    #[test]
-    fn probes_continue_while_new_calls_keep_the_credit_exhausted() {
-        let mut queue = create_backlog(NOW);
-        let mut now = NOW;
-        while now < NOW + 30_000_000 {
-            queue.credit = -MAX_BORROWED_COUNT * RELEASE_COST;
-            now = queue.next_deadline(1).expect("probes must not exhaust the backlog");
-            let probe_count = release_calls(&mut queue, now).len();
-            assert!(
-                now < NOW + 2 * MAX_NEW_AGE || probe_count == PROBE_COUNT as usize,
-                "{probe_count} at {now}"
-            );
-        }
-    }
-
-    #[test]
-    fn probes_back_off_until_the_shard_answers() {
-        let mut queue = create_backlog(NOW);
+    fn probes_need_no_answers_and_back_off_until_the_shard_answers() {
+        let mut queue = create_backlog();
         let (mut now, mut probe_count) = (NOW, 0);
         while now < NOW + 60_000_000 {
-            now = queue.next_deadline(1).expect("probes must not exhaust the backlog");
-            probe_count += release_calls(&mut queue, now).len();
+            now = queue.next_deadline().expect("probes must not exhaust the backlog");
+            assert_eq!(release_calls(&mut queue, now).len(), MAX_PROBE_COUNT);
+            probe_count += MAX_PROBE_COUNT;
         }
-        assert!(probe_count < 4000, "{probe_count} probes in 60 s");
-        assert_eq!(queue.next_deadline(1), Some(now + MAX_PROBE_INTERVAL));
+        assert!(probe_count < 5000, "{probe_count} probes in 60 s");
+        assert_eq!(queue.next_deadline(), Some(now + MAX_PROBE_INTERVAL));
         queue.record_answer(0, now);
-        assert_eq!(queue.next_deadline(1), Some(now + PROBE_INTERVAL));
+        assert_eq!(queue.get_probe_time(), now + PROBE_INTERVAL);
     }
 }

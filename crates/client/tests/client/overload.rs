@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 
 use mojave_client::{CallId, ClientConfig, ClientError, ClientEvent};
-use mojave_types::{AccountId, BucketId, EventId, Micros, Operation, Refusal, SeatChoice};
+use mojave_types::{
+    AccountId, BucketId, EventId, Micros, Operation, Refusal, SeatChoice, ShardId, ValidatorId,
+    ValidatorIndex,
+};
 
-use crate::world::{World, build_account};
+use crate::world::{Behavior, World, build_account};
 
 const SECOND: Micros = 1_000_000;
 const TURN_INTERVAL: Micros = 10_000;
@@ -275,4 +278,102 @@ fn unsent_calls_that_a_yielding_backlog_cannot_serve_are_refused() {
     );
     let failure_count = early_count + late_count + timeout_count;
     assert_eq!(world.ledgers[0].execution_count, load.start_times.len() - failure_count);
+}
+
+#[test]
+fn yielding_backlog_finds_a_capacity_that_has_risen() {
+    let (mut world, mut load) = (create_world(120 * SECOND), Load::default());
+    load.run_phase(&mut world, 100, 2 * SECOND);
+    world.ledgers[0].commit_delay = 300_000;
+    load.run_phase(&mut world, 8000, 10 * SECOND);
+    load.run_phase(&mut world, 100, 5 * SECOND);
+    world.ledgers[0].block_capacity = 5 * BLOCK_CAPACITY;
+    load.run_phase(&mut world, 100, 15 * SECOND);
+    // The earlier capacity would have left over 20,000 calls.
+    assert!(world.core.count_in_flight() < 100, "{} calls in flight", world.core.count_in_flight());
+    let max_latency = find_max_latency(&load.collect_samples(&mut world), 17..32);
+    assert!(max_latency < SECOND, "{max_latency} us");
+}
+
+#[test]
+fn calls_that_waited_for_a_stalled_owner_are_sent_to_the_new_one_at_once() {
+    let (mut world, mut load) = (create_world(60 * SECOND), Load::default());
+    load.run_phase(&mut world, 100, SECOND);
+    world.ledgers[0].block_capacity = 0;
+    load.run_phase(&mut world, 1000, 4 * SECOND);
+    [0, 2].into_iter().for_each(|bucket| world.move_bucket(bucket, 1));
+    world.run_for(SECOND);
+    assert_eq!(world.core.count_in_flight(), 0);
+}
+
+#[test]
+fn draining_backlog_causes_few_refusals() {
+    let (mut world, mut load) = (create_world(60 * SECOND), Load::default());
+    load.run_phase(&mut world, 10_000, 4 * SECOND);
+    world.run_for(2 * SECOND);
+    let count_events = |world: &World| (world.core.get_counters().refusals, world.ledgers[0].execution_count);
+    let before = count_events(&world);
+    world.run_for(10 * SECOND);
+    let after = count_events(&world);
+    let (refusal_count, execution_count) = (after.0 - before.0, after.1 - before.1);
+    assert!(execution_count > 19_800 && refusal_count < 6000, "{refusal_count} for {execution_count}");
+}
+
+/// Returns a world in which load has raised the latency of shard 0 from 0.2 to 0.7 s.
+fn create_loaded_world() -> (World, Load) {
+    let (mut world, mut load) = (World::new(), Load::default());
+    load.run_phase(&mut world, 1000, SECOND);
+    world.ledgers[0].commit_delay = 600_000;
+    load.run_phase(&mut world, 1000, 2 * SECOND);
+    (world, load)
+}
+
+#[test]
+fn requests_of_a_busy_validator_are_not_resent() {
+    let (mut world, mut load) = create_loaded_world();
+    let resend_count = world.core.get_counters().resends;
+    for index in (0..10).map(ValidatorIndex) {
+        world.busy_until.insert(ValidatorId { shard: ShardId(0), index }, world.now + SECOND);
+        load.run_phase(&mut world, 1000, SECOND);
+    }
+    assert_eq!(world.core.get_counters().resends, resend_count);
+}
+
+#[test]
+fn silent_validators_of_a_loaded_shard_cost_a_bounded_time() {
+    for behavior in [Behavior::Silent, Behavior::OnlyProbe] {
+        let (mut world, mut load) = create_loaded_world();
+        world.set_behavior(3, behavior);
+        load.run_phase(&mut world, 1000, 10 * SECOND);
+        let samples = load.collect_samples(&mut world);
+        let max_latencies = [0..13, 8..13].map(|seconds| find_max_latency(&samples, seconds));
+        assert!(
+            max_latencies[0] < 4 * SECOND && max_latencies[1] < SECOND,
+            "{behavior:?}: {max_latencies:?} us"
+        );
+    }
+}
+
+#[test]
+fn refused_end_of_a_hold_is_retried_promptly_beside_a_backlog() {
+    let (seller, seats) = (build_account(2, 2), vec![1]);
+    let event = EventId { issuer: seller, number: 1 };
+    let confirmation =
+        Operation::Purchase { seller, event, seats: SeatChoice::Held(seats.clone()), max_total: 1 };
+    for operation in [confirmation, Operation::ReleaseSeats { event, seats }] {
+        let (mut world, mut load) =
+            (create_world(60 * SECOND), Load { has_new_senders: true, ..Load::default() });
+        world.ledgers[0].block_capacity = 0;
+        load.run_phase(&mut world, 10_000, 2 * SECOND);
+        let request = world.sign(build_account(1, 0), operation.clone());
+        let call = world.core.submit(request, world.now).unwrap();
+        world.run_for(3 * SECOND);
+        world.ledgers[0].block_capacity = 10_000;
+        world.run_for(SECOND / 2);
+        let is_finished = |event: &ClientEvent| matches!(event, ClientEvent::Finished { result: Ok(_), .. });
+        assert!(
+            world.events.iter().any(|(_, event)| event.call() == call && is_finished(event)),
+            "{operation:?}"
+        );
+    }
 }

@@ -67,6 +67,8 @@ pub struct World {
     pub lead_certificate: Option<mojave_types::Certificate>,
     /// No shard closes a block before this time.
     pub stalled_until: Micros,
+    /// A validator holds its replies until this time, as it does while it executes a commit.
+    pub busy_until: BTreeMap<ValidatorId, Micros>,
     pub events: Vec<(Micros, ClientEvent)>,
     pub sent: Vec<(ValidatorId, ClientMessage)>,
     /// The watches of these outlast entries that are not final.
@@ -117,6 +119,7 @@ impl World {
             inherited_times_ms: Vec::new(),
             lead_certificate: None,
             stalled_until: 0,
+            busy_until: BTreeMap::new(),
             events: Vec::new(),
             sent: Vec::new(),
             purchases: BTreeSet::new(),
@@ -249,6 +252,7 @@ impl World {
         let lead = if self.behaviors.contains_key(&from) { TICK } else { 0 };
         let link = (from, Direction::ToClient);
         let mut arrival = self.links.transmit(link, encode(&message).len(), self.one_way_delay, self.now);
+        arrival += self.busy_until.get(&from).map_or(0, |time| time.saturating_sub(self.now));
         if self.page_transfer_time > 0 && matches!(message, ServerMessage::Blocks { .. }) {
             let previous_arrival = self.page_arrival_times.entry(from).or_default();
             arrival = arrival.max(*previous_arrival) + self.page_transfer_time;

@@ -1,4 +1,4 @@
-//! The seat holds that this gateway has seen granted. Each lets one confirmation pass without waiting.
+//! The seat holds that this gateway has seen granted. Each lets one confirmation or release pass without waiting.
 
 use std::collections::HashMap;
 
@@ -15,6 +15,9 @@ pub fn find_hold_key(request: &Request) -> Option<HoldKey> {
 }
 
 fn find_confirmed_key(request: &Request) -> Option<HoldKey> {
+    if let Operation::ReleaseSeats { event, .. } = request.operation {
+        return Some((request.key.account, event));
+    }
     let order = request.operation.get_primary_order()?;
     order.get_held_seats().map(|_| (request.key.account, order.event))
 }
@@ -36,7 +39,7 @@ impl GrantedHolds {
         find_confirmed_key(request).is_some_and(|key| self.0.iter().any(|counts| counts.contains_key(&key)))
     }
 
-    /// Returns whether `request`, whose signature is valid, confirms a hold, and forgets that hold.
+    /// Returns whether `request`, whose signature is valid, confirms or releases a hold, and forgets that hold.
     pub fn take_hold(&mut self, request: &Request) -> bool {
         let Some(key) = find_confirmed_key(request) else { return false };
         let Some(counts) = self.0.iter_mut().find(|counts| counts.contains_key(&key)) else { return false };

@@ -355,4 +355,8 @@ fn each_granted_hold_lets_one_confirmation_pass_a_full_window() {
     assert!(is_confirmation_queued());
     finish_hold(Status::Settled);
     assert_eq!([is_confirmation_queued(), is_confirmation_queued()], [false, true]);
+    finish_hold(Status::Settled);
+    let release = Operation::ReleaseSeats { event, seats: vec![1] };
+    assert!(!request_permit(&admission, 0, 0, release).has_window());
+    assert!(is_confirmation_queued());
 }

@@ -5,6 +5,8 @@
 
 use mojave_types::Micros;
 
+use super::pace::Pace;
+
 const PERIOD: Micros = 500_000;
 /// The weight of one period in a mean rate. Answers come in bursts, one per block.
 const MEAN_WEIGHT: f64 = 0.4;
@@ -15,11 +17,9 @@ const MIN_YIELDING_WAIT: Micros = 2_000_000;
 /// One whose oldest call has waited for the timeout divided by this yields even to unchanged demand, if
 /// it can then meet its timeouts.
 const MAX_ORDERED_WAIT_DIVISOR: Micros = 3;
-/// A yielding backlog gets what it needs to meet its timeouts, within these parts of the spare capacity.
+/// A yielding backlog gets at least what it needs to meet its timeouts, within these parts of the spare capacity.
 const MIN_SPARE_FRACTION: f64 = 0.3;
 const MAX_SPARE_FRACTION: f64 = 0.75;
-/// One that the spare capacity drains within this many times `drain_time` gets all of that.
-const SMALL_BACKLOG_FACTOR: Micros = 4;
 /// It starts to yield only while the demand is below the first part of the capacity, and stops above the second.
 const MAX_STARTING_UTILIZATION: f64 = 0.85;
 const MAX_UTILIZATION: f64 = 0.95;
@@ -40,16 +40,6 @@ pub struct Period {
     pub started_at: Micros,
     pub arrival_count: u32,
     pub answer_count: u32,
-    /// The credit that a yielding backlog has earned, in releases.
-    pub granted_count: f64,
-}
-
-/// The state of a backlog that yields.
-#[derive(Clone, Copy)]
-struct Pacing {
-    started_at: Micros,
-    is_small: bool,
-    min_rate: f64,
 }
 
 /// All rates are per microsecond.
@@ -59,15 +49,17 @@ pub struct BacklogPolicy {
     drain_time: Micros,
     pub period: Period,
     arrival_rate: f64,
-    /// The highest `arrival_rate` since the backlog began, or since buckets last moved.
+    /// The highest `arrival_rate` since the backlog began.
     peak_arrival_rate: f64,
-    /// The mean rate of answers while the backlog last took the whole shard.
+    answer_rate: f64,
+    /// The `answer_rate` when the backlog last took the whole shard, or the highest one since.
     capacity: f64,
-    /// The same over a longer time, and without outages.
+    /// The rate of answers while the backlog takes the whole shard, over a longer time and without outages.
     sustained_rate: f64,
     /// Since when the demand has been low enough for the backlog to yield.
     relieved_at: Option<Micros>,
-    pacing: Option<Pacing>,
+    yielding_since: Option<Micros>,
+    pub pace: Pace,
 }
 
 impl BacklogPolicy {
@@ -76,12 +68,18 @@ impl BacklogPolicy {
     }
 
     pub fn must_yield(&self) -> bool {
-        self.pacing.is_some()
+        self.yielding_since.is_some()
     }
 
-    /// A move changes the demand for a shard, but ends nobody's burst.
-    pub fn forget_demand(&mut self) {
-        self.peak_arrival_rate = 0.0;
+    /// Returns whether the backlog yields, and has calls that started at `started_at`.
+    pub fn is_paced(&self, started_at: Micros) -> bool {
+        self.yielding_since.is_some_and(|time| started_at <= time)
+    }
+
+    /// Notes that moves have left `fraction` of the backlog on this shard. They end nobody's burst.
+    pub fn scale_demand(&mut self, fraction: f64) {
+        self.peak_arrival_rate *= fraction;
+        self.arrival_rate *= fraction;
     }
 
     pub fn can_refuse(&self) -> bool {
@@ -94,18 +92,9 @@ impl BacklogPolicy {
         self.can_refuse() && call_count > max_count.max(MIN_FULL_CALL_COUNT)
     }
 
-    /// Returns the releases by which a yielding backlog is behind its least rate, and counts them as granted.
-    pub fn take_missing_releases(&mut self, now: Micros) -> f64 {
-        let elapsed = now.saturating_sub(self.period.started_at).min(PERIOD);
-        let due_count = self.pacing.map_or(0.0, |pacing| pacing.min_rate * elapsed as f64);
-        let missing_count = (due_count - self.period.granted_count).max(0.0);
-        self.period.granted_count += missing_count;
-        missing_count
-    }
-
     pub fn follow_backlog(&mut self, backlog: BacklogState, timeout: Micros, now: Micros) {
         if backlog.call_count == 0 {
-            (self.pacing, self.peak_arrival_rate) = (None, 0.0);
+            (self.yielding_since, self.peak_arrival_rate) = (None, 0.0);
         }
         let duration = now.saturating_sub(self.period.started_at);
         if duration < PERIOD {
@@ -116,8 +105,9 @@ impl BacklogPolicy {
             *mean += MEAN_WEIGHT * (f64::from(count) / duration as f64 - *mean);
         };
         add_sample(&mut self.arrival_rate, period.arrival_count);
+        add_sample(&mut self.answer_rate, period.answer_count);
+        self.capacity = self.answer_rate.max(if self.must_yield() { self.capacity } else { 0.0 });
         if !self.must_yield() {
-            add_sample(&mut self.capacity, period.answer_count);
             // An outage says nothing about the rate after it.
             if period.answer_count > 0 {
                 let weight = duration as f64 / (duration + timeout / SUSTAINED_RATE_DIVISOR) as f64;
@@ -133,7 +123,7 @@ impl BacklogPolicy {
     fn update_pacing(&mut self, backlog: BacklogState, arrival_rate: f64, timeout: Micros, now: Micros) {
         let spare_rate = (self.capacity - arrival_rate).max(0.0);
         // The newest call of the backlog is from `started_at`, and a call is not sent at the very end of its timeout.
-        let elapsed = self.pacing.map_or(0, |pacing| now.saturating_sub(pacing.started_at));
+        let elapsed = self.yielding_since.map_or(0, |time| now.saturating_sub(time));
         let needed_rate =
             backlog.call_count as f64 / (timeout - timeout / 4).saturating_sub(elapsed).max(1) as f64;
         let has_demand_fallen = arrival_rate < FALLEN_DEMAND_FRACTION * self.peak_arrival_rate;
@@ -145,16 +135,14 @@ impl BacklogPolicy {
             is_relieved.then(|| self.relieved_at.unwrap_or(self.period.started_at.saturating_sub(PERIOD)));
         if self.relieved_at.is_some_and(|time| now.saturating_sub(time) >= self.drain_time)
             && backlog.oldest_wait > MIN_YIELDING_WAIT
+            // A backlog that ends this soon delays new calls for less time in order than it would at a pace.
+            && backlog.call_count as f64 > spare_rate * self.drain_time as f64
         {
-            let small_count = spare_rate * self.drain_time.saturating_mul(SMALL_BACKLOG_FACTOR) as f64;
-            let is_small = backlog.call_count as f64 <= small_count;
-            self.pacing.get_or_insert(Pacing { started_at: now, is_small, min_rate: 0.0 });
+            self.yielding_since.get_or_insert(now);
         }
-        self.pacing.take_if(|_| self.arrival_rate.min(arrival_rate) > MAX_UTILIZATION * self.capacity);
-        if let Some(Pacing { is_small, min_rate, .. }) = &mut self.pacing {
-            let paced_rate =
-                needed_rate.clamp(MIN_SPARE_FRACTION * spare_rate, MAX_SPARE_FRACTION * spare_rate);
-            *min_rate = if *is_small { spare_rate } else { paced_rate };
-        }
+        self.yielding_since
+            .take_if(|_| self.arrival_rate.min(arrival_rate) > MAX_UTILIZATION * self.capacity);
+        let min_rate = needed_rate.clamp(MIN_SPARE_FRACTION * spare_rate, MAX_SPARE_FRACTION * spare_rate);
+        self.pace.start_period(min_rate, now);
     }
 }

@@ -4,6 +4,7 @@
 //! backlog of a bot, or that for a hot account, holds back no other user of a shared client. See `docs/flow-control.md`.
 
 mod backlog_policy;
+mod pace;
 
 use std::collections::BTreeMap;
 
@@ -11,19 +12,18 @@ use mojave_flow::{HotAccounts, SenderRank};
 use mojave_types::{Micros, ShardId, ValidatorIndex};
 
 use self::backlog_policy::{BacklogPolicy, BacklogState};
-use super::latency::LoadedLatency;
-use super::send_queue::{MAX_NEW_AGE, RELEASE_COST, STEADY_CREDIT, SendQueue};
+use super::send_queue::SendQueue;
 use crate::CallId;
 
 /// From 4,096 recent requests on. The new calls of a bulk sender must stay in the queue of its backlog, which bounds how
 /// far they overtake it.
 const MAX_RANK_GROUP: u8 = 7;
-/// A yielding backlog may raise the mean latency to this multiple of the lowest.
-const YIELDING_LATENCY_FACTOR: f64 = 1.15;
-/// A queue lags if its wait exceeds the mean over all queued calls by that mean divided by this.
-const LAG_DIVISOR: Micros = 8;
-/// Validators ignore age, and a queue without answers earns nothing. So every answer earns a lagging queue this much.
-const LAGGING_CREDIT: i64 = RELEASE_COST / 4;
+/// A backlog yields for this long after a new submission.
+const MAX_NEW_AGE: Micros = 1_000_000;
+/// Validators ignore age. So an answer to a queue whose wait is below the first part of the longest earns the queue with
+/// that longest wait the second number of releases.
+const MAX_LEADING_WAIT_FRACTION: f64 = 0.875;
+const OLDEST_QUEUE_GAIN: f64 = 0.75;
 /// A class refuses no new call until its oldest has waited for the timeout divided by this, so a batch is queued whole.
 const MIN_FULL_WAIT_DIVISOR: Micros = 8;
 
@@ -48,26 +48,18 @@ impl SendClass {
     }
 }
 
-/// What is known about the saved requests that have one destination and one number of hops.
-#[derive(Default)]
-struct Route {
-    completion_latency: LoadedLatency,
-    /// When the newest request that has finished was saved.
-    finished_saved_at: Option<Micros>,
-}
-
 #[derive(Default)]
 pub struct SendQueues {
     pub policy: BacklogPolicy,
     /// Those of the classes that are refused.
     queues: BTreeMap<SendClass, SendQueue>,
-    lagging_classes: Vec<SendClass>,
+    /// The longest wait at the last poll, and its queue.
+    oldest: Option<(Micros, SendClass)>,
     pub hot_accounts: HotAccounts,
-    save_latency: LoadedLatency,
-    routes: BTreeMap<(Option<ShardId>, bool), Route>,
+    /// By destination and `is_round_trip`, when the newest request that has finished was saved.
+    finished_saved_times: BTreeMap<(Option<ShardId>, bool), Micros>,
     /// Until this time there are new submissions, to which a backlog yields.
     protected_until: Micros,
-    new_call_count: usize,
 }
 
 impl SendQueues {
@@ -83,7 +75,7 @@ impl SendQueues {
         self.policy.must_yield() && now < self.protected_until
     }
 
-    fn count_calls(&self) -> usize {
+    pub fn count_calls(&self) -> usize {
         self.queues.values().map(SendQueue::len).sum()
     }
 
@@ -101,11 +93,19 @@ impl SendQueues {
         weak_quorum: usize,
         now: Micros,
     ) -> bool {
-        self.queues.entry(class).or_default().record_refusal(validator, weak_quorum, now)
+        self.queues.entry(class).or_insert_with(|| SendQueue::new(now)).record_refusal(
+            validator,
+            weak_quorum,
+            now,
+        )
     }
 
     pub fn push(&mut self, class: SendClass, call: CallId, started_at: Micros, now: Micros) {
-        self.queues.entry(class).or_default().push(call, started_at, now);
+        self.queues.entry(class).or_insert_with(|| SendQueue::new(now)).push(call, started_at, now);
+    }
+
+    pub fn record_moved_call(&mut self, class: SendClass) {
+        self.queues.entry(class).and_modify(SendQueue::record_moved_call);
     }
 
     pub fn remove_call(&mut self, class: SendClass, call: CallId) {
@@ -118,68 +118,35 @@ impl SendQueues {
     pub fn try_bypass(&mut self, class: SendClass, now: Micros) -> bool {
         self.protected_until = now.saturating_add(MAX_NEW_AGE);
         self.policy.period.arrival_count += 1;
-        if !self.policy.must_yield() {
-            let queue = self.queues.get_mut(&class).filter(|queue| !queue.is_empty());
-            return queue.map(SendQueue::record_arrival).is_none();
-        }
-        self.new_call_count += 1;
-        let queue_count = self.queues.values().filter(|queue| !queue.is_empty()).count();
-        let index = self.new_call_count.checked_rem(queue_count).unwrap_or(0);
-        if let Some(queue) = self.queues.values_mut().filter(|queue| !queue.is_empty()).nth(index) {
-            queue.add_credit((self.policy.take_missing_releases(now) * RELEASE_COST as f64).round() as i64);
-        }
-        true
+        let queue = self.queues.get_mut(&class).filter(|queue| !queue.is_empty());
+        self.policy.must_yield() || queue.map(SendQueue::record_arrival).is_none()
     }
 
-    /// Returns what an answer earns a yielding backlog: less than it has cost while the latency is above its target.
-    fn compute_yielding_credit(&self, class: SendClass) -> i64 {
-        let route = self.routes.get(&(class.destination, class.is_round_trip));
-        let latencies = [&self.save_latency].into_iter().chain(route.map(|route| &route.completion_latency));
-        let (base, mean) = latencies.fold((0, 0), |(base, mean), part| (base + part.base, mean + part.mean));
-        let ratio = YIELDING_LATENCY_FACTOR * base as f64 / mean.max(1) as f64;
-        ((RELEASE_COST as f64 * ratio * ratio) as i64).clamp(RELEASE_COST / 2, STEADY_CREDIT)
-    }
-
-    /// Notes that the shard has saved a submission after `latency`, which makes the moving average `mean_latency`.
-    pub fn record_answer(
-        &mut self,
-        class: SendClass,
-        was_queued: bool,
-        (latency, mean_latency): (Micros, Micros),
-        now: Micros,
-    ) {
-        self.save_latency.record(latency, now);
+    /// Notes that the shard has saved a call that started at `started_at`, and was last sent at `sent_at`.
+    pub fn record_answer(&mut self, class: SendClass, started_at: Micros, sent_at: Micros, now: Micros) {
+        if self.policy.is_paced(started_at) {
+            self.policy.pace.record_answer();
+        }
         self.policy.period.answer_count += 1;
-        let yielding_credit =
-            self.is_yielding(now).then(|| if was_queued { self.compute_yielding_credit(class) } else { 0 });
-        self.policy.period.granted_count += yielding_credit.unwrap_or(0) as f64 / RELEASE_COST as f64;
-        if let Some(queue) = self.queues.get_mut(&class) {
-            queue.add_credit(yielding_credit.unwrap_or(queue.compute_answer_credit(mean_latency, now)));
-            queue.record_answer(mean_latency, now);
-        }
-        if let Some(index) =
-            (self.policy.period.answer_count as usize).checked_rem(self.lagging_classes.len())
-            && yielding_credit.is_none()
+        let Some(queue) = self.queues.get_mut(&class) else { return };
+        queue.record_answer(sent_at, now);
+        if let Some((oldest_wait, oldest_class)) = self.oldest
+            && !queue.is_empty()
+            && (queue.get_wait(now) as f64) < MAX_LEADING_WAIT_FRACTION * oldest_wait as f64
         {
-            self.queues
-                .entry(self.lagging_classes[index])
-                .and_modify(|queue| queue.add_credit(LAGGING_CREDIT));
+            self.queues.entry(oldest_class).and_modify(|queue| queue.add_credit(OLDEST_QUEUE_GAIN));
         }
     }
 
-    /// Notes the outcome of a request that was saved at `saved_at`. `is_timed` is false if it needed a repeated watch.
-    pub fn record_outcome(&mut self, class: SendClass, saved_at: Micros, is_timed: bool, now: Micros) {
-        let route = self.routes.entry((class.destination, class.is_round_trip)).or_default();
-        route.finished_saved_at = route.finished_saved_at.max(Some(saved_at));
-        if is_timed {
-            route.completion_latency.record(now.saturating_sub(saved_at), now);
-        }
+    /// Notes the outcome of a request that was saved at `saved_at`.
+    pub fn record_outcome(&mut self, class: SendClass, saved_at: Micros) {
+        let newest = self.finished_saved_times.entry((class.destination, class.is_round_trip)).or_default();
+        *newest = saved_at.max(*newest);
     }
 
     /// Returns whether a request on the route of `class` has finished that was not saved before `saved_at`.
     pub fn is_overtaken(&self, class: SendClass, saved_at: Micros) -> bool {
-        let route = self.routes.get(&(class.destination, class.is_round_trip));
-        route.is_some_and(|route| route.finished_saved_at >= Some(saved_at))
+        self.finished_saved_times.get(&(class.destination, class.is_round_trip)) >= Some(&saved_at)
     }
 
     /// Removes a call that will not be sent any more before its `timeout`.
@@ -187,30 +154,50 @@ impl SendQueues {
         self.queues.values_mut().find_map(|queue| queue.pop_expiring_call(timeout, now))
     }
 
-    pub fn follow_backlog(&mut self, timeout: Micros, now: Micros) {
-        let oldest_wait = self.queues.values().map(|queue| queue.get_wait(now)).max().unwrap_or(0);
-        let call_count = self.count_calls();
-        self.policy.follow_backlog(BacklogState { call_count, oldest_wait }, timeout, now);
-        let total_wait: Micros =
-            self.queues.values().map(|queue| queue.get_wait(now) * queue.len() as Micros).sum();
-        let mean_wait = total_wait / call_count.max(1) as Micros;
-        let max_wait = mean_wait + mean_wait / LAG_DIVISOR;
-        let lagging = self.queues.iter().filter(|(_, queue)| queue.get_wait(now) > max_wait);
-        self.lagging_classes = lagging.map(|(class, _)| *class).collect();
+    fn follow_backlog(&mut self, timeout: Micros, now: Micros) {
+        self.oldest = self.queues.iter().map(|(class, queue)| (queue.get_wait(now), *class)).max();
+        let oldest_wait = self.oldest.map_or(0, |(wait, _)| wait);
+        self.policy.follow_backlog(
+            BacklogState { call_count: self.count_calls(), oldest_wait },
+            timeout,
+            now,
+        );
         let is_yielding = self.is_yielding(now);
         self.queues.retain(|_, queue| {
             queue.set_yielding(is_yielding);
+            queue.update_credit(now);
             !queue.is_idle(now)
         });
     }
 
-    /// Returns the next call that may be sent.
-    pub fn release(&mut self, now: Micros) -> Option<CallId> {
-        let queue_count = self.queues.len();
-        self.queues.values_mut().find_map(|queue| queue.release(queue_count, now))
+    /// Removes and returns the calls that may be sent, the oldest first.
+    pub fn release_calls(&mut self, timeout: Micros, now: Micros) -> Vec<CallId> {
+        self.follow_backlog(timeout, now);
+        let is_yielding = self.is_yielding(now);
+        let mut pace = is_yielding.then_some(&mut self.policy.pace);
+        let mut queues: Vec<_> = self.queues.values_mut().filter(|queue| queue.has_credit()).collect();
+        let mut calls = Vec::new();
+        for queue in &mut queues {
+            while let Some(call) = queue.find_new_call() {
+                queue.release_call(call, now);
+                calls.push(call);
+            }
+        }
+        while let Some((call, queue)) = (queues.iter_mut().filter(|queue| queue.has_credit()))
+            .filter_map(|queue| Some((queue.get_oldest_call()?, queue)))
+            .min_by_key(|(call, _)| *call)
+            && pace.as_mut().is_none_or(|pace| pace.try_release(now))
+        {
+            queue.release_call(call, now);
+            calls.push(call);
+        }
+        calls
     }
 
-    pub fn next_deadline(&self) -> Option<Micros> {
-        self.queues.values().filter_map(|queue| queue.next_deadline(self.queues.len())).min()
+    pub fn next_deadline(&self, now: Micros) -> Option<Micros> {
+        let release_at = if self.is_yielding(now) { self.policy.pace.next_deadline() } else { 0 };
+        let find_deadline =
+            |queue: &SendQueue| if queue.has_credit() { Some(release_at) } else { queue.next_deadline() };
+        self.queues.values().filter_map(find_deadline).min()
     }
 }

@@ -315,19 +315,24 @@ impl Submissions {
                     self.refuse_call(call, context);
                 }
             }
-            context.shards[shard_index].send_queues.follow_backlog(timeout, context.now);
-            while let Some(call) = context.shards[shard_index].send_queues.release(context.now) {
+            for call in context.shards[shard_index].send_queues.release_calls(timeout, context.now) {
                 self.calls.get_mut(call).into_iter().for_each(|submission| submission.release(context));
             }
         }
         if self.get_reroute_deadline(context).is_some_and(|deadline| deadline <= context.now) {
-            if std::mem::take(&mut self.have_routes_changed) {
-                context.shards.iter_mut().for_each(|shard| shard.send_queues.policy.forget_demand());
-            }
+            self.have_routes_changed = false;
+            let call_counts: Vec<_> =
+                context.shards.iter().map(|shard| shard.send_queues.count_calls()).collect();
             self.next_reroute_at = context.add_to_now(MIN_REROUTE_INTERVAL.max(self.calls.len() as u64 / 2));
             let failed_validators = std::mem::take(&mut context.failed_validators);
             for submission in self.calls.values_mut() {
                 submission.reroute(|validator| failed_validators.contains(&validator), context);
+            }
+            for (shard, earlier_count) in context.shards.iter_mut().zip(call_counts) {
+                let queues = &mut shard.send_queues;
+                if queues.count_calls() < earlier_count {
+                    queues.policy.scale_demand(queues.count_calls() as f64 / earlier_count as f64);
+                }
             }
         }
     }
@@ -340,7 +345,8 @@ impl Submissions {
         ];
         let expire_at =
             start_times.into_iter().flatten().min().map(|started_at| context.get_deadline(started_at));
-        let release_at = context.shards.iter().filter_map(|shard| shard.send_queues.next_deadline()).min();
+        let release_at =
+            context.shards.iter().filter_map(|shard| shard.send_queues.next_deadline(context.now)).min();
         [verify_at, expire_at, release_at, self.get_reroute_deadline(context)].into_iter().flatten().min()
     }
 }

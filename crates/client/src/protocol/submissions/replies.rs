@@ -1,6 +1,6 @@
 //! How a submission reacts to refusals and verified entries.
 
-use mojave_types::{AccountId, Entry, ProtocolVersion, Refusal, Step, ValidatorId};
+use mojave_types::{AccountId, Entry, Micros, ProtocolVersion, Refusal, Step, ValidatorId};
 
 use super::Submission;
 use super::leg::{LegState, ROLES, Role, increment};
@@ -10,7 +10,8 @@ use crate::protocol::timers::Timer;
 use crate::{ClientError, Outcome};
 
 /// A validator that lags refuses a real confirmation too, and its hold could end while it waits behind a backlog of orders.
-const MAX_UNQUEUED_CONFIRMATION_REFUSALS: u8 = 12;
+const MAX_UNQUEUED_CONFIRMATION_REFUSALS: u8 = 20;
+const MAX_CONFIRMATION_RETRY_DELAY: Micros = 200_000;
 
 /// Returns whether `refusal` ends a submission once f+1 validators have sent it.
 fn is_permanent(refusal: Refusal) -> bool {
@@ -85,15 +86,19 @@ impl Submission {
         let earlier_count = increment(&mut leg.refusal_count);
         let weak_quorum = context.network.committee_size.weak_quorum();
         let queues = &mut context.shards[from.shard.index()].send_queues;
+        let is_urgent = earlier_count < MAX_UNQUEUED_CONFIRMATION_REFUSALS && self.claims_hold();
         if matches!(refusal, Refusal::Overloaded { .. })
             && self.is_submit(role)
-            && (earlier_count >= MAX_UNQUEUED_CONFIRMATION_REFUSALS || !self.claims_hold())
+            && !is_urgent
             && queues.record_refusal(self.class, from.index, weak_quorum, context.now)
         {
             self.enqueue(from.shard, context);
+            // A bucket may have moved since the call was sent.
+            self.follow_move(context);
         } else {
             let delay = context.compute_refusal_delay(refusal, earlier_count);
-            self.send_after(role, delay, context);
+            let max_delay = if is_urgent { MAX_CONFIRMATION_RETRY_DELAY } else { Micros::MAX };
+            self.send_after(role, delay.min(max_delay), context);
         }
         Ok(())
     }
@@ -130,14 +135,12 @@ impl Submission {
 
     /// Updates the latency estimates and the health of validators with a verified entry of this key.
     pub fn record_answer(&self, from: ValidatorId, outcome: &Outcome, context: &mut Context) {
-        if self.is_saved() && !self.is_replay && outcome.entry().status.is_final() {
+        if !self.is_replay && outcome.entry().status.is_final() {
             let queues = &mut context.shards[self.get_sender_validator().shard.index()].send_queues;
-            queues.record_outcome(
-                self.class,
-                self.saved_at,
-                outcome.entry().step != Step::Replay,
-                context.now,
-            );
+            queues.policy.pace.record_outcome(self.legs[Role::Sender as usize].current.sent_at, context.now);
+            if self.is_saved() {
+                queues.record_outcome(self.class, self.saved_at);
+            }
         }
         let Some(role) = ROLES.into_iter().find(|role| self.legs[*role as usize].was_sent_to(from)) else {
             return;
@@ -159,6 +162,7 @@ impl Submission {
                     state.write_health.suspect_tentatively(previous.validator.index, now);
                 }
                 state.save_latency.record(age);
+                state.queueing_delay.record_answer(from.index, age, now);
                 state.write_health.record_answer(from.index, leg.current.sent_at, now);
             }
             Some(previous) if self.is_submit(role) && is_prompt => {
@@ -168,8 +172,7 @@ impl Submission {
             _ => {}
         }
         if self.is_submit(role) {
-            let latencies = (age, state.save_latency.get_mean().unwrap_or(age));
-            state.send_queues.record_answer(self.class, self.was_queued, latencies, now);
+            state.send_queues.record_answer(self.class, self.started_at, leg.current.sent_at, now);
         }
         // The previous validator refused what this one served, or had the watched entry and kept it.
         let is_old = is_replay || outcome.header().height.saturating_add(2) <= state.newest_height;

@@ -3,7 +3,8 @@
 use mojave_crypto::Digest;
 use mojave_flow::compute_backoff;
 use mojave_types::{
-    AccountId, ClientMessage, Micros, Refusal, RequestKey, ShardId, SignedRequest, ValidatorId, ValidatorSet,
+    AccountId, ClientMessage, Micros, Operation, Refusal, RequestKey, ShardId, SignedRequest, ValidatorId,
+    ValidatorSet,
 };
 
 use super::leg::{Leg, LegState, ROLES, Role, increment};
@@ -35,7 +36,6 @@ pub struct Submission {
     pub(super) has_recipient: bool,
     pub(super) is_round_trip: bool,
     pub(super) class: SendClass,
-    pub(super) was_queued: bool,
     /// Whether any validator may have the request from this call.
     pub(super) was_sent: bool,
     /// Whether it watches its recipient only once it is saved. Most holds for a hot issuer end on their own shard.
@@ -74,7 +74,6 @@ impl Submission {
             has_recipient: counterparty != key.account,
             is_round_trip: false,
             class: SendClass::default(),
-            was_queued: false,
             was_sent: false,
             defers_watch: false,
             awaits_allocation: false,
@@ -115,10 +114,13 @@ impl Submission {
         submission
     }
 
-    /// Only validators can tell a real confirmation, which their windows never refuse, from a forged one.
+    /// Returns whether it confirms or releases a seat hold. Only validators can tell a real one, which their windows never
+    /// refuse, from a forged one.
     pub(super) fn claims_hold(&self) -> bool {
-        let order = self.request.as_ref().and_then(|signed| signed.request.operation.get_primary_order());
-        order.is_some_and(|order| order.get_held_seats().is_some())
+        self.request.as_ref().is_some_and(|SignedRequest { request, .. }| {
+            matches!(request.operation, Operation::ReleaseSeats { .. })
+                || request.operation.get_primary_order().is_some_and(|order| order.get_held_seats().is_some())
+        })
     }
 
     /// Sends the `Submit`, and the watch that must reach another shard before the receipt does.
@@ -203,9 +205,9 @@ impl Submission {
     pub(super) fn enqueue(&mut self, shard: ShardId, context: &mut Context) {
         let leg = &mut self.legs[Role::Sender as usize];
         (leg.state, leg.due_at, leg.current.validator.shard) = (LegState::Queued, Micros::MAX, shard);
-        // The watch may expire meanwhile.
+        // The watch may expire meanwhile, and one beside each refused attempt would burden the recipient's shard.
         self.legs[Role::Recipient as usize].stop();
-        self.was_queued = true;
+        self.defers_watch = true;
         let queues = &mut context.shards[shard.index()].send_queues;
         queues.push(self.class, self.call, self.started_at, context.now);
     }
@@ -326,13 +328,14 @@ impl Submission {
     fn check_late_submit(&mut self, context: &mut Context) {
         let leg = &mut self.legs[Role::Sender as usize];
         let state = &mut context.shards[leg.current.validator.shard.index()];
-        let margin = state.save_latency.get_margin(&context.config);
+        let margin = state.get_save_margin(&context.config, context.now);
         if !state.write_health.list_answered_since(leg.current.sent_at).is_empty() {
             leg.state = LegState::Overtaken;
             return self.set_due_time(Role::Sender, context.add_to_now(margin), context);
         }
         let age = context.now.saturating_sub(leg.current.sent_at);
-        if age >= state.save_latency.get_timeout(&context.config, leg.timeout_count)
+        let timeout = state.save_latency.get_timeout(&context.config, leg.timeout_count);
+        if age >= timeout + state.queueing_delay.get_extra_timeout(context.now)
             && state.stalled_resends.try_spend(1, context.now)
         {
             // The account may have left this shard, which then cannot say so.
@@ -346,7 +349,15 @@ impl Submission {
     /// Channels keep their order, so a late watch counts as lost once a later request on its route has finished. Otherwise
     /// the route is slow, and repeated watches share the rate limit of resends.
     fn check_late_watch(&mut self, role: Role, context: &mut Context) {
-        let attempt = self.legs[role as usize].current;
+        let Leg { current: attempt, timeout_count, .. } = self.legs[role as usize];
+        let shard = self.get_counterparty_shard(context);
+        let extra_timeout = context.shards[shard.index()].queueing_delay.get_extra_timeout(context.now);
+        let latency = *self.get_completion_latency(context);
+        let timeout = latency.get_timeout(&context.config, timeout_count) + extra_timeout;
+        let late_at = (attempt.sent_at.max(self.saved_at) + timeout).min(attempt.sent_at + MAX_RETRY_TIMEOUT);
+        if extra_timeout > 0 && late_at > context.now {
+            return self.set_due_time(role, late_at, context);
+        }
         let queues = &context.shards[self.get_sender_validator().shard.index()].send_queues;
         if self.is_replay
             || queues.is_overtaken(self.class, self.saved_at)
@@ -362,7 +373,7 @@ impl Submission {
         let attempt = self.legs[Role::Sender as usize].current;
         let index = attempt.validator.index;
         let state = &mut context.shards[attempt.validator.shard.index()];
-        let margin = state.save_latency.get_margin(&context.config);
+        let margin = state.get_save_margin(&context.config, context.now);
         let health = &mut state.write_health;
         if health.list_answered_since(attempt.sent_at.saturating_add(1)).contains(index) {
             return health.record_miss(index, context.now);
@@ -398,7 +409,7 @@ impl Submission {
     }
 
     /// Moves a queued `Submit` to the queue that a new one like it would join. Only the answers to that one pace it.
-    fn follow_move(&mut self, context: &mut Context) {
+    pub(super) fn follow_move(&mut self, context: &mut Context) {
         let class = self.class.with_destination(self.get_counterparty_shard(context));
         let leg = &mut self.legs[Role::Sender as usize];
         let shard = leg.hint.unwrap_or_else(|| context.routes.get_owner(leg.account.bucket()));
@@ -406,6 +417,7 @@ impl Submission {
             self.leave_send_queue(context);
             self.class = class;
             self.enqueue(shard, context);
+            context.shards[shard.index()].send_queues.record_moved_call(class);
         }
     }
 
