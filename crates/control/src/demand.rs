@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::{BUCKET_COUNT, BucketLoad, DemandReport, DemandView, Ownership, ShardId};
 
 /// A refused request is unverified and may be a resend, so refusals only amplify the cost that a bucket has executed.
-const MAX_REFUSED_RATIO: u32 = 3;
+pub const MAX_REFUSED_RATIO: u32 = 3;
 
 /// Each report names valid buckets, and expires with its shard's load report.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -4,6 +4,7 @@
 #![deny(clippy::disallowed_methods)]
 
 mod demand;
+mod inflows;
 mod plan_check;
 mod sale_forecast;
 mod state;
@@ -12,7 +13,8 @@ mod system;
 mod tests;
 mod verdict_history;
 
-pub use demand::ShardDemands;
+pub use demand::{MAX_REFUSED_RATIO, ShardDemands};
+pub use inflows::{InflowReport, Inflows};
 pub use plan_check::{
     check_plan, check_sale_plan, count_projected_buckets, project_shard_loads, retain_comparable_shards,
 };

@@ -13,6 +13,7 @@ use mojave_types::{
 };
 
 use crate::demand::ShardDemands;
+use crate::inflows::{InflowReport, Inflows};
 use crate::plan_check::{check_plan, check_sale_plan};
 use crate::sale_forecast::{SaleForecast, UpcomingSale};
 use crate::system::SystemControl;
@@ -84,6 +85,9 @@ pub struct ControlState {
     /// It is stored separately too.
     #[borsh(skip)]
     pub demands: ShardDemands,
+    /// It is stored separately too.
+    #[borsh(skip)]
+    pub inflows: Inflows,
     /// The time of the validators' clocks, while ledger time stands still ahead of it. Sales open by that time.
     #[borsh(skip)]
     clock_time_ms: Option<u64>,
@@ -108,6 +112,7 @@ impl ControlState {
             system: SystemControl::new(network),
             sales: Arc::default(),
             demands: ShardDemands::default(),
+            inflows: Inflows::default(),
             clock_time_ms: None,
         }
     }
@@ -117,7 +122,8 @@ impl ControlState {
         self.clock_time_ms = clock_time_ms;
         let times_ms = (self.reported_at_ms.iter_mut())
             .chain(self.moves.iter_mut().map(|status| &mut status.started_at_ms))
-            .chain(self.move_ended_at_ms.values_mut());
+            .chain(self.move_ended_at_ms.values_mut())
+            .chain(self.inflows.list_times_mut());
         times_ms.for_each(|time_ms| *time_ms = time_ms.saturating_sub(standstill_ms));
     }
 
@@ -226,6 +232,7 @@ impl ControlState {
         let Some(reported_at_ms) = self.reported_at_ms.get_mut(shard.index()) else { return };
         *reported_at_ms = ledger_time_ms;
         self.demands.0.remove(&shard);
+        self.inflows.remove_expired(self.report_interval_ms, ledger_time_ms);
 
         let mut is_measured: Vec<bool> = self.ownership.owners.iter().map(|owner| *owner == shard).collect();
         for status in self.moves.iter().filter(|status| status.phase == MovePhase::Switched) {
@@ -252,6 +259,10 @@ impl ControlState {
         }
         report.read_costs.retain(|(bucket, _)| self.ownership.get_owner(*bucket) == shard);
         self.demands.0.insert(shard, Arc::new(report));
+    }
+
+    pub fn apply_inflow_report(&mut self, shard: ShardId, report: InflowReport, ledger_time_ms: u64) {
+        self.inflows.add_report(shard, report, self.report_interval_ms, ledger_time_ms);
     }
 
     pub fn apply_upcoming_sale(&mut self, sale: UpcomingSale, ledger_time_ms: u64) {
@@ -351,6 +362,7 @@ impl ControlState {
         });
         let mut loads: Vec<_> = loads.collect();
         self.list_current_demands(ledger_time_ms).add_costs(&mut loads);
+        self.inflows.raise_costs(&mut loads, self.report_interval_ms, ledger_time_ms);
         if !self.reports_demand() {
             let protocol = self.system.config.protocol_version.find_config();
             let min_base_cost = protocol.map_or(0, |protocol| protocol.min_forecast_base_cost);

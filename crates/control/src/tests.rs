@@ -322,3 +322,20 @@ fn a_plan_may_spread_upcoming_seats_from_protocol_5() {
     assert_eq!(decide(ProtocolVersion::V5, 0, &[route(1, 1, 2), route(5, 1, 2)]), useless);
     assert_eq!(decide(ProtocolVersion::V5, 0, &[route(1, 1, 2), route(9, 1, 3)]), useless);
 }
+
+#[test]
+fn inflows_of_the_last_interval_raise_the_loads_even_if_older_ones_arrive_with_them() {
+    let mut fixture = Fixture::new();
+    let get_costs = |fixture: &Fixture| [1, 17].map(|bucket| fixture.build_view().loads[bucket].cost_per_s);
+    for (shard, timer_ms) in [(2, 1000), (2, 1400), (2, 1800), (3, 77)] {
+        let costs = [1, 17, 4096].map(|bucket| (BucketId(bucket), 100)).into();
+        fixture.state.apply_inflow_report(ShardId(shard), InflowReport { timer_ms, costs }, fixture.now_ms);
+    }
+    assert_eq!(get_costs(&fixture), [1000, 600]);
+    fixture.now_ms += 100;
+    assert_eq!(get_costs(&fixture), [1000, 400]);
+    fixture.now_ms += 400;
+    assert_eq!(get_costs(&fixture), [1000, 0]);
+    fixture.report(1, &[], 0);
+    assert_eq!(fixture.state.inflows, Inflows::default());
+}

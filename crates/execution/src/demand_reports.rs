@@ -35,6 +35,11 @@ fn sum_clamped_costs<'a>(
     (0..).map(BucketId).zip(sums).filter(|(_, cost)| *cost > 0).collect()
 }
 
+fn is_current(network: &Network, executed_at_ms: u64, timer_ms: u64) -> bool {
+    let lifetime_ms = network.settings.parameters.load_report_interval_ms.saturating_mul(LIFETIME_INTERVALS);
+    timer_ms <= executed_at_ms.saturating_add(lifetime_ms)
+}
+
 impl DemandReports {
     pub fn apply_report(&mut self, author: ValidatorIndex, report: &DemandReport, timer_ms: u64) {
         let [refused_costs, read_costs] = [&report.refused_costs, &report.read_costs]
@@ -46,11 +51,30 @@ impl DemandReports {
         self.0.retain(|author, _| !validators.contains(*author));
     }
 
+    /// Returns the refused cost per second of the buckets that pass `is_counted`. Each validator's total is clamped, since a
+    /// short report has too few refusals per bucket for f+1 to agree on one.
+    pub fn sum_refused_costs(
+        &self,
+        network: &Network,
+        timer_ms: u64,
+        is_counted: impl Fn(BucketId) -> bool,
+    ) -> u64 {
+        let sum_costs = |(_, report): &(u64, DemandReport)| {
+            let costs = report.refused_costs.iter();
+            let costs = costs.filter(|(bucket, _)| bucket.index() < BUCKET_COUNT && is_counted(*bucket));
+            costs.map(|(_, cost)| u64::from(*cost)).sum::<u64>()
+        };
+        let reports =
+            self.0.values().filter(|(executed_at_ms, _)| is_current(network, *executed_at_ms, timer_ms));
+        let mut totals = Vec::from_iter(reports.map(sum_costs));
+        totals.sort_unstable_by(|left, right| right.cmp(left));
+        let max_total = totals.get(network.committee_size.max_faulty()).copied().unwrap_or(0);
+        totals.into_iter().map(|total| total.min(max_total)).sum()
+    }
+
     /// Drops the outdated reports, and returns the committee's demand unless there is none.
     pub fn combine_reports(&mut self, network: &Network, timer_ms: u64) -> Option<DemandReport> {
-        let lifetime_ms =
-            network.settings.parameters.load_report_interval_ms.saturating_mul(LIFETIME_INTERVALS);
-        self.0.retain(|_, (executed_at_ms, _)| timer_ms <= executed_at_ms.saturating_add(lifetime_ms));
+        self.0.retain(|_, (executed_at_ms, _)| is_current(network, *executed_at_ms, timer_ms));
         let (reports, max_faulty) =
             (self.0.values().map(|(_, report)| report), network.committee_size.max_faulty());
         let report = DemandReport {

@@ -16,6 +16,7 @@ mod executor;
 mod expiry_ticks;
 pub mod genesis;
 mod hops;
+mod inflows;
 mod load;
 mod moves;
 mod prefetch;

@@ -44,6 +44,7 @@ fn find_step(message: ChannelMessage) -> Option<Counter> {
         | ChannelMessage::Load(_)
         | ChannelMessage::UpcomingSale(_)
         | ChannelMessage::Demand(_)
+        | ChannelMessage::Inflow(_)
         | ChannelMessage::OrderRate(_)
         | ChannelMessage::Draw(_)
         | ChannelMessage::SupportedVersions(_)

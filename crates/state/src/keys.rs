@@ -341,6 +341,10 @@ impl RowKey {
         (prefix, prefix.get_prefix_end())
     }
 
+    pub fn for_inflows() -> Self {
+        Self::for_system_state().append(b"inflows")
+    }
+
     pub fn for_governance() -> Self {
         Self::for_system_state().append(b"governance")
     }

@@ -204,6 +204,8 @@ pub struct ProtocolConfig {
     pub orders_retries_after_returns: bool,
     /// Whether an issuer's order rate follows later openings, draws and presales. Otherwise only orders renew it.
     pub extends_issuer_rates: bool,
+    /// Whether each commit reports what it has sent to hot shards, and their loads are at least that.
+    pub reports_inflows: bool,
 }
 
 /// Indexed by version, from 1. The entry of a released version never changes.
@@ -274,6 +276,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     sends_manifest_with_snapshot: false,
     orders_retries_after_returns: false,
     extends_issuer_rates: false,
+    reports_inflows: false,
 };
 
 const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
@@ -340,6 +343,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     sends_manifest_with_snapshot: false,
     orders_retries_after_returns: false,
     extends_issuer_rates: false,
+    reports_inflows: false,
 };
 
 const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
@@ -410,6 +414,7 @@ const PROTOCOL_6: ProtocolConfig = ProtocolConfig {
     sends_manifest_with_snapshot: true,
     orders_retries_after_returns: true,
     extends_issuer_rates: true,
+    reports_inflows: true,
     ..PROTOCOL_5
 };
 

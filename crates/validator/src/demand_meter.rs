@@ -9,6 +9,10 @@ use mojave_types::{
 const QUERY_COST: u32 = RECEIPT_COST;
 /// Less demand is not worth an item.
 const MIN_REPORTED_COST_PER_S: u64 = 100;
+/// A report is due after this fraction of the interval if the refusals have doubled since the last one,
+const EARLY_INTERVAL_DIVISOR: u64 = 8;
+/// and have at least this cost, which is that of about ten requests.
+const MIN_EARLY_REFUSED_COST: u64 = 50;
 
 /// What a request would cost the buckets of its sender and its counterparty.
 #[derive(Clone, Copy)]
@@ -30,6 +34,10 @@ pub(crate) struct DemandMeter {
     refused_costs: Vec<u32>,
     read_costs: Vec<u32>,
     total_cost: u64,
+    /// The part of `total_cost` that refusals have.
+    refused_cost: u64,
+    /// That of the previous report.
+    refused_cost_per_s: u64,
 }
 
 /// Returns the nonzero `costs` per second of `elapsed`, and resets them.
@@ -61,6 +69,8 @@ impl DemandMeter {
             refused_costs: vec![0; BUCKET_COUNT],
             read_costs: vec![0; BUCKET_COUNT],
             total_cost: 0,
+            refused_cost: 0,
+            refused_cost_per_s: 0,
         }
     }
 
@@ -69,6 +79,7 @@ impl DemandMeter {
         if matches!(refusal, Refusal::Overloaded { .. }) && refusal != OverloadCause::NotReady.into() {
             for (bucket, cost) in costs.0.into_iter().flatten() {
                 self.total_cost += add_cost(&mut self.refused_costs, bucket, cost);
+                self.refused_cost += u64::from(cost);
             }
         }
     }
@@ -79,14 +90,19 @@ impl DemandMeter {
         }
     }
 
-    /// Returns a report at most once per interval. It must join a vertex that is proposed anyway, so that reads cause no
+    /// Returns a report once per interval, and earlier while refusals rise steeply. It must join a vertex that is proposed anyway, so that reads cause no
     /// rounds.
     pub fn take_report(&mut self, now: Micros) -> Option<DemandReport> {
         let elapsed = now.abs_diff(self.started_at);
-        if elapsed < self.interval {
+        let refused_cost_per_s = self.refused_cost.saturating_mul(1_000_000) / elapsed.max(1);
+        let is_rising = elapsed >= self.interval / EARLY_INTERVAL_DIVISOR
+            && self.refused_cost >= MIN_EARLY_REFUSED_COST
+            && refused_cost_per_s / 2 >= self.refused_cost_per_s;
+        // An interval starts with its first cost, or the time before a step would dilute it.
+        if elapsed < self.interval && !is_rising && self.total_cost > 0 {
             return None;
         }
-        self.started_at = now;
+        (self.started_at, self.refused_cost, self.refused_cost_per_s) = (now, 0, refused_cost_per_s);
         let total_cost = Some(std::mem::take(&mut self.total_cost)).filter(|cost| *cost > 0)?;
         let report = DemandReport {
             refused_costs: take_rates(&mut self.refused_costs, elapsed),
@@ -119,12 +135,29 @@ mod tests {
                 Query::Accounts { bucket: BucketId(5000), after: None, limit: 1 },
             ]);
         }
-        assert_eq!(meter.take_report(START + 499_999), None);
+        assert_eq!(meter.take_report(START + 62_499), None);
         let expected = DemandReport {
             refused_costs: vec![(BucketId(1), 600), (BucketId(2), 400)],
             read_costs: vec![(BucketId(7), 50)],
         };
         assert_eq!(meter.take_report(START + 500_000), Some(expected));
         assert_eq!(meter.take_report(START + 1_000_000), None);
+    }
+
+    #[test]
+    fn only_a_steep_rise_of_refusals_is_reported_early() {
+        let mut meter = DemandMeter::new(&create_config().network);
+        let mut report_times_ms = Vec::new();
+        for time_ms in (0..2000).step_by(50) {
+            for _ in 0..if time_ms > 450 { 20 } else { 0 } {
+                let costs = RequestCosts([Some((BucketId(1), 3)), None]);
+                meter.record_refusal(costs, OverloadCause::PendingRequests.into());
+            }
+            if let Some(report) = meter.take_report(START + time_ms * 1000) {
+                assert_eq!(report.refused_costs, [(BucketId(1), 1200)]);
+                report_times_ms.push(time_ms);
+            }
+        }
+        assert_eq!(report_times_ms, [550, 1050, 1550]);
     }
 }

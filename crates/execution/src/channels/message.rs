@@ -1,7 +1,7 @@
 //! The contents of a segment: the sender's epoch, then messages, each after its length as four bytes.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_control::{LoadReport, UpcomingSale};
+use mojave_control::{InflowReport, LoadReport, UpcomingSale};
 use mojave_state::{BucketSummary, SealBounds};
 use mojave_types::volume::SealedRange;
 use mojave_types::{
@@ -158,6 +158,8 @@ pub enum Message {
     Drained(Box<mojave_types::Retirement>),
     /// Replaces `Epoch` for the epoch in which a shard retires.
     RetirementEpoch(Box<mojave_types::Retirement>),
+    /// To the control shard, from each commit that has sent far more receipts to some shards than to the others.
+    Inflow(InflowReport),
 }
 
 impl Message {

@@ -8,11 +8,12 @@ use std::collections::VecDeque;
 use std::ops::Index;
 
 use mojave_state::State;
-use mojave_types::{Bundle, ChannelState, Epoch, SegmentCounts, SegmentRun, ShardId};
+use mojave_types::{Bundle, ChannelState, Epoch, Receipt, SegmentCounts, SegmentRun, ShardId};
 
 pub use self::channel::{Channel, ChannelProgress, MAX_SEGMENTS_IN_FLIGHT, sum_segment_values};
 pub use self::message::{Message, parse_segment};
 use self::parked_backlogs::ParkedBacklogs;
+use crate::inflows::SentReceipts;
 
 /// A commit takes segments from the early windows until they reach this size.
 const MAX_EARLY_BYTES_PER_COMMIT: usize = 4 << 20;
@@ -34,6 +35,7 @@ pub struct Channels {
     local_messages: VecDeque<Message>,
     /// The size of the segments that this commit took from the early windows.
     early_segment_bytes: usize,
+    pub sent_receipts: SentReceipts,
 }
 
 impl Index<ShardId> for Channels {
@@ -56,6 +58,7 @@ impl Channels {
             parked_backlogs: ParkedBacklogs::default(),
             local_messages: VecDeque::new(),
             early_segment_bytes: 0,
+            sent_receipts: SentReceipts::default(),
             closed_peers: Default::default(),
         }
     }
@@ -110,6 +113,7 @@ impl Channels {
 
     pub fn start_commit(&mut self) {
         self.early_segment_bytes = 0;
+        self.sent_receipts.clear();
     }
 
     /// Sends `marker` as the first message of `epoch` on every channel. The block must have no messages yet.
@@ -124,6 +128,11 @@ impl Channels {
         if destination == self.shard {
             self.local_messages.push_back(message);
         } else if !self.closed_peers.contains(&destination) {
+            if let Message::Receipt(Receipt { account, body, .. })
+            | Message::FirstReceipt { account, body, .. } = &message
+            {
+                self.sent_receipts.add_receipt(account.bucket(), body);
+            }
             self.peers[destination.index()].send_message(
                 state,
                 destination,

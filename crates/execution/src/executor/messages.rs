@@ -235,6 +235,9 @@ impl Executor {
             Message::Demand(report) => {
                 self.update_control(|control, _| control.apply_demand_report(sender, report))
             }
+            Message::Inflow(report) => {
+                self.update_control(|control, time_ms| control.apply_inflow_report(sender, report, time_ms));
+            }
             Message::Load(report) => {
                 self.update_control(|control, time_ms| control.apply_load_report(sender, report, time_ms));
             }

@@ -9,6 +9,7 @@ mod interface;
 mod messages;
 mod orders;
 mod proposals;
+mod reports;
 mod retirement;
 mod snapshots;
 mod transit;
@@ -24,9 +25,8 @@ use mojave_state::keys::RowKey;
 use mojave_state::{BucketTable, CacheConfig, PREFETCH_BATCH_SIZE, Seals, State, prefetch_value};
 use mojave_types::storage::SharedReader;
 use mojave_types::{
-    AccountId, Attestation, CONTROL_SHARD, Certificate, Item, MoveId, Network, Ownership, ProtocolConfig,
-    ProtocolVersion, Refusal, RequestKey, SeedShare, ShardId, SignedRequest, SystemConfig, ValidatorIndex,
-    VerifiedItem,
+    AccountId, Attestation, Certificate, Item, MoveId, Network, Ownership, ProtocolConfig, ProtocolVersion,
+    Refusal, RequestKey, SeedShare, ShardId, SignedRequest, SystemConfig, ValidatorIndex, VerifiedItem,
 };
 
 pub(crate) use self::added_shards::Introduction;
@@ -37,7 +37,7 @@ use crate::block::{BlockInput, ExecutedBlock, Execution, ExecutionError, Refused
 use crate::block_builder::BlockBuilder;
 use crate::cancellations::CancellationQueue;
 use crate::cart_timeouts::CartTimeouts;
-use crate::channels::{Channels, Message};
+use crate::channels::Channels;
 use crate::demand_reports::DemandReports;
 use crate::draws::PendingDraws;
 use crate::expiry_ticks::ExpiryTicks;
@@ -124,6 +124,7 @@ impl Executor {
             Arc::make_mut(control).system = system;
             Arc::make_mut(control).sales = Arc::new(load_optional_row(&*store, RowKey::for_sale_forecast()));
             Arc::make_mut(control).demands = load_optional_row(&*store, RowKey::for_shard_demands());
+            Arc::make_mut(control).inflows = load_optional_row(&*store, RowKey::for_inflows());
         }
         let max_backlog_bytes = network.settings.parameters.max_channel_backlog_bytes;
         let mut channels = Channels::new(shard, ownership.epoch, max_backlog_bytes, channels);
@@ -206,6 +207,7 @@ impl Executor {
     }
 
     fn execute_commit(&mut self, input: BlockInput<'_>) -> Result<(), ExecutionError> {
+        let previous_timer_ms = self.get_timer_ms();
         self.advance_ledger_time(input.timestamp_ms);
         self.block.header.eligible = input.eligible;
         self.position = Some(input.position.to_vec());
@@ -243,7 +245,7 @@ impl Executor {
         self.send_cart_timeouts();
         self.create_hop_executor().announce_order_rates();
         self.advance_drain();
-        self.send_reports();
+        self.send_reports(self.get_timer_ms().saturating_sub(previous_timer_ms));
         self.deliver_local_messages()?;
         self.switch_epoch()?;
         if self.protocol.has_checkpoints {
@@ -456,23 +458,6 @@ impl Executor {
         if self.protocol.bounds_move_deltas {
             self.source.announce_congestion(&mut self.state, &mut self.channels);
         }
-    }
-
-    fn send_reports(&mut self) {
-        let (parameters, ledger_time_ms) =
-            (&self.network.settings.parameters, self.block.header.ledger_time_ms);
-        if let Some(report) =
-            self.load.take_report(&mut self.state.buckets, parameters, self.protocol, ledger_time_ms)
-            && !(self.protocol.bounds_load_reports
-                && self.channels[CONTROL_SHARD].get_backlog_bytes()
-                    > parameters.max_channel_backlog_bytes / 2)
-        {
-            self.channels.send_message(&mut self.state, CONTROL_SHARD, Message::Load(report));
-            if let Some(demand) = self.demand_reports.combine_reports(&self.network, self.get_timer_ms()) {
-                self.channels.send_message(&mut self.state, CONTROL_SHARD, Message::Demand(demand));
-            }
-        }
-        self.version_reports.forward_reports(&mut self.state, &mut self.channels, self.shard);
     }
 
     /// Closes the current block if it has reached its size limit. It runs only between items and between segments, so

@@ -54,6 +54,7 @@ impl Executor {
         if let Some(control) = &self.control {
             write_optional_row(&mut self.state, RowKey::for_sale_forecast(), &*control.sales);
             write_optional_row(&mut self.state, RowKey::for_shard_demands(), &control.demands);
+            write_optional_row(&mut self.state, RowKey::for_inflows(), &control.inflows);
         }
         write_optional_row(&mut self.state, RowKey::for_demand_reports(), &self.demand_reports);
         write_optional_row(&mut self.state, RowKey::for_parked_backlogs(), &self.channels.parked_backlogs);

@@ -1,6 +1,6 @@
 //! The real control state and planner, fed with Poisson load reports.
 
-use mojave_control::{ControlEffect, ControlState, LoadReport, UpcomingSale};
+use mojave_control::{ControlEffect, ControlState, InflowReport, LoadReport, UpcomingSale};
 use mojave_planner::{Planner, PlannerConfig, build_plan};
 use mojave_types::testing::{build_genesis, derive_key};
 use mojave_types::{
@@ -139,6 +139,16 @@ impl Model {
         for &bucket in buckets {
             let sale = UpcomingSale { bucket, opens_at_ms: self.now_ms + delay_ms, seat_count };
             self.state.apply_upcoming_sale(sale, self.now_ms);
+        }
+    }
+
+    /// Lets every shard report that its newest commit has sent requests to `buckets`, with `total_cost` in all.
+    pub fn report_inflows(&mut self, buckets: &[BucketId], total_cost: usize) {
+        for shard in self.network.shards() {
+            let request_count = total_cost / 2 / self.network.shard_count();
+            let costs = (0..request_count).map(|_| (buckets[self.rng.random_range(0..buckets.len())], 2));
+            let report = InflowReport { timer_ms: self.now_ms, costs: costs.collect() };
+            self.state.apply_inflow_report(shard, report, self.now_ms);
         }
     }
 

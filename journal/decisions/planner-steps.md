@@ -1,0 +1,85 @@
+# Planning an unannounced step, and leaving slow shards alone
+
+[docs/planner.md](../../docs/planner.md) has the rules. This continues [planner-demand.md](planner-demand.md).
+
+Real figures are from 8 Xeon virtual CPUs with crate-local LTO: 6 shards of 4 validators with one CPU each, a round trip of 50 ms, and 128 accounts of one shard that take
+95% of 17,000 checkouts/s. Model figures are from `crates/planner/tests/planner`, with the real control state and planner.
+
+## Problem
+
+The first plan came 1.2 to 4 s after the step, and moved about 86 of the 107 buckets that had to leave. The source stayed saturated, so no correction came for 9 to 25 s.
+On 40 uneven machines the on-sale made 464 moves where 104 suffice, and [the stadium](time-breakdown.md) 295 for 120.
+
+## Where the time to the plan went
+
+One traced run each, in seconds after the step:
+
+| Event | Load reports only | With inflows |
+|---|---|---|
+| The first report of the step is executed on its shard | 0.69, on the hot shard | About 0.35, on the senders |
+| It is executed on shard 0 | 0.90 | 0.47 |
+| The planner has read it | 1.05 | 0.68 |
+| The planner decides | 1.57, on a second report | 0.93, at an excess of 8,000 |
+| The plan's ledger time | 1.6 | 0.9 |
+
+The hot shard's reports came every 0.7 s instead of 0.5, and left it 0.25 to 0.35 s after their ledger time, since its commits were already large. The first refusal
+reached the planner after 1.57 s: it waited for its validator's interval, and then for its shard's.
+
+| Option | Verdict |
+|---|---|
+| A shorter report interval | Four times the reports at all times, with twice the noise. Not built. |
+| The hot shard reports early after a surge | It saves the interval, but still depends on how saturated that shard is. Not built. |
+| Earlier reports of refusals | They start only once the windows are full. In a short report most buckets have no refusal at f+1 validators, so the clamp removes them. |
+| The planner polls validators | The plan check would not see the load, and would reject the plan. Not built. |
+| **Each commit reports what it has sent to a hot shard** | Chosen. The receipts are verified and executed, the senders are not saturated, and an even load sends nothing. |
+
+Shard 0 sums the costs of the last interval, and does not extrapolate a rate. So a load is never more than work that was really sent, and has the noise of an ordinary report.
+Refusals amplify it by the same factor of at most 4 as before. They are clamped as one total per validator, which needs no agreement on buckets.
+
+The evidence for a step is unchanged: a cost of 8,000 above the mean. A flood must therefore pay for as many requests as before, but it may now send them within 0.3 s.
+Waiting for that much takes about 0.3 s of the 0.9, and the three commits and the read take the rest.
+
+## The size of the step
+
+No early report has it: it covers a part of its interval, a saturated shard executes its capacity, and a checkout's confirmations come seconds later. But an even division of the
+hot buckets is right at any size. The old plan missed it in three ways. The saturated source executed less for its own wallets, and so seemed to have room. Moving the highest
+reports first left those that were low by chance. And the tolerance of 3% applied to the whole load.
+
+| Hot buckets left on the source by the first plan, in the model | 4 shards (32 is even) | 6 (21) | 16 (8) |
+|---|---|---|---|
+| Before | 56 to 66 | 29 to 44 | 11 to 51 |
+| Ordinary buckets count alike, and hot ones are shrunk to their mean | 38 to 40 | 24 to 30 | 12 to 29 |
+| And hot ones count three times | 35 | 21 to 23 | 10 to 15 |
+| **Four times** | 34 | 20 to 23 | 10 to 14 |
+
+On real processes the first plan moved 86 buckets before, and 103 with this change alone. The worst p99 fell from 25 and 36 s to 11.1 s, with moves as slow as before.
+With inflows it moved 105, 21 to each shard.
+
+**The price** is about 11 more moves for a step that was measured in full: 115 instead of 104 at the on-sale's size. A ramp that has outrun its plans gets no margin. With it, the source ended cold and
+one run of the model needed 146 moves.
+
+## Slow shards
+
+The model now has shards of unequal capacity that stall, and clients that resend 1 or 2.5 times. It showed three causes:
+
+- Other shards refuse requests to all buckets of a slow shard. That was the very sign of a sale that fills a shard, so its level was not equalized, and refusals raised it up to fourfold.
+- Levels were equalized only during refusals. A shard that caught up after a stall looked like a step.
+- On 16 shards an ordinary bucket has over 0.1% of its shard's load, so once a shard looked hot, hundreds were worth moving.
+
+| Moves in the model, six seeds each | Before | Now |
+|---|---|---|
+| Even demand, 4 and 16 shards | 21 to 3,066 | 0 |
+| The on-sale at 300,000/s | 262 to 4,077 | 100 to 120 |
+| The stadium's tour | 177 to 1,941 | 117 to 135 |
+
+Wrong guesses:
+
+- Assuming that every shard always owes 1 s of work removed two false plans, but delayed a ramp's first plan, and its peak rose from 1.20 to 1.32. Both false plans were in the planner's first 5 s, so only those are exempt now.
+- Always equalizing levels, without an account of owed work, would hide a sale on all buckets of a shard and a ramp's first half. Not built.
+- Reserving room on the fee account's shard. A fee takes about 2 µs per replica and a request 42, so its cost of 1 overstates it. The planner divides it by 4, and never moves that bucket.
+
+## What remains
+
+- Under lasting overload with 2.5 resends per request, the model still corrects up to 18 hot buckets per minute, and a ramp still gets a plan of up to 69 buckets. Resends make the hot buckets of a saturated shard look hotter.
+- A sale on all buckets of a shard is not relieved during an overload while its demand is below 3 times the ordinary level, unless other shards refuse three quarters of that level. It looks like a slow shard with resends.
+- Networks on protocol 5, and those of two shards, plan after two load reports.
