@@ -90,6 +90,39 @@ fn parts_from_several_machines_merge_and_pass_with_a_lying_validator() {
 }
 
 #[test]
+fn observers_wait_for_a_part_that_ends_after_the_network_was_quiet() {
+    let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
+    let shell = Shell(directory.path());
+    write_hosts_file(shell.0, "");
+    shell.write("w.toml", WORKLOAD);
+    let prepare = "cluster-bench prepare w.toml --hosts hosts.toml --directory";
+    let run_command = |command: &str| expect_success(shell.0, &split_words(command));
+    let start_command = |command: String| Background::start(shell.0, &split_words(&command));
+    run_command(&format!("{prepare} client"));
+    let _hosts = [0, 1, 2, 3].map(|index| {
+        run_command(&format!("{prepare} h{index} --host h{index}"));
+        start_command(format!("host --directory h{index}"))
+    });
+    let start_at = get_unix_time_s() + START_DELAY_S;
+    let parts = [0, 1, 2].map(|index| {
+        start_command(format!(
+            "cluster-bench load w.toml --directory client --part {index} --part-count 3 --start-at {start_at} \
+             --observer-count 2 --output part{index}"
+        ))
+    });
+    wait_until("the load has started", || get_unix_time_s() > start_at);
+    send_signal(parts[2].child.id(), Signal::STOP);
+    wait_until("the network has long been quiet", || get_unix_time_s() >= start_at + 16);
+    send_signal(parts[2].child.id(), Signal::CONT);
+
+    for mut part in parts {
+        let (has_succeeded, output) = part.wait();
+        assert!(has_succeeded && !output.contains("has not reported its end"), "{output}");
+    }
+    run_command("cluster-bench check w.toml --directory client --parts part0 part1 part2");
+}
+
+#[test]
 fn the_outage_of_a_site_is_observed_and_the_seats_add_up() {
     let (_machine, directory) = (lock_machine(), tempfile::tempdir().unwrap());
     let shell = Shell(directory.path());

@@ -5,6 +5,7 @@ mod chain;
 mod client_flood;
 mod cluster;
 mod draws;
+mod end_markers;
 mod faults;
 mod final_state;
 mod follower;

@@ -11,6 +11,7 @@ use mojave_network::{Clock, LinkEmulation};
 use mojave_types::{Micros, Network};
 
 use super::chain::Chain;
+use super::end_markers::EndMarkers;
 use super::follower::Follower;
 use super::operator::Operator;
 use super::recording::Recording;
@@ -48,6 +49,9 @@ pub fn record_run(
         let draws = draws::start_draws(run, &model, clock, started_at);
         wait_until(run, &mut load, |load| load.poll_finished())?;
         draws::finish_draws(draws)?;
+        let client = &connect_client(network, run.load.links.get_link(0))?;
+        let ends_at = started_at + to_micros(workload.get_duration_s());
+        EndMarkers { run, model: &model, client, clock, ends_at }.submit_marker()?;
         return Ok(Recording::new(started_at, load.take_result(), Chain::new(network.shard_count())));
     }
     // A local network has an archive, from which the check reads the blocks.
@@ -66,6 +70,8 @@ pub fn record_run(
     }
     let started_at = start_load(run, &mut load, clock)?;
     let draws = draws::start_draws(run, &model, clock, started_at);
+    let ends_at = started_at + to_micros(workload.get_duration_s());
+    let end_markers = EndMarkers { run, model: &model, client: &client, clock, ends_at };
     // The figures of a run whose end could not be observed still help to find the cause.
     let record_final_state = |follower: &mut Follower, load: &LoadResult| {
         let final_state =
@@ -77,9 +83,10 @@ pub fn record_run(
         console.interrupt.require_unset().map(|()| result.err().map(|error| format!("{error:#}")))
     };
     if part_index > 0 {
-        let ends_at = started_at + to_micros(workload.get_duration_s());
         wait_until(run, &mut load, |load| Ok(load.poll_finished()? && clock.now() >= ends_at))?;
         draws::finish_draws(draws)?;
+        end_markers.submit_marker()?;
+        end_markers.wait_for_markers(|| follower.require_running())?;
         wait_until_quiet(&client, &mut follower, *console)?;
         let load = load.take_result();
         let error = record_final_state(&mut follower, &load)?;
@@ -90,6 +97,8 @@ pub fn record_run(
     let mut supervisor = Supervisor::new(run, local, &model, follower, operator, clock, started_at)?;
     supervisor.run_load(&mut load, on_second)?;
     draws::finish_draws(draws)?;
+    end_markers.submit_marker()?;
+    end_markers.wait_for_markers(|| supervisor.tick(true))?;
     match run.observer_count {
         1 => supervisor.drain()?,
         _ => {

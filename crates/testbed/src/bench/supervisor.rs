@@ -29,7 +29,7 @@ const TICK: Duration = Duration::from_millis(10);
 const SECOND: Micros = 1_000_000;
 /// The network is drained once no block has had an entry for this long, and nothing is in flight.
 const QUIET_TIME: Micros = 500_000;
-/// The same when generators on other machines may still be retrying.
+/// The same when other machines have generated load. Their requests that were sent once, or timed out, may still execute.
 pub const SHARED_QUIET_TIME: Micros = 5 * SECOND;
 pub const DRAIN_TIMEOUT: Micros = 120 * SECOND;
 /// It takes a system call per process.
@@ -205,7 +205,7 @@ impl<'a> Supervisor<'a> {
         }
     }
 
-    fn tick(&mut self, is_drained: bool) -> Result<()> {
+    pub fn tick(&mut self, is_drained: bool) -> Result<()> {
         self.console.interrupt.require_unset()?;
         self.follower.require_running()?;
         self.monitor.poll(TICK)?;
