@@ -67,13 +67,22 @@ impl WriteLog {
         &self.buffer[value_offset..]
     }
 
-    /// Visits the writes of the current block since the previous call.
-    pub fn visit_new_writes(&mut self, mut visit: impl FnMut(&[u8], Option<&[u8]>)) {
+    /// Of the current block's writes since the previous call, visits the last of each key in the partitions that
+    /// `is_selected` accepts. The order is arbitrary.
+    pub fn visit_new_writes(
+        &mut self,
+        is_selected: impl Fn(Partition) -> bool,
+        mut visit: impl FnMut(&[u8], Option<&[u8]>),
+    ) {
+        let mut values = HashMap::new();
         while self.visited_offset < self.buffer.len() {
             let write = parse_write(&self.buffer, self.visited_offset);
-            visit(write.key, write.value);
+            if is_selected(parse_partition(write.key)) {
+                values.insert(write.key, write.value);
+            }
             self.visited_offset = write.end_offset;
         }
+        values.into_iter().for_each(|(key, value)| visit(key, value));
     }
 
     /// Returns the hash of the current block's writes and starts the next block.
@@ -233,6 +242,30 @@ mod tests {
     use rand::{RngExt, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn new_writes_are_visited_once_with_the_last_value_of_each_selected_key() {
+        let mut log = WriteLog::default();
+        let build_key = |partition, suffix| RowKey::from_suffix(Partition(partition), &[suffix]);
+        let list_writes = |log: &mut WriteLog| {
+            let mut writes = Vec::new();
+            log.visit_new_writes(
+                |partition| partition == Partition(0),
+                |key, value| writes.push((key[4], value.map(|value| value[0]))),
+            );
+            writes.sort_unstable();
+            writes
+        };
+        for value in 0..3 {
+            [(0, 1), (0, 2), (1, 3)]
+                .into_iter()
+                .for_each(|(partition, suffix)| log.append(&build_key(partition, suffix), Some(&[value])));
+        }
+        log.append(&build_key(0, 2), None);
+        assert_eq!(list_writes(&mut log), [(1, Some(2)), (2, None)]);
+        log.append(&build_key(0, 2), Some(&[7]));
+        assert_eq!(list_writes(&mut log), [(2, Some(7))]);
+    }
 
     #[test]
     fn changes_are_the_last_write_of_each_key_in_order() {

@@ -310,10 +310,10 @@ impl MigrationSource {
             return;
         }
         let mut changed_rows = BTreeMap::new();
-        state.journal.write_log.visit_new_writes(|key, value| {
-            if let Some(id) = moves_by_partition.get(&parse_partition(key)) {
-                changed_rows.insert(RowKey::from_bytes(key), (*id, value.map(<[u8]>::to_vec)));
-            }
+        let is_moving = |partition| moves_by_partition.contains_key(&partition);
+        state.journal.write_log.visit_new_writes(is_moving, |key, value| {
+            let id = moves_by_partition[&parse_partition(key)];
+            changed_rows.insert(RowKey::from_bytes(key), (id, value.map(<[u8]>::to_vec)));
         });
         let balance_rows: Vec<_> =
             changed_rows.extract_if(.., |key, _| key.get_table() == BALANCE_TABLE).collect();
