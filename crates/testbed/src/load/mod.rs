@@ -1,6 +1,7 @@
 //! The open-loop load generator: several threads, each with a client and connections of its own.
 
 mod availability_readers;
+mod checkout_report;
 mod draw_queues;
 mod gateway;
 mod generator;
@@ -22,6 +23,7 @@ use mojave_network::Clock;
 use mojave_types::{Micros, Network};
 
 use self::availability_readers::AvailabilityReaders;
+pub use self::checkout_report::CheckoutReport;
 pub use self::draw_queues::DrawQueue;
 use self::gateway::GatewayClient;
 pub use self::gateway::GatewayEndpoints;

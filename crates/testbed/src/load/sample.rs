@@ -4,6 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::{AccountId, BucketId, Micros};
 use serde::Serialize;
 
+use super::CheckoutReport;
+
 /// The latency of a request that has no answer.
 pub const INFINITE_LATENCY_US: u32 = u32::MAX;
 
@@ -138,6 +140,7 @@ pub struct LoadResult {
     pub reasons: std::collections::BTreeMap<String, u64>,
     /// Some accounts that hold tickets, for the read of the final state.
     pub ticket_holders: Vec<AccountId>,
+    pub checkouts: CheckoutReport,
     pub max_availability_age_ms: Option<u64>,
     pub thread_count: u32,
     pub cpu_us: u64,
@@ -148,6 +151,7 @@ impl LoadResult {
         self.ticket_holders.extend(other.ticket_holders);
         self.thread_count += other.thread_count;
         self.max_availability_age_ms = self.max_availability_age_ms.max(other.max_availability_age_ms);
+        self.checkouts.merge(other.checkouts);
         self.cpu_us += other.cpu_us;
         for (reason, count) in other.reasons {
             *self.reasons.entry(reason).or_default() += count;

@@ -15,6 +15,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
 use self::draws::WalletSet;
+use super::checkout_report::RemainingHold;
 use super::draw_queues::DrawQueue;
 use super::sampling::{Arrival, Permutation, RankSampler, draw_weighted};
 use crate::workload::{Phase, Promoter, Workload};
@@ -53,7 +54,9 @@ pub enum TicketEffect {
     /// The seats are on hold. `Holding::seat` is not known yet.
     Checkout(Holding),
     /// Like `Hold`, for the purchase that ends a checkout.
-    Confirm(Holding),
+    Confirm(Holding, RemainingHold),
+    /// Like `None`, for the release that ends a checkout.
+    Release(RemainingHold),
 }
 
 #[derive(Clone, Debug)]
@@ -203,8 +206,8 @@ impl<'a> Traffic<'a> {
 
     pub fn apply_effect(&mut self, effect: TicketEffect) {
         match effect {
-            TicketEffect::None | TicketEffect::Checkout(_) => {}
-            TicketEffect::Hold(holding) | TicketEffect::Confirm(holding) => {
+            TicketEffect::None | TicketEffect::Checkout(_) | TicketEffect::Release(_) => {}
+            TicketEffect::Hold(holding) | TicketEffect::Confirm(holding, _) => {
                 self.held[holding.promoter_index as usize].push(holding)
             }
             TicketEffect::List(holding) => self.listed.push(holding),

@@ -11,7 +11,7 @@ use super::causes::Cause;
 use super::latency::{Distribution, Latency};
 use crate::bench::gateway_faults::GatewayFaultRecord;
 use crate::bench::seats::SeatCounts;
-use crate::load::LoadCounters;
+use crate::load::{CheckoutReport, LoadCounters};
 use crate::local::machine_load::MachineLoad;
 use crate::workload::FaultKind;
 
@@ -30,6 +30,7 @@ pub struct Report {
     /// It is `None` without an answered read.
     pub max_availability_age_ms: Option<u64>,
     pub seats: SeatCounts,
+    pub checkouts: CheckoutReport,
     /// This, the next and `resources` are `None` if the validators ran on other machines.
     pub validator_cpu_s: Option<f64>,
     pub max_validator_rss_bytes: Option<u64>,

@@ -71,6 +71,7 @@ impl Report {
             latency_ms,
             max_availability_age_ms: recording.load.max_availability_age_ms,
             seats,
+            checkouts: recording.load.checkouts,
             validator_cpu_s: usage
                 .map(|usage| round_to_thousandths(usage.shard_cpu.iter().map(|cpu| cpu.get_total_s()).sum())),
             max_validator_rss_bytes: usage.map(|usage| usage.max_rss_bytes),

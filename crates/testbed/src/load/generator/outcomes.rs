@@ -2,9 +2,10 @@
 
 use mojave_checker::RequestTag;
 use mojave_client::{CallId, ClientError, ClientEvent, Outcome, ReadResult};
-use mojave_types::{BlockHeader, Entry, Micros, OutcomeProof, Query, Status};
+use mojave_types::{BlockHeader, Entry, Micros, OutcomeProof, Query, RejectCode, Status};
 
 use super::{Call, Generator, LATE_THRESHOLD};
+use crate::load::CheckoutReport;
 use crate::load::gateway::Completion;
 use crate::load::sample::{INFINITE_LATENCY_US, Resolution, Sample};
 use crate::load::traffic::TicketEffect;
@@ -131,7 +132,16 @@ impl Generator<'_> {
         match (call, result) {
             (Call::Write { sample, scheduled_at, effect, .. }, Ok(accepted)) => {
                 let resolution = self.count_outcome(accepted, effect);
-                self.resolve_sample(sample, scheduled_at, resolution);
+                let sample = self.resolve_sample(sample, scheduled_at, resolution);
+                let is_lost = accepted.entry.status == Status::Rejected(RejectCode::HoldNotFound);
+                let CheckoutReport { confirmations, releases } = &mut self.result.checkouts;
+                match effect {
+                    TicketEffect::Confirm(_, remaining) => {
+                        confirmations.record_request(remaining, &sample, is_lost)
+                    }
+                    TicketEffect::Release(remaining) => releases.record_request(remaining, &sample, is_lost),
+                    _ => {}
+                }
             }
             (Call::Write { sample, .. }, Err(reason)) => self.count_failure(sample, &reason),
             (Call::Duplicate { .. }, result) => {
@@ -146,15 +156,17 @@ impl Generator<'_> {
             _ if accepted.is_conflict => self.result.counters.id_conflicts += 1,
             Status::Rejected(code) => *self.rejection_counts.entry(code).or_default() += 1,
             Status::Saved | Status::Settled => {
+                // The block of a replay is later than the hold, so a late confirmation may then count as a timely one.
+                let age_ms = (self.core_now / 1000) as i64 - accepted.header.ledger_time_ms as i64;
                 if let TicketEffect::Checkout(holding) = effect
                     && let Some((delay, write)) =
-                        self.traffic.draw_checkout_end(holding, &accepted.entry.seats)
+                        self.traffic.draw_checkout_end(holding, &accepted.entry.seats, age_ms)
                 {
                     self.checkout_count += 1;
                     self.checkout_ends.insert((self.now + delay, self.checkout_count), write);
                 }
                 self.result.counters.confirmed_checkouts +=
-                    u64::from(matches!(effect, TicketEffect::Confirm(_)));
+                    u64::from(matches!(effect, TicketEffect::Confirm(..)));
                 self.traffic.apply_effect(effect);
                 self.live.settled += 1;
                 return Resolution::Settled;
@@ -164,7 +176,7 @@ impl Generator<'_> {
         Resolution::Rejected
     }
 
-    fn resolve_sample(&mut self, mut sample: Sample, scheduled_at: Micros, resolution: Resolution) {
+    fn resolve_sample(&mut self, mut sample: Sample, scheduled_at: Micros, resolution: Resolution) -> Sample {
         let latency_us = measure_latency(scheduled_at, self.now);
         (sample.resolution, sample.final_us) = (resolution, latency_us);
         sample.saved_us = sample.saved_us.min(latency_us);
@@ -173,6 +185,7 @@ impl Generator<'_> {
             self.live.latencies_us.push(latency_us);
         }
         self.output.samples.push(sample);
+        sample
     }
 
     fn count_failure(&mut self, sample: Sample, reason: &str) {
