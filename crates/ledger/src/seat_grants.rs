@@ -44,6 +44,11 @@ impl SeatGrants {
         total.is_some_and(|total| total <= order.max_total.into())
     }
 
+    /// Returns whether a release of `numbers` would use up a grant for each.
+    pub fn matches_release(&self, numbers: &[u32]) -> bool {
+        self.sum_prices(numbers).is_some()
+    }
+
     /// Like [`Self::matches_order`], for a leg of a cart.
     pub fn matches_leg(&self, order: &PrimaryOrder<'_>) -> bool {
         let numbers = order.get_held_seats().unwrap_or_default();

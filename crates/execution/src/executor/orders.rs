@@ -4,8 +4,8 @@ use mojave_crypto::{hash_bulk, hash_parts};
 use mojave_ledger::{EventReader, SaleKey, SeatGrants, authenticate_sender};
 use mojave_state::{PREFETCH_BATCH_SIZE, StoreReads, prefetch_all_lines};
 use mojave_types::{
-    AccountId, CartLeg, Item, Operation, OrderClass, PrimaryOrder, Request, SignedRequest, ValidatorIndex,
-    VerifiedItem, sum_max_totals,
+    AccountId, Amount, CartLeg, EventId, Item, Operation, OrderClass, PrimaryOrder, Request, SignedRequest,
+    ValidatorIndex, VerifiedItem, sum_max_totals,
 };
 
 use super::Executor;
@@ -27,10 +27,17 @@ impl Executor {
         if let Operation::Cart { legs } = &signed.request.operation {
             return self.classify_cart(signed, legs);
         }
+        if let Operation::ReleaseSeats { event, seats } = &signed.request.operation {
+            let matches = |grants: &SeatGrants| grants.matches_release(seats);
+            return if self.uses_grants(signed, *event, 0, matches) {
+                OrderClass::Confirmation
+            } else {
+                OrderClass::Ordinary
+            };
+        }
         let Some(order) = signed.request.operation.get_primary_order() else { return OrderClass::Ordinary };
         if order.get_held_seats().is_some()
-            && self.try_read(&mut StoreReads::default(), |executor| executor.uses_grants(signed, &order))
-                == Some(true)
+            && self.uses_grants(signed, order.event, order.max_total, |grants| grants.matches_order(&order))
         {
             OrderClass::Confirmation
         } else if self.is_limited_locally(signed.request.key.account, &order) {
@@ -86,14 +93,20 @@ impl Executor {
     }
 
     /// A request that its sender's checks reject keeps its grants, so it could claim their exemption for ever.
-    fn uses_grants(&mut self, signed: &SignedRequest, order: &PrimaryOrder<'_>) -> bool {
+    fn uses_grants(
+        &mut self,
+        signed: &SignedRequest,
+        event: EventId,
+        max_total: Amount,
+        matches: impl Fn(&SeatGrants) -> bool,
+    ) -> bool {
         let account = signed.request.key.account;
-        if !self.state.buckets.is_active(account.bucket()) {
-            return false;
-        }
-        let grants: SeatGrants =
-            self.create_hop_executor().ledger.load_sale_row(SaleKey::SeatGrants(account, order.event));
-        grants.matches_order(order) && self.can_pay(signed, order.max_total)
+        let check_request = |executor: &mut Self| {
+            matches(&executor.create_hop_executor().ledger.load_sale_row(SaleKey::SeatGrants(account, event)))
+                && executor.can_pay(signed, max_total)
+        };
+        self.state.buckets.is_active(account.bucket())
+            && self.try_read(&mut StoreReads::default(), check_request) == Some(true)
     }
 
     /// The sender's bucket is active.

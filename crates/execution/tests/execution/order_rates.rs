@@ -156,6 +156,21 @@ fn a_granted_confirmation_passes_once_and_an_early_one_is_refused() {
 }
 
 #[test]
+fn a_release_of_granted_seats_is_exempt_once() {
+    let mut sale = LimitedSale::new(Parameters::default());
+    let (buyer, event) = (sale.test.get_wallet(0), sale.event);
+    let [release, partly_granted] =
+        [vec![7], vec![7, 8]].map(|seats| Operation::ReleaseSeats { event, seats });
+    assert_eq!(sale.classify_operation(buyer, release.clone()), OrderClass::Ordinary);
+    assert_eq!(sale.test.run(buyer, sale.build_hold(7)), Settled);
+    assert_eq!(sale.classify_operation(buyer, partly_granted), OrderClass::Ordinary);
+    assert_eq!(sale.classify_operation(buyer, release.clone()), OrderClass::Confirmation);
+    assert_eq!(sale.test.run(buyer, release.clone()), Settled);
+    assert_eq!(sale.classify_operation(buyer, release), OrderClass::Ordinary);
+    sale.test.verify_history();
+}
+
+#[test]
 fn a_confirmation_that_fails_on_the_issuer_leaves_the_grants_of_live_holds() {
     for wallet_index in [0, 3] {
         let mut sale = LimitedSale::with_rate();
