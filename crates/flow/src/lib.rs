@@ -7,7 +7,7 @@ mod shared_window;
 mod window;
 
 pub use fair_queue::*;
-pub use hot_accounts::HotAccounts;
+pub use hot_accounts::{AccountFrequency, HotAccounts};
 pub use pacing::*;
 pub use shared_window::{SharedWindow, SlotClass};
 pub use window::{Window, WindowConfig};

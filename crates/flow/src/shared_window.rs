@@ -42,7 +42,7 @@ impl<C: SlotClass> SharedWindow<C> {
     }
 
     /// Returns whether `class` or one that encloses it is small.
-    fn is_small(&self, class: &C) -> bool {
+    pub fn is_small(&self, class: &C) -> bool {
         let get_usage = |class: &Option<C>| self.usages.get(class).copied().unwrap_or_default();
         std::iter::successors(Some(class.clone()), C::get_parent).any(|class| {
             let (parent, slot_cost) = (get_usage(&class.get_parent()), class.get_slot_cost());

@@ -58,6 +58,8 @@ pub struct Tuning {
     pub max_pipeline_delay: Micros,
     /// The least number of pending requests that a committee admits, whatever their latency. It scales all windows.
     pub min_committee_window_size: usize,
+    /// Whether a shard that gets far more requests than the others has a stricter limit than the windows.
+    pub limits_hot_shards: bool,
     /// Work on at least this many items runs on a job thread. Less work costs less than waking that thread.
     pub min_offloaded_item_count: usize,
     /// A commit whose batches have at least this size is executed by a job, so that rounds continue meanwhile.
@@ -86,6 +88,7 @@ impl Default for Tuning {
             verification_delay: 5_000,
             max_pipeline_delay: 10_000,
             min_committee_window_size: 2048,
+            limits_hot_shards: true,
             min_offloaded_item_count: 192,
             min_offloaded_commit_bytes: 128 << 10,
             archive_retention_ms: 24 * 3_600_000,

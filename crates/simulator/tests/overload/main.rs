@@ -61,6 +61,21 @@ fn account_at_five_times_the_capacity_keeps_the_goodput_and_delays_no_other() ->
     assert_hot_account_is_shed(22_000)
 }
 
+/// The messages of a move wait in the same channels as these payments.
+#[test]
+fn step_beyond_the_capacity_keeps_the_channels_of_its_shard_short() -> TestResult {
+    let scenario =
+        Scenario { adjust_tuning: |tuning| tuning.min_committee_window_size /= 2, ..create_scenario(4, 4) };
+    let mut load = Load::start(scenario)?;
+    load.slow_down_shard(HOT_SHARD, 60);
+    load.run_phase(3, 800, 0)?;
+    load.run_phase(4, 800, 16_000)?;
+    load.print_timeline("step beyond the capacity");
+    assert!(load.measure_max_completion_ms(3..7) < 900);
+    assert!(load.measure_goodput(5..7) > 4300);
+    Ok(())
+}
+
 #[test]
 fn slow_disk_in_every_quorum_keeps_the_goodput() -> TestResult {
     let mut load = Load::start(create_scenario(1, 4))?;

@@ -1,6 +1,6 @@
 //! A cart as its client sees it: one certified outcome after three hops, also while a shard is down.
 
-use mojave_simulator::{Fault, INITIAL_BALANCE, get_account_id};
+use mojave_simulator::{Fault, INITIAL_BALANCE, Scenario, get_account_id};
 use mojave_types::{
     Answer, CART_TIMEOUT_MS, CartLeg, ClientMessage, EventId, Micros, Operation, OverloadCause, Query,
     Refusal, RejectCode, SeatChoice, SeatRange, ServerMessage, ShardId, Status, TicketTerms,
@@ -78,7 +78,9 @@ fn cart_over_three_shards_takes_as_many_hops_as_a_purchase() -> TestResult {
 fn cart_takes_one_slot_in_the_window_of_each_channel_of_its_legs() -> TestResult {
     // Account i is on shard i modulo 3. The second half of the carts pays only on shard 2.
     for payees in [&[2][..], &[3, 2], &[1, 2], &[2, 1, 5]] {
-        let mut script = Script::start_quiet(3)?;
+        let scenario = Scenario::create_quiet(3, 4);
+        let mut script =
+            Script::start(Scenario { adjust_tuning: |tuning| tuning.limits_hot_shards = false, ..scenario })?;
         for payees in [payees, &[2]].into_iter().flat_map(|payees| std::iter::repeat_n(payees, 600)) {
             let legs = payees.iter().map(|index| CartLeg::Payment { to: get_account_id(*index), amount: 0 });
             let cart = script.sign(0, Operation::Cart { legs: legs.collect() });

@@ -53,7 +53,7 @@ impl ClientService {
                 Some(Priority::Exempt)
             }
             // The rate bounds what reaches the channel, and most of these end at their commit.
-            OrderClass::RateLimited => Some(Priority::Hold),
+            OrderClass::RateLimited => Some(Priority::RateLimited),
             OrderClass::Confirmation | OrderClass::Ordinary => None,
         };
         if let Some(priority) = local_priority {

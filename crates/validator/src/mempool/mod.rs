@@ -4,6 +4,7 @@ mod admission;
 mod backlog;
 mod count_table;
 mod draw_shares;
+mod hot_shards;
 mod lane;
 mod protocol_queue;
 mod slot;

@@ -12,8 +12,10 @@ const HOT_SLOT_COST: u64 = 16;
 pub(crate) enum Priority {
     /// Any operation that ends at its counterparty, other than a `Hold`.
     Payment,
-    /// A seat hold or its release, or an order for an event with a rate.
+    /// A seat hold or its release.
     Hold,
+    /// An order for an event with a rate, which most likely ends on the sender's shard.
+    RateLimited,
     /// Any operation that its counterparty answers with a receipt.
     Order,
     /// No window refuses it.
@@ -88,12 +90,24 @@ pub(crate) enum Channels {
 pub(crate) struct Slot {
     pub class: RequestClass,
     pub counterparty: Option<Counterparty>,
+    pub is_counterparty_rare: bool,
     pub channels: Channels,
 }
 
 impl Slot {
     pub fn is_light(&self) -> bool {
         self.class.rank.is_light()
+    }
+
+    /// Returns the shard that will execute the second hop, unless a grant or a rate bounds the request's load there.
+    pub fn get_destination(&self) -> Option<ShardId> {
+        let counterparty = self.counterparty?;
+        (!matches!(counterparty.priority, Priority::Exempt | Priority::RateLimited))
+            .then_some(counterparty.shard)
+    }
+
+    pub fn is_hot_sale(&self) -> bool {
+        self.class.is_hot() && self.counterparty.is_some_and(|other| other.priority != Priority::Payment)
     }
 
     pub fn is_exempt(&self) -> bool {

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use mojave_execution::Executor;
-use mojave_flow::{HotAccounts, SenderRanks};
+use mojave_flow::{AccountFrequency, HotAccounts, SenderRanks};
 use mojave_types::{ClientId, Micros, ShardId, SignedRequest};
 
 use super::lane::Lane;
@@ -66,17 +66,18 @@ impl Throttle {
         counterparty: Option<Counterparty>,
         now: Micros,
     ) -> Option<(SignedRequest, Slot)> {
-        let is_hot = counterparty.is_some_and(|other| self.hot_accounts.record_request(other.account));
+        let frequency = counterparty.map(|other| self.hot_accounts.classify_request(other.account));
         let class = RequestClass {
             rank: self.ranks.record_request(client.get_credential(), client, &request),
             is_wasteful: self.ranks.is_wasteful(client),
             credential: Some(client.get_credential()),
-            is_counterparty_hot: Some(is_hot),
+            is_counterparty_hot: Some(frequency == Some(AccountFrequency::Hot)),
             client: Some(client),
         };
         let is_protected = now < self.protected_until;
-        let (slot, lane) =
-            (Slot { class, counterparty, channels: Channels::None }, self.get_lane(counterparty));
+        let is_counterparty_rare = frequency == Some(AccountFrequency::Rare);
+        let slot = Slot { class, counterparty, is_counterparty_rare, channels: Channels::None };
+        let lane = self.get_lane(counterparty);
         lane.window.record_arrival(slot.is_light());
         if slot.is_light() || slot.is_exempt() || !is_protected || lane.has_free_slot() && !lane.has_queue() {
             return Some((request, slot));

@@ -10,6 +10,7 @@ use mojave_flow::{SharedWindow, WindowConfig};
 use mojave_types::{Micros, OverloadCause, ShardId};
 
 use super::backlog::Backlog;
+use super::hot_shards::HotShards;
 use super::slot::{Channels, Counterparty, Priority, RequestClass, Slot};
 use crate::config::Config;
 
@@ -53,6 +54,8 @@ pub(crate) struct Windows {
     /// The destinations of each pending request with `Channels::Several`.
     cart_destinations: BTreeMap<u64, Vec<ShardId>>,
     next_cart_key: u64,
+    hot_shards: HotShards,
+    limits_hot_shards: bool,
 }
 
 impl Windows {
@@ -74,6 +77,12 @@ impl Windows {
             channels: BTreeMap::new(),
             cart_destinations: BTreeMap::new(),
             next_cart_key: 0,
+            limits_hot_shards: config.tuning.limits_hot_shards,
+            hot_shards: HotShards::new(
+                config.id.shard,
+                config.network.shard_count(),
+                build_config(validator_count * source_count).min_size,
+            ),
         }
     }
 
@@ -117,9 +126,48 @@ impl Windows {
             .check_unreserved_slot(class, if is_late && class.is_hot() { self.reserved_count } else { 0 })
     }
 
+    /// A shard that does not answer at all has no queue to keep short, so only hot sales stay limited.
+    fn check_hot_shard(&self, slot: &Slot, shard: ShardId, now: Micros) -> Result<(), OverloadCause> {
+        let (slots, silent_count, cause) = match self.channels.get(&shard) {
+            Some(channel) => {
+                (&channel.slots, channel.count_silent_latencies(now), OverloadCause::ChannelBacklog)
+            }
+            None => (&self.pending, 0, OverloadCause::PendingRequests),
+        };
+        let may_overshoot = || (silent_count == 0 || !slot.is_hot_sale()) && slots.is_small(&slot.class);
+        let has_slot = silent_count >= STALL_LATENCY_COUNT && !slot.is_hot_sale()
+            || self.hot_shards.has_free_slot(shard, slot.is_counterparty_rare, may_overshoot);
+        if has_slot { Ok(()) } else { Err(cause) }
+    }
+
     /// Returns `slot` as it is then held. [`Self::record_commit`] or [`Self::free_slot`] must follow. `legs` are the further
     /// counterparties of a cart.
     pub fn occupy_slot(
+        &mut self,
+        slot: Slot,
+        legs: &[Counterparty],
+        now: Micros,
+    ) -> Result<Slot, OverloadCause> {
+        let Some(shard) = slot.get_destination() else { return self.occupy_windows(slot, legs, now) };
+        let result =
+            self.check_hot_shard(&slot, shard, now).and_then(|()| self.occupy_windows(slot, legs, now));
+        if self.limits_hot_shards && !slot.class.is_wasteful {
+            self.hot_shards.record_request(shard, result.is_ok(), now);
+        }
+        let slot = result?;
+        if let Some(shard) = self.find_counted_destination(&slot) {
+            self.hot_shards.occupy_slot(shard, slot.is_counterparty_rare);
+        }
+        Ok(slot)
+    }
+
+    /// Returns the shard against whose limit the admitted `slot` counts. A payment to a silent shard has none.
+    fn find_counted_destination(&self, slot: &Slot) -> Option<ShardId> {
+        slot.get_destination()
+            .filter(|shard| *shard == self.own_shard || !matches!(slot.channels, Channels::None))
+    }
+
+    fn occupy_windows(
         &mut self,
         slot: Slot,
         legs: &[Counterparty],
@@ -173,11 +221,18 @@ impl Windows {
     /// Frees the slots of a request that will not be committed.
     pub fn free_slot(&mut self, slot: Slot) {
         self.pending.free_slot(slot.class);
+        if let Some(shard) = self.find_counted_destination(&slot) {
+            self.hot_shards.free_slot(shard, slot.is_counterparty_rare);
+        }
         self.drain_channels(&slot, |channel| channel.slots.free_slot(slot.class));
     }
 
     pub fn record_commit(&mut self, slot: Slot, admitted_at: Micros, now: Micros) {
-        self.pending.complete_request(slot.class, now.saturating_sub(admitted_at), now);
+        let latency = now.saturating_sub(admitted_at);
+        self.pending.complete_request(slot.class, latency, now);
+        if slot.get_destination() == Some(self.own_shard) {
+            self.hot_shards.complete_request(self.own_shard, slot.is_counterparty_rare, latency, now);
+        }
         self.drain_channels(&slot, |channel| {
             if channel.unacknowledged.is_empty() {
                 channel.progressed_at = now;
@@ -195,6 +250,7 @@ impl Windows {
     pub fn follow_execution(&mut self, executor: &Executor, now: Micros) {
         // This shard orders the request and then its acknowledgement. Neither wait is the destination's.
         let own_delay = self.pending.window.get_queueing_delay().saturating_mul(2);
+        self.hot_shards.own_delay = own_delay;
         for (shard, Channel { slots, unacknowledged, progressed_at }) in &mut self.channels {
             if unacknowledged.is_empty() {
                 continue;
@@ -203,13 +259,20 @@ impl Windows {
             slots.window.set_external_delay(own_delay);
             while let Some((slot, admitted_at)) = unacknowledged.pop_acknowledged(progress.acknowledged_count)
             {
-                slots.complete_request(slot.class, now.saturating_sub(admitted_at), now);
+                let latency = now.saturating_sub(admitted_at);
+                slots.complete_request(slot.class, latency, now);
+                if slot.get_destination() == Some(*shard) {
+                    self.hot_shards.complete_request(*shard, slot.is_counterparty_rare, latency, now);
+                }
                 *progressed_at = now;
             }
             unacknowledged.record_execution(progress.sent_count);
             // These have sent nothing.
             while let Some((slot, _)) = unacknowledged.pop_acknowledged(progress.acknowledged_count) {
                 slots.free_slot(slot.class);
+                if slot.get_destination() == Some(*shard) {
+                    self.hot_shards.free_slot(*shard, slot.is_counterparty_rare);
+                }
             }
         }
     }
@@ -238,7 +301,12 @@ mod tests {
             account: AccountId([0; 16]),
             priority: Priority::Order,
         });
-        let slot = Slot { class: CLASS, counterparty: Some(legs[0]), channels: Channels::None };
+        let slot = Slot {
+            class: CLASS,
+            counterparty: Some(legs[0]),
+            is_counterparty_rare: true,
+            channels: Channels::None,
+        };
         let [discarded, committed] = [(); 2].map(|()| windows.occupy_slot(slot, &legs, 0).unwrap());
         windows.free_slot(discarded);
         windows.record_commit(committed, 0, 1);
@@ -256,9 +324,11 @@ mod tests {
         for number in 0..100_000_u64 {
             let (account, now) = (AccountId(u128::from(number).to_le_bytes()), 1000 * number);
             let counterparty = Some(Counterparty { shard: ShardId(1), account, priority: Priority::Order });
-            if let Ok(slot) =
-                windows.occupy_slot(Slot { class: CLASS, counterparty, channels: Channels::None }, &[], now)
-            {
+            if let Ok(slot) = windows.occupy_slot(
+                Slot { class: CLASS, counterparty, is_counterparty_rare: true, channels: Channels::None },
+                &[],
+                now,
+            ) {
                 windows.record_commit(slot, now, now);
                 admitted_count += 1;
             }
