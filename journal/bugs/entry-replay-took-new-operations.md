@@ -22,4 +22,9 @@ archive shows a checkpoint of every shard (`CheckpointGate`). The test is `uniqu
 | Hold those blocks back in the archiver | The same payments are lost. |
 | Close the gate at every start of an upgraded network's validator | An outage of the archive would refuse carts years later. |
 
-The cost is that the new operations wait for the archiver after such an activation. A faulty validator, one that restarts within the window, and a proposal still pass, and then the first rule applies.
+The cost is that the new operations wait for the archiver after such an activation.
+
+The first gate let proposals pass, and was open after a restart within the window. It now drops proposals, which their senders repeat, and a file in the data directory keeps it closed until it has opened once.
+The test is `restarted_validators_admit_no_proposal_before_the_archive_has_every_checkpoint`. A start without `--archive` still opens it.
+
+A faulty validator can still order such an operation, and then the first rule applies. Execution cannot refuse it, since the archive is no replicated state and protocol 5 is released.

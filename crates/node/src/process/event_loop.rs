@@ -239,6 +239,8 @@ impl EventLoop {
                     Ok(ClientMessage::Submit(signed)) if checkpoint_gate.should_refuse(&signed.request) => {
                         refused_requests.push((client, signed.request.key))
                     }
+                    // It has no reply, and its sender repeats it.
+                    Ok(ClientMessage::SubmitProposal(_)) if checkpoint_gate.is_closed() => {}
                     Ok(message) => {
                         if matches!(message, ClientMessage::Archive(ArchiveRequest::GetBacklog)) {
                             backlog_clients.push(client);

@@ -51,3 +51,23 @@ fn unique_reference_settles_only_once_the_archive_has_every_checkpoint() {
     assert_eq!(payment.wait().unwrap().status(), Status::Settled);
     assert!((0..2).all(|shard| !fixture.list_inputs(shard, "checkpoints").is_empty()));
 }
+
+#[test]
+fn restarted_validators_admit_no_proposal_before_the_archive_has_every_checkpoint() {
+    let _lock = lock_machine();
+    let mut fixture = Fixture::create_with_wallets();
+    fixture.settle_transfer(0, 1);
+    fixture.wait_until_archived();
+    fixture.archiver = None;
+    fixture.deployment.run_command("protocol activate 5 --network h1");
+    (0..20).for_each(|_| fixture.settle_transfer(2, 3));
+    fixture.restart_hosts(true);
+    fixture.approve_proposal("fee.json", "--set fee_bps=200", &[]);
+    let mut submission = fixture.start_command("proposal submit fee.json --timeout 600 --network h1");
+    (0..100).for_each(|_| fixture.settle_transfer(2, 3));
+    assert_eq!(fixture.client.require_governance().unwrap().governance.get_version(), 0);
+
+    fixture.restart_archiver("");
+    assert!(submission.wait().unwrap().success());
+    assert!((0..2).all(|shard| !fixture.list_inputs(shard, "checkpoints").is_empty()));
+}

@@ -3,15 +3,19 @@
 use super::*;
 
 impl Fixture {
-    /// Creates a proposal with `options`, and submits it with the approvals of the operator, of shard 0 and of `keys`.
-    pub(super) fn apply_proposal(&self, name: &str, options: &str, keys: &[String]) {
+    /// Creates a proposal with `options`, and adds the approvals of the operator, of shard 0 and of `keys`.
+    pub(super) fn approve_proposal(&self, name: &str, options: &str, keys: &[String]) {
         let run = |line: String| self.deployment.run_command(&format!("proposal {line} --network h1"));
         run(format!("create {name} {options}"));
         let control_keys = (0..4).map(|index| format!("h{}/validators/0-{index}/validator.key", index + 1));
         for key in control_keys.chain(keys.iter().cloned()) {
             run(format!("approve {name} --key operator --key {key}"));
         }
-        run(format!("submit {name}"));
+    }
+
+    pub(super) fn apply_proposal(&self, name: &str, options: &str, keys: &[String]) {
+        self.approve_proposal(name, options, keys);
+        self.deployment.run_command(&format!("proposal submit {name} --network h1"));
     }
 
     /// Adds shard 2 in the directories `h5` to `h8`.
