@@ -38,4 +38,3 @@ The receiver of a bundle attaches the record, and execution compares its hash wi
 - 2f+1 leaked keys of a former committee can forge an offline proof that is dated before its handover. Closing that needs a path from each old header to a newer certificate, as proofs from before a restore have.
 - A shard accepts bundles under the former record until it has ordered the handover. `member status` does not show which shards have.
 - A shard that has been down since before the activation of protocol 5 takes a new committee's bundles only once it has activated it.
-- `restore --archived-restores adopt` cannot recover a handover whose block nobody has certified.

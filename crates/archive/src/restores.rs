@@ -105,7 +105,7 @@ impl Archive {
     }
 
     /// Stores the restores of this process's genesis, if it has any.
-    pub(crate) fn record_restores(&self, credential: &ClientCredential) -> Result<()> {
+    pub fn record_restores(&self, credential: &ClientCredential) -> Result<()> {
         self.require_current_genesis()?;
         let (network, restores) = (&self.objects.network, &self.objects.network.genesis.restores);
         if restores.is_empty() {

@@ -6,9 +6,11 @@ use anyhow::{Context, Result, ensure};
 use mojave_archive::{Archive, ArchiveLocation, ArchivedInputs};
 use mojave_node::deployment::HostDirectory;
 use mojave_recovery::{Generations, can_start_from_genesis, list_checkpoints};
-use mojave_types::{Genesis, Network, Restore};
+use mojave_types::{Genesis, Handover, Network, Restore};
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
+
+use crate::entry_replay::blocks::read_blocks;
 
 /// What to do with a restore that the archive records and genesis lacks. Only the operator can tell a drill from a real one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,6 +26,27 @@ pub(crate) fn replace_restores(network: &Network, restores: Vec<Restore>) -> Res
 /// `network` must be the result of [`adopt_restores`], or a part of it.
 pub fn open_archive(location: &ArchiveLocation, network: &Arc<Network>) -> Result<Archive> {
     Ok(Archive::open(location, network.clone())?.with_retries().without_later_restores())
+}
+
+/// Returns `previous` with `restores`, which has one more. If that cut ends with an uncertified handover, only its block has it.
+fn adopt_next_restore(
+    location: &ArchiveLocation,
+    previous: &Network,
+    restores: &[Restore],
+) -> Result<Arc<Network>> {
+    let network = replace_restores(previous, restores.to_vec())?;
+    let (archive, mut genesis) = (open_archive(location, &network)?, network.genesis.clone());
+    let restore = &restores[previous.get_generation()];
+    for id in &restore.uncertified_blocks {
+        if id.height == restore.get_height(id.shard)
+            && previous.get_committee(id.shard).is_some()
+            && !previous.is_superseded(id.shard, id.height)
+            && let Some(block) = read_blocks(&archive, id.shard, id.height)?.first()
+        {
+            genesis.handovers.extend(Handover::from_block(&block.certificate, &block.events));
+        }
+    }
+    Ok(Arc::new(Network::new(genesis)?))
 }
 
 /// Returns `own`, with the restores that the archive records and `choice` adopts.
@@ -49,7 +72,7 @@ pub fn adopt_restores(
     // The record of each restore covers the last committee before it.
     for count in own.get_generation()..=recorded_count.max(own.get_generation()) {
         if count > own.get_generation() {
-            network = replace_restores(&network, recorded[..count].to_vec())?;
+            network = adopt_next_restore(location, &network, &recorded[..count])?;
         }
         open_archive(location, &network)?.load_handovers()?;
     }

@@ -14,7 +14,7 @@ mod progress;
 pub mod protocol;
 mod scratch_stores;
 
-pub use self::generations::{ArchivedRestores, has_checkpoints};
+pub use self::generations::{ArchivedRestores, adopt_restores, has_checkpoints};
 pub use self::host::{HostReport, restore_host};
 pub use self::installation::{CLEANUP_ARGUMENTS, delete_after_input};
 pub use self::plan::{

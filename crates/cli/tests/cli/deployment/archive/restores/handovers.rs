@@ -1,6 +1,13 @@
 //! `mojave member` on real processes, and a restore after it.
 
-use mojave_types::{OutcomeProof, encode};
+use std::sync::Arc;
+
+use mojave_crypto::{Digest, MerkleTree, SecretKey};
+use mojave_restore::{ArchivedRestores, adopt_restores};
+use mojave_types::{
+    BlockHeader, Certificate, CertifiedBlock, Genesis, Handover, HeaderTree, OutcomeProof, Restore,
+    RestoreNonce, ShardEvent, ShardManifest, encode, hash_events,
+};
 
 use super::*;
 
@@ -105,4 +112,48 @@ fn all_hosts_are_replaced_under_load_and_the_last_ones_are_restored() {
     fixture.settle_transfer(0, 1);
     fixture.assert_each_request_is_paid_once();
     fixture.index_all_blocks("index.sqlite", "");
+}
+
+#[test]
+fn adopted_restore_has_the_uncertified_handover_at_its_cut() {
+    let fixture = Fixture::create_with_settings(false, "");
+    let (own, shard) = (fixture.client.network().clone(), ShardId(0));
+    let mut members = own.get_committee(shard).unwrap().to_members();
+    members[3].public_key = SecretKey::from_seed(&[7; 32]).public_key();
+    let events = vec![ShardEvent::CommitteeEnded(members.clone())];
+    let header = BlockHeader {
+        height: Height(1),
+        parent: own.id,
+        entries_root: MerkleTree::new(Vec::new()).root(),
+        events_hash: hash_events(&events),
+        ..BlockHeader::default()
+    };
+    let build_manifest = |kept_headers| {
+        let indexes = own.committee_size.members().iter();
+        let nonces = indexes.map(|index| RestoreNonce { index, value: Digest([1; 32]) }).collect();
+        ShardManifest { kept_headers, nonces, is_executed: true }
+    };
+    let restore = Restore {
+        heights: vec![Height(1), Height(0)],
+        shard_times_ms: vec![0, 0],
+        manifest: [HeaderTree::new(&header), HeaderTree::default()].map(build_manifest).into(),
+        uncertified_blocks: vec![header.compute_id()],
+        ..Restore::default()
+    };
+    let certificate =
+        Certificate { header, descendants: Vec::new(), signers: Default::default(), signatures: Vec::new() };
+    let handovers = Vec::from_iter(Handover::from_block(&certificate, &events));
+    let genesis = Genesis { restores: vec![restore], handovers, ..own.genesis.clone() };
+    let credential = mojave_client::load_credential(fixture.get_path("h1/keys/operator.key")).unwrap();
+    let archive = fixture.open_archive(Arc::new(Network::new(genesis.clone()).unwrap()));
+    archive.prepare_writing().unwrap();
+    archive
+        .store_unsigned_block(&credential, &CertifiedBlock { certificate, events, entries: Vec::new() })
+        .unwrap();
+    archive.record_restores(&credential).unwrap();
+
+    let location = ArchiveLocation::Directory(fixture.get_path("storage/bucket/ledger"));
+    let adopted = adopt_restores(&location, &own, Some(ArchivedRestores::Adopt)).unwrap();
+    assert_eq!(adopted.genesis.handovers, genesis.handovers);
+    assert_eq!(adopted.get_committee(shard).unwrap().to_members()[3].public_key, members[3].public_key);
 }
