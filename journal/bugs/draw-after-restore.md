@@ -20,8 +20,10 @@ Drawing again in the copy was rejected. It would reorder a running sale, and rew
 **Open.** A seed depends on the coin key of the control shard at the close. A restore therefore gives a second seed if it discards a close, and the second close has another key. Either it has also discarded a handover of
 that shard before the close, or a handover precedes the second close. A due draw closes in the first commit after the restore, so the latter needs a discarded schedule, or more than 32 due draws.
 
-Whoever chooses the cut can then choose between two orders. That takes the operator's key and the loss of certified blocks. The first seed no longer verifies under the new `genesis.json`.
+Whoever chooses the cut can then choose between two orders. That takes the operator's key and the loss of certified blocks. Since [hosts keep their own blocks](host-installed-an-older-cut.md), it also takes the loss of more than f disks of a committee, or the hosts' consent. The first seed no longer verifies under the new `genesis.json`.
 
 Only a coin key that survives a handover would remove this, which needs a protocol that reshares it. The old key would then stay known to any 2f+1 former members, who could predict every draw.
 
-**Test.** `seed_after_a_discarded_handover_is_replaced_and_no_longer_verifies` runs both continuations of one history.
+Carrying the first seed in the plan was considered and not built. Its block may be in no source, and a signer who prefers the second order would leave it out.
+
+**Test.** `seed_after_a_discarded_handover_is_replaced_and_no_longer_verifies` runs both continuations of one history. `draw_keeps_its_seed_after_a_discarded_handover` is expected to fail.

@@ -441,6 +441,15 @@ fn seed_after_a_discarded_handover_is_replaced_and_no_longer_verifies() {
     assert!(!discarded_seed.verify(&restored.test.network, restored.event));
 }
 
+/// An open bug: the seed depends on the coin key of the committee at the close.
+#[test]
+#[should_panic(expected = "the draw has two seeds")]
+fn draw_keeps_its_seed_after_a_discarded_handover() {
+    let discarded_seed = DrawnSale::with_schedule().draw_after_handover();
+    let seed = DrawnSale::with_seed().read_seed().unwrap();
+    assert_eq!(seed.value, discarded_seed.value, "the draw has two seeds");
+}
+
 /// Every fifth wallet is a bot, which orders in every step. A fan orders once: in the step after its admission, or without a
 /// draw at a uniform time. There are seats for 250 accounts. Returns the number of bots among them.
 fn count_winning_bots(mut sale: DrawnSale, draw: Option<Draw>) -> usize {
