@@ -15,7 +15,7 @@ and notes every other certificate that the plan meets. Two blocks of one height 
 |---|---|---|
 | Which chain wins? | The archive's, then its commits, then the survivor with the most blocks | The longest: the archive's blocks are the ones that indexes have read |
 | A checkpoint after a gap? | Second choice. The plan replays up to the gap first, and uses the checkpoint only if that shows no fork. It reports it as unlinked. | Never: an archiver's outage would cost everything after it. At once: the commits before it often show the fork. |
-| What has a checkpoint received? | After a fork, every shard starts at its oldest checkpoint, at most 16 back, and skips forward only where commits are missing | Only the oldest: with deleted commits, that restores genesis. A hash at the receiving end of a channel needs a new protocol. |
+| What has a checkpoint received? | After a fork, every shard starts at its oldest checkpoint, at most 16 back, and skips forward only where commits are missing | Only the oldest: with deleted commits, that restores genesis. Protocol 6 adds [a hash at the receiving end](../bugs/checkpoint-kept-credit-of-fork.md) of each channel. |
 | A fork that no source shows? | The audit's sum over the cut. If value is missing, the plan replays from the oldest checkpoints, and then drops the latest one in turn. | Conservation of the headers' totals, which holds for every cut |
 | A ledger that 0.2.0 has unbalanced? | `--allow-imbalance` | Without it, no balanced cut exists after that restore |
 | An offline or damaged segment? | It shows no hash | An error would end plans that the manual allows |
@@ -41,5 +41,5 @@ directories that it has written. Otherwise copies of the new restore take its nu
 
 ## Open
 
-- If commits are missing or no source shows the fork, a checkpoint may have received an equal amount for another account from a discarded block. Only the totals are checked then. The plan says so if it knows of the fork.
+- Before protocol 6: if commits are missing or no source shows the fork, a checkpoint may have received an equal amount for another account from a discarded block. Only the totals are checked then. The plan says so if it knows of the fork.
 - An archive with one chain before a gap and another after it shows no fork, unless a survivor or a commit has a block of both heights.

@@ -49,6 +49,10 @@ pub enum PlanError {
         .0.tickets.cast_signed()
     )]
     Imbalance(Value),
+    #[error(
+        "in every cut, shard {recipient} has received from another chain of shard {sender} than the kept one"
+    )]
+    ForkedChannel { recipient: ShardId, sender: ShardId },
     /// The caller must plan again with that governance, which is the control shard's.
     #[error("the ledger has added a shard that genesis.json lacks")]
     UnknownShard(Arc<Governance>),

@@ -17,7 +17,7 @@ use rand_chacha::ChaCha20Rng;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-use crate::cut_checks::{compute_missing_value, find_leading_shard};
+use crate::cut_checks::{compute_missing_value, find_forked_channel, find_leading_shard};
 use crate::shard::{Dependency, ShardLimits, ShardReplay};
 use crate::{DiscardedBlocks, Generations, Origin, PlanError, ShardChain, ShardSources};
 
@@ -55,7 +55,7 @@ pub trait PlanEnvironment: Sync {
         Ok(None)
     }
 
-    /// Whether the plan may end at a cut with missing value, as a ledger has on which the audit fails.
+    /// Whether the plan may end at a cut with missing value or a forked channel, as a ledger has on which the audit fails.
     fn allows_imbalance(&self) -> bool {
         false
     }
@@ -104,6 +104,8 @@ pub struct Cut {
     pub retirements: Vec<Retirement>,
     /// That of the first cut that was found. Unless [`PlanEnvironment::allows_imbalance`], this cut has none.
     pub missing_value: Value,
+    /// A recipient and a sender that disagreed about their channel in the first such cut. This cut has none, with the same exception.
+    pub forked_channel: Option<[ShardId; 2]>,
 }
 
 impl ShardCut {
@@ -154,15 +156,16 @@ struct Planner<'a, 's> {
     /// Those that were ignored in an earlier attempt, whose cut has needed them.
     required_shards: BTreeSet<ShardId>,
     missing_value: Value,
+    forked_channel: Option<[ShardId; 2]>,
     /// The result of [`Self::count_forks`] at the start of the attempt.
     fork_count: usize,
 }
 
 impl Planner<'_, '_> {
-    /// Missing value shows a fork that no source does.
+    /// Missing value or a forked channel shows a fork that no source does.
     fn count_forks(&self) -> usize {
         self.chains.iter().filter(|chain| chain.has_fork()).count()
-            + usize::from(self.missing_value != Value::default())
+            + usize::from(self.missing_value != Value::default() || self.forked_channel.is_some())
     }
 
     /// Makes the next attempt ignore `shard`, unless that has been tried. Genesis need not have its retirement.
@@ -274,10 +277,33 @@ impl Planner<'_, '_> {
                 false if self.missing_value != Value::default() => {
                     Err(PlanError::Imbalance(self.missing_value))
                 }
-                false => Err(PlanError::NoCheckpoint(shards[index].get_shard())),
+                false => Err(self
+                    .forked_channel
+                    .map_or(PlanError::NoCheckpoint(shards[index].get_shard()), |[recipient, sender]| {
+                        PlanError::ForkedChannel { recipient, sender }
+                    })),
             };
         }
-        self.check_balance(shards)
+        Ok(self.check_channels(shards)? && self.check_balance(shards)?)
+    }
+
+    fn check_channels(&mut self, shards: &mut [ShardReplay<'_, '_>]) -> Result<bool, PlanError> {
+        let Some(mut indexes) = find_forked_channel(shards) else { return Ok(true) };
+        let [recipient, sender] = indexes.map(|index| shards[index].get_shard());
+        self.forked_channel.get_or_insert([recipient, sender]);
+        if self.environment.allows_imbalance() || self.count_forks() != self.fork_count {
+            return Ok(self.environment.allows_imbalance());
+        }
+        // A sender that is linked to the archive has the chain to keep.
+        if !shards[indexes[1]].is_linked()? {
+            indexes.reverse();
+        }
+        for index in indexes {
+            if shards[index].restrict_inputs()? {
+                return Ok(false);
+            }
+        }
+        Err(PlanError::ForkedChannel { recipient, sender })
     }
 
     fn check_balance(&mut self, shards: &mut [ShardReplay<'_, '_>]) -> Result<bool, PlanError> {
@@ -315,6 +341,7 @@ pub fn plan_restore(
         ignored_shards: retired_shards.map(|chain| chain.shard).collect(),
         required_shards: BTreeSet::new(),
         missing_value: Value::default(),
+        forked_channel: None,
         fork_count: 0,
     };
     let mut limits: Vec<_> = chains.iter().map(|_| ShardLimits::default()).collect();
@@ -337,7 +364,8 @@ pub fn plan_restore(
             if planner.replay_shards(&mut shards, rng)? && planner.check_cut(&mut shards)? {
                 let retirements = planner.list_retirements(&shards);
                 let shards = shards.into_iter().map(ShardReplay::into_cut).collect::<Result<_, _>>()?;
-                return Ok(Cut { shards, retirements, missing_value: planner.missing_value });
+                let Planner { missing_value, forked_channel, .. } = planner;
+                return Ok(Cut { shards, retirements, missing_value, forked_channel });
             }
         }
     })

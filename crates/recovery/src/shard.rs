@@ -358,18 +358,24 @@ impl<'a, 's> ShardReplay<'a, 's> {
         Ok(self.has_unverified_dependency)
     }
 
-    pub fn into_cut(self) -> Result<ShardCut, PlanError> {
-        let Self { chain, start, replay, tentative_blocks, dependencies, hashes, .. } = self;
-        let mut is_linked = start.is_none();
-        for height in hashes.keys() {
-            is_linked = is_linked || chain.find_hash(*height)?.is_some();
+    /// See [`ShardCut::is_linked`].
+    pub fn is_linked(&self) -> Result<bool, PlanError> {
+        let mut is_linked = self.start.is_none() || !self.chain.has_archived_block();
+        for height in self.hashes.keys() {
+            is_linked = is_linked || self.chain.find_hash(*height)?.is_some();
         }
+        Ok(is_linked)
+    }
+
+    pub fn into_cut(self) -> Result<ShardCut, PlanError> {
+        let is_linked = self.is_linked()?;
+        let Self { chain, start, replay, tentative_blocks, dependencies, hashes, .. } = self;
         Ok(ShardCut {
             checkpoint: start.map(|root| (root, chain.checkpoints[&root].clone())),
             replay,
             tentative_blocks,
             next_dependencies: dependencies,
-            is_linked: is_linked || !chain.has_archived_block(),
+            is_linked,
             discarded: chain.find_discarded_blocks(&hashes)?,
         })
     }

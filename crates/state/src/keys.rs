@@ -332,6 +332,10 @@ impl RowKey {
         Self::for_system_state().append(b"drain")
     }
 
+    pub fn for_received_heads() -> Self {
+        Self::for_system_state().append(b"heads")
+    }
+
     pub fn for_awaited_introductions() -> Self {
         Self::for_system_state().append(b"introductions")
     }

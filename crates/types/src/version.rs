@@ -206,6 +206,8 @@ pub struct ProtocolConfig {
     pub extends_issuer_rates: bool,
     /// Whether each commit reports what it has sent to hot shards, and their loads are at least that.
     pub reports_inflows: bool,
+    /// Whether a shard keeps the hash chain of the segments that it has executed. Otherwise it only counts them.
+    pub chains_received_segments: bool,
 }
 
 /// Indexed by version, from 1. The entry of a released version never changes.
@@ -277,6 +279,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     orders_retries_after_returns: false,
     extends_issuer_rates: false,
     reports_inflows: false,
+    chains_received_segments: false,
 };
 
 const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
@@ -344,6 +347,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     orders_retries_after_returns: false,
     extends_issuer_rates: false,
     reports_inflows: false,
+    chains_received_segments: false,
 };
 
 const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
@@ -415,6 +419,7 @@ const PROTOCOL_6: ProtocolConfig = ProtocolConfig {
     orders_retries_after_returns: true,
     extends_issuer_rates: true,
     reports_inflows: true,
+    chains_received_segments: true,
     ..PROTOCOL_5
 };
 

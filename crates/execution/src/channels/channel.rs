@@ -71,6 +71,25 @@ impl Channel {
         self.acknowledged_count
     }
 
+    fn find_sent_segment(&self, sequence: u64) -> Option<&SentSegment> {
+        self.in_flight.get(sequence.checked_sub(self.acknowledged_count)? as usize)
+    }
+
+    /// Returns the head of the chain before segment `sequence`, unless that is acknowledged or beyond the next to send.
+    pub fn find_previous_head(&self, sequence: u64) -> Option<Digest> {
+        let head = self.find_sent_segment(sequence).map(|segment| segment.previous_head);
+        head.or((sequence == self.get_sent_count()).then_some(self.head))
+    }
+
+    /// Returns whether the early window has a segment from `peer` that differs from the one in `outgoing`, its end of the channel.
+    pub fn has_other_early_segment(&self, rows: &RowStore, peer: ShardId, outgoing: &Self) -> bool {
+        self.early_sequences.iter().any(|sequence| {
+            let stored = rows.get_uncached(RowKey::for_early_segment(peer, *sequence));
+            let segments = stored.zip(outgoing.find_sent_segment(*sequence));
+            segments.is_some_and(|(stored, sent)| hash_segment(&stored) != sent.digest)
+        })
+    }
+
     fn can_release_segment(&self) -> bool {
         self.get_sent_count() < self.closed_count && (self.in_flight.len() as u64) < MAX_SEGMENTS_IN_FLIGHT
     }

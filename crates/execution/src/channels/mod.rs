@@ -4,11 +4,14 @@ mod channel;
 mod message;
 mod parked_backlogs;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Index;
 
+use mojave_crypto::Digest;
 use mojave_state::State;
-use mojave_types::{Bundle, ChannelState, Epoch, Receipt, SegmentCounts, SegmentRun, ShardId};
+use mojave_types::{
+    Bundle, ChannelState, Epoch, Receipt, SegmentCounts, SegmentRun, ShardId, extend_chain, hash_segment,
+};
 
 pub use self::channel::{Channel, ChannelProgress, MAX_SEGMENTS_IN_FLIGHT, sum_segment_values};
 pub use self::message::{Message, parse_segment};
@@ -29,6 +32,8 @@ pub struct Channels {
     /// Indexed by shard.
     peers: Vec<Channel>,
     pub parked_backlogs: ParkedBacklogs,
+    /// The head of each peer's chain after the segments that this shard has executed. Only a restore reads it.
+    pub received_heads: BTreeMap<ShardId, Digest>,
     /// The retired shards. Nothing is sent to them or taken from them.
     pub closed_peers: std::collections::BTreeSet<ShardId>,
     /// Control messages from this shard to itself. It is empty between commits.
@@ -56,6 +61,7 @@ impl Channels {
             segment_limit_bytes: usize::MAX,
             peers,
             parked_backlogs: ParkedBacklogs::default(),
+            received_heads: BTreeMap::new(),
             local_messages: VecDeque::new(),
             early_segment_bytes: 0,
             sent_receipts: SentReceipts::default(),
@@ -211,8 +217,20 @@ impl Channels {
         Some(segment)
     }
 
-    /// Counts the next segment from `source` as executed, which acknowledges it.
-    pub fn finish_segment(&mut self, source: ShardId) {
+    /// Takes the head before the next segment from `run`, which has that segment, unless it has one of `source`.
+    pub fn start_received_chain(&mut self, source: ShardId, run: &SegmentRun) {
+        let received_count = self[source].get_state(source).received_count;
+        self.received_heads.entry(source).or_insert_with(|| {
+            let executed = run.segments.iter().take((received_count - run.first_sequence) as usize);
+            executed.fold(run.previous_head, |head, segment| extend_chain(&head, &hash_segment(segment)))
+        });
+    }
+
+    /// Counts `segment`, the next one from `source`, as executed, which acknowledges it.
+    pub fn finish_segment(&mut self, source: ShardId, segment: &[u8]) {
+        if let Some(head) = self.received_heads.get_mut(&source) {
+            *head = extend_chain(head, &hash_segment(segment));
+        }
         self.peers[source.index()].finish_segment();
     }
 }

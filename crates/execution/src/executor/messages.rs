@@ -30,6 +30,9 @@ impl Executor {
             if !self.channels.closed_peers.contains(&source)
                 && self.channels.accept_segment(&mut self.state, source, sequence, segment)
             {
+                if self.protocol.chains_received_segments {
+                    self.channels.start_received_chain(source, run);
+                }
                 self.execute_segment(source, segment)?;
                 self.execute_early_segments(source)?;
             }
@@ -92,7 +95,7 @@ impl Executor {
             return Err(ExecutionError::UndecodableMessage { sender: source, sequence });
         }
         // After the messages, so that a segment that starts an epoch counts in that epoch's block.
-        self.channels.finish_segment(source);
+        self.channels.finish_segment(source, segment);
         self.deliver_local_messages()
     }
 

@@ -129,6 +129,7 @@ impl Executor {
         let max_backlog_bytes = network.settings.parameters.max_channel_backlog_bytes;
         let mut channels = Channels::new(shard, ownership.epoch, max_backlog_bytes, channels);
         channels.closed_peers = network.governance.retired_shards.keys().copied().collect();
+        channels.received_heads = load_optional_row(&*store, RowKey::for_received_heads());
         channels.parked_backlogs = load_optional_row(&*store, RowKey::for_parked_backlogs());
         let seals = Seals::load(&network, shard, &*store);
         let expiry_ticks = ExpiryTicks::load(&*store);

@@ -57,6 +57,7 @@ impl Executor {
             write_optional_row(&mut self.state, RowKey::for_inflows(), &control.inflows);
         }
         write_optional_row(&mut self.state, RowKey::for_demand_reports(), &self.demand_reports);
+        write_optional_row(&mut self.state, RowKey::for_received_heads(), &self.channels.received_heads);
         write_optional_row(&mut self.state, RowKey::for_parked_backlogs(), &self.channels.parked_backlogs);
         write_optional_row(
             &mut self.state,

@@ -28,6 +28,20 @@ impl Executor {
         (recipient.shard, sequences)
     }
 
+    /// Returns whether this shard has received a segment in place of which `sender` has sent another, as after a start from old
+    /// disks. Neither may be ahead of the other. Without `chains_received_segments`, it compares only the early window.
+    pub fn has_received_from_fork(&self, sender: &Self) -> bool {
+        let incoming = self.channels.as_slice().get(sender.shard.index());
+        let Some((incoming, outgoing)) = incoming.zip(sender.channels.as_slice().get(self.shard.index()))
+        else {
+            return false;
+        };
+        let sent_head = outgoing.find_previous_head(incoming.get_progress().received_count);
+        let heads = self.channels.received_heads.get(&sender.shard).copied().zip(sent_head);
+        heads.is_some_and(|(received_head, sent_head)| received_head != sent_head)
+            || incoming.has_other_early_segment(&self.state.rows, sender.shard, outgoing)
+    }
+
     /// Returns the value that this shard has sent to `recipient`, and which that has not executed.
     pub fn sum_value_in_transit(&self, recipient: &Self) -> Value {
         let (peer, sequences) = self.find_segments_in_transit(recipient);

@@ -54,6 +54,9 @@ fn explain_error(error: PlanError, generations: &Generations) -> anyhow::Error {
         PlanError::Imbalance(_) => {
             anyhow!("{error}. If `mojave audit` has reported that before, pass --allow-imbalance")
         }
+        PlanError::ForkedChannel { .. } => {
+            anyhow!("{error}. If the network has knowingly gone on from old disks, pass --allow-imbalance")
+        }
         error => error.into(),
     }
 }

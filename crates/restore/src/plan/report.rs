@@ -69,6 +69,10 @@ pub struct PlanReport {
     pub undone_restore_count: usize,
     /// What is in flight but on no channel in the longest cut. Without `--allow-imbalance`, the plan's cut has none.
     pub missing_value: Value,
+    /// A shard that has received from a second chain in a longer cut, and the sender. Only `--allow-imbalance` keeps that cut.
+    pub forked_channel: Option<[ShardId; 2]>,
+    /// Whether the shards have hashed every segment that they have received. Otherwise only totals may cover the earlier ones.
+    pub has_verified_channels: bool,
     /// Those in the discarded blocks that a source can return.
     pub discarded_request_count: u64,
     /// The later hops of requests in those blocks. Their first hops may be recovered.
@@ -154,7 +158,18 @@ impl PlanReport {
         survivors: &[Vec<Survivor<'_>>],
     ) -> Self {
         let undone_restore_count = generations.get_undone_restores().len();
-        let mut report = Self { missing_value: cut.missing_value, undone_restore_count, ..Self::default() };
+        let mut report = Self {
+            missing_value: cut.missing_value,
+            forked_channel: cut.forked_channel,
+            has_verified_channels: generations
+                .get_newest()
+                .genesis
+                .protocol_version
+                .get_config()
+                .chains_received_segments,
+            undone_restore_count,
+            ..Self::default()
+        };
         for cut in &cut.shards {
             let index = cut.get_header().shard.index();
             let (chain, survivors) = (&chains[index], &survivors[index]);

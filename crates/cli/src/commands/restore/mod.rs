@@ -60,7 +60,8 @@ pub struct Arguments {
     /// whose loss it cannot verify as unavoidable
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     max_discarded_blocks: u64,
-    /// Restore a ledger on which `mojave audit` has failed before, although value in flight is on no channel
+    /// Restore a ledger on which `mojave audit` has failed before, although value in flight is on no channel, or a shard has
+    /// received from a second chain
     #[arg(long, conflicts_with = "nonces")]
     allow_imbalance: bool,
     /// Plan without this many validators of each committee, at most f, once they have been silent for 10 s

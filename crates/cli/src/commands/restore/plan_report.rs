@@ -76,12 +76,16 @@ fn describe_cut(report: &PlanReport) -> Vec<String> {
         format!("Validator {id} has certified blocks that contradict the archive. The restore keeps the archive's, and discards those.")
     }));
     let start_time_ms = report.shards.iter().map(|shard| shard.checkpoint_time_ms).max().unwrap_or(0);
-    if report.shards.len() > 1 && start_time_ms > 0 && report.shards.iter().any(|shard| shard.has_fork) {
+    let has_fork = report.shards.iter().any(|shard| shard.has_fork);
+    if report.shards.len() > 1 && start_time_ms > 0 && has_fork && !report.has_verified_channels {
         lines.push(format!(
-            "The replay starts as late as {}. Of what a shard has received from a second chain before that, it checks only the totals.",
+            "The replay starts as late as {}. Of what a shard has received from a second chain before that and before protocol 6, it checks only the totals.",
             format_time(start_time_ms)
         ));
     }
+    lines.extend(report.forked_channel.map(|[recipient, sender]| {
+        format!("In the longest cut, shard {recipient} has received from a second chain of shard {sender}. Only --allow-imbalance keeps that cut.")
+    }));
     if report.missing_value != Value::default() {
         lines.push(format!(
             "The longest cut has money {} and {} tickets in flight but on no channel. Only --allow-imbalance keeps that cut.",
