@@ -12,8 +12,6 @@ from support.accounts import describe_result
 from support.script import IS_CONTROL, print_step, run_script
 from support.validator_network import Network
 
-EXPECTED_FAILURE = r"from the resends, got \['(overloaded|timeout|unavailable)"
-
 PAYMENT_COUNT = 1680
 
 

@@ -115,7 +115,7 @@ impl ClientService {
     ) {
         let now = context.now;
         match message {
-            ClientMessage::Submit(request) => self.submit_request(client, request, context),
+            ClientMessage::Submit(request) => self.submit_request(client, request, false, context),
             ClientMessage::Watch { key, account } => {
                 if !context.readiness.is_ready {
                     return context.outbox.refuse(client, key, account, OverloadCause::NotReady.into());

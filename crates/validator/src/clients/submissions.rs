@@ -9,17 +9,35 @@ use super::{ClientContext, ClientService};
 use crate::demand_meter::RequestCosts;
 use crate::mempool::{Counterparty, Priority, Slot};
 
+fn is_backlog_refusal(refusal: Refusal) -> bool {
+    matches!(refusal, Refusal::Overloaded { cause: OverloadCause::ChannelBacklog, .. })
+}
+
 impl ClientService {
-    pub(super) fn submit_request(
+    /// Returns whether `signed` would use a channel that is over its backlog limit, or whose destination has stopped.
+    #[inline]
+    pub fn needs_blocked_channel(&self, signed: &SignedRequest, context: &ClientContext<'_>) -> bool {
+        let operation = &signed.request.operation;
+        let legs = operation.get_legs().iter().map(|leg| leg.get_account());
+        let is_stalled = |account| {
+            context.mempool.admission.windows.is_stalled(self.find_owner(account, context), context.now)
+        };
+        context.executor.check_admission(signed).is_err_and(is_backlog_refusal)
+            || operation.get_counterparty().into_iter().chain(legs).any(is_stalled)
+    }
+
+    /// With `is_replay`, no channel's window or backlog limit applies.
+    pub fn submit_request(
         &mut self,
         client: ClientId,
         request: SignedRequest,
+        is_replay: bool,
         context: &mut ClientContext<'_>,
     ) {
         let key = request.request.key;
         let costs = RequestCosts::from(&request.request);
-        let counterparty = self.find_counterparty(client, &request, context);
-        let result = self.check_request(client, &request, context).and_then(|()| {
+        let counterparty = if is_replay { None } else { self.find_counterparty(client, &request, context) };
+        let result = self.check_request(client, &request, is_replay, context).and_then(|()| {
             match context.mempool.admission.throttle_request(client, request, counterparty, context.now)? {
                 Some((request, slot)) => self.admit_request(client, request, slot, context),
                 None => Ok(()),
@@ -83,7 +101,13 @@ impl ClientService {
         context: &mut ClientContext<'_>,
     ) -> Vec<Counterparty> {
         let (buyer, mut counterparties) = (signed.request.key.account, Vec::new());
-        for leg in signed.request.operation.get_legs().iter().filter(|_| !slot.is_exempt()) {
+        for leg in signed
+            .request
+            .operation
+            .get_legs()
+            .iter()
+            .filter(|_| slot.counterparty.is_some() && !slot.is_exempt())
+        {
             let is_limited = context.can_read_state
                 && leg
                     .get_primary_order()
@@ -107,7 +131,7 @@ impl ClientService {
             let (key, costs) = (request.request.key, RequestCosts::from(&request.request));
             // Its bucket may have moved meanwhile, for example.
             match self
-                .check_request(client, &request, context)
+                .check_request(client, &request, slot.counterparty.is_none(), context)
                 .and_then(|()| self.admit_request(client, request, slot, context))
             {
                 // Verification has had its part of this turn.
@@ -143,6 +167,7 @@ impl ClientService {
         &self,
         client: ClientId,
         request: &SignedRequest,
+        ignores_backlog: bool,
         context: &mut ClientContext<'_>,
     ) -> Result<(), Refusal> {
         if !request.request.operation.is_well_formed() {
@@ -154,7 +179,10 @@ impl ClientService {
         if !self.watches.has_capacity(client) {
             return Err(OverloadCause::ConnectionLimit.into());
         }
-        context.executor.check_admission(request)
+        match context.executor.check_admission(request) {
+            Err(refusal) if ignores_backlog && is_backlog_refusal(refusal) => Ok(()),
+            result => result,
+        }
     }
 
     fn admit_request(

@@ -202,6 +202,13 @@ impl Windows {
         Ok(Slot { channels, ..slot })
     }
 
+    /// Returns whether `shard` counts as having no quorum.
+    pub fn is_stalled(&self, shard: ShardId, now: Micros) -> bool {
+        self.channels
+            .get(&shard)
+            .is_some_and(|channel| channel.count_silent_latencies(now) >= STALL_LATENCY_COUNT)
+    }
+
     pub fn count_pending(&self) -> usize {
         self.pending.window.count_in_flight()
     }

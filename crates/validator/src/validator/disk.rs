@@ -42,7 +42,7 @@ impl Validator {
         &mut self,
         client: ClientId,
         message: &ClientMessage,
-        mut reads: StoreReads,
+        reads: &mut StoreReads,
         now: Micros,
     ) -> bool {
         let ClientMessage::Submit(signed) = message else { return true };
@@ -51,12 +51,12 @@ impl Validator {
             DiskPressure::Normal | DiskPressure::Warning => return true,
             DiskPressure::Refusing if self.can_read_state() => {
                 let executor = &mut self.pipeline.state.executor;
-                match executor.try_read(&mut reads, |executor| executor.get_record(key, key.account)) {
+                match executor.try_read(reads, |executor| executor.get_record(key, key.account)) {
                     Some(Ok(None)) => {}
                     Some(_) => return true,
                     None => {
                         let task = StateTask::Resend(client, Box::new(signed.clone()));
-                        self.outbox.disk_reads.push_task(task, reads, now);
+                        self.outbox.disk_reads.push_task(task, std::mem::take(reads), now);
                         return false;
                     }
                 }

@@ -5,6 +5,7 @@ mod disk;
 mod input_requests;
 mod offloaded_commits;
 mod reads;
+mod resends;
 mod snapshot_requests;
 mod state_repair;
 mod terms;
@@ -301,10 +302,12 @@ impl Validator {
         &mut self,
         client: ClientId,
         message: ClientMessage,
-        reads: StoreReads,
+        mut reads: StoreReads,
         now: Micros,
     ) {
-        if self.admit_to_disk(client, &message, reads, now) {
+        if self.admit_to_disk(client, &message, &mut reads, now)
+            && !self.handle_blocked_resend(client, &message, reads, now)
+        {
             let (clients, mut context) = self.borrow_clients(now);
             match message {
                 // It must not wait for that height, which a restarted validator may never reach without a quorum.
