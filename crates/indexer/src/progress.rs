@@ -28,7 +28,7 @@ pub struct ShardProgress {
 
 impl ShardProgress {
     /// Returns whether `shard` has retired, and all its entries are indexed.
-    fn is_complete(&self, shard: ShardId, network: &Network) -> bool {
+    pub(crate) fn is_complete(&self, shard: ShardId, network: &Network) -> bool {
         network.find_retirement(shard).is_some_and(|retirement| retirement.height <= self.height)
     }
 }

@@ -51,6 +51,14 @@ impl IndexWriter {
         self.maintenance.retention = retention;
     }
 
+    /// Returns the retired shards of `network` of which the index lacks entries.
+    pub fn list_incomplete_retired_shards(&self, network: &Network) -> Vec<ShardId> {
+        let tips = network.shards().zip(&self.progress.cut.shards);
+        let tips =
+            tips.filter(|(shard, tip)| network.is_retired(*shard) && !tip.is_complete(*shard, network));
+        tips.map(|(shard, _)| shard).collect()
+    }
+
     /// Sets the size of the next partitions in PostgreSQL.
     pub fn set_partition_entry_count(&mut self, entry_count: NonZeroU64) {
         self.partition_entry_count = entry_count.get();

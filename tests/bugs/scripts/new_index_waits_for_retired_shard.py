@@ -8,8 +8,6 @@ import time
 from support.real_network import FAST_DRAIN_PARAMETERS, Network, fetch_json
 from support.script import IS_CONTROL, require, run_script, wait_until
 
-EXPECTED_FAILURE = r"waits without naming"
-
 OBSERVATION_S = 30
 
 

@@ -98,6 +98,10 @@ pub fn start_indexer(
     let mut writer =
         IndexWriter::open(database, client.network()).with_context(|| format!("cannot open {database}"))?;
     configure(&mut writer);
+    for shard in writer.list_incomplete_retired_shards(client.network()).iter().filter(|_| archive.is_none())
+    {
+        tracing::warn!(%shard, "the index lacks blocks of a retired shard; if its validators have stopped, pass --archive");
+    }
     Ok(match archive {
         Some(archive) => Indexer::start(Arc::new(ArchivedSource::new(archive, client)), writer),
         None => Indexer::start(Arc::new(client), writer),
