@@ -159,7 +159,7 @@ fn check_statement(shell: &Shell) {
     assert_eq!(shell.run("statement alice --until-ms 1"), serde_json::json!([]));
     assert_eq!(shell.run("statement alice --since 2020-01-01"), entries);
     assert_eq!(shell.run("statement alice --until 2020-01-01"), json!([]));
-    assert_eq!(shell.run("statement alice --until 2999-01-01"), entries);
+    shell.expect_error("statement alice --until 2999-01-01", "in the future");
     shell.expect_error("statement alice --since 2020-01-01 --until 2999-01-01", "in the future");
     assert_eq!(entry["counterparty"], shell.run("account show bob")["account"]);
 }
