@@ -124,6 +124,17 @@ fn default_row_cache_stays_within_its_budget() {
     assert_within_budget(sizes_mib.max().unwrap(), 64);
 }
 
+#[test]
+fn default_row_cache_stays_within_its_budget_with_hashed_rows() {
+    let write_sale_row = |state: &mut State, index, _| {
+        let account = get_account_id(index);
+        let key = RowKey::for_sale_row(state.buckets[account.bucket()].partition, &(account, index));
+        state.rows.write(&mut state.buckets, &mut state.journal, account.bucket(), key, Some(&[0_u8; 24]));
+    };
+    let sizes_mib = (10..=50).step_by(10).map(|block_count| measure_state_mib(block_count, write_sale_row));
+    assert_within_budget(sizes_mib.max().unwrap(), 64);
+}
+
 /// Returns the heap of an executor after 80 blocks of transfers within `version_retention_ms`.
 fn measure_executor_mib(version_bytes: usize) -> u64 {
     // Without a preload, it reads each account with `get`.
