@@ -2,22 +2,13 @@
 
 use mojave_crypto::{Digest, MerkleTree, hash_leaf};
 use mojave_state::State;
-use mojave_types::{
-    Amount, BlockHeader, Height, Receipt, ReceiptBody, ShardEvent, ShardId, encode, hash_events,
-};
+use mojave_types::{BlockHeader, Height, ShardEvent, encode, hash_events};
 
 use crate::block::{EntryList, ExecutedBlock, RefusedItem};
-use crate::channels::{Channels, Message};
+use crate::channels::Channels;
 use crate::expiry_ticks::ExpiryTicks;
 
-/// A prototype that measures one fee receipt per block. The checker and the indexer do not know its sums.
-pub const SUMS_FEES: bool = false;
-
 pub struct BlockBuilder {
-    /// The first fee that the open block sends, with its destination.
-    first_fee: Option<(ShardId, Receipt)>,
-    /// For each of those fees, the number of entries before it and its amount, from which an indexer would derive it.
-    fee_amounts: Vec<(u32, Amount)>,
     /// The epoch, time, eligibility and totals are those of the open block, and the rest is of the previous one.
     pub header: BlockHeader,
     pub entries: EntryList,
@@ -36,8 +27,6 @@ pub struct BlockBuilder {
 impl BlockBuilder {
     pub fn new(network_id: Digest, header: BlockHeader, expiry_ticks: ExpiryTicks) -> Self {
         Self {
-            first_fee: None,
-            fee_amounts: Vec::new(),
             finished_header: header.clone(),
             header,
             entries: EntryList::default(),
@@ -62,19 +51,8 @@ impl BlockBuilder {
         self.entries.as_bytes().len() + self.event_bytes
     }
 
-    pub fn add_fee(&mut self, destination: ShardId, receipt: Receipt) {
-        self.fee_amounts.push((self.entries.len() as u32, receipt.body.get_amount()));
-        self.first_fee.get_or_insert((destination, receipt));
-    }
-
     /// Closes the open block. The next write and the next message belong to a new one.
     pub fn finish_block(&mut self, state: &mut State, channels: &mut Channels) -> ExecutedBlock {
-        if let Some((destination, receipt)) = self.first_fee.take() {
-            std::hint::black_box(hash_leaf(&encode(&self.fee_amounts)));
-            let body =
-                ReceiptBody::Fee { amount: self.fee_amounts.drain(..).map(|(_, amount)| amount).sum() };
-            channels.send_message(state, destination, Message::Receipt(Receipt { body, ..receipt }));
-        }
         let sent = channels.release_segments(state);
         let entry_tree = self.entries.build_tree();
         let channel_states = channels.list_states();

@@ -227,9 +227,6 @@ impl HopExecutor<'_> {
             }
             BucketStatus::Absent => {
                 totals.sent = totals.sent.wrapping_add(receipt.body.get_value());
-                if crate::block_builder::SUMS_FEES && matches!(receipt.body, ReceiptBody::Fee { .. }) {
-                    return block.add_fee(ownership.get_owner(bucket), receipt);
-                }
                 let message = match request {
                     None => Message::Receipt(receipt),
                     Some(&Request { key, expires_at_ms, .. }) => Message::FirstReceipt {
