@@ -69,17 +69,25 @@ The model now has shards of unequal capacity that stall, and clients that resend
 | Moves in the model, six seeds each | Before | Now |
 |---|---|---|
 | Even demand, 4 and 16 shards | 21 to 3,066 | 0 |
-| The on-sale at 300,000/s | 262 to 4,077 | 100 to 120 |
-| The stadium's tour | 177 to 1,941 | 117 to 135 |
+| The on-sale at 300,000/s | 262 to 4,077 | 99 to 103 |
+| The stadium's tour | 177 to 1,941 | 117 to 120 |
+
+Fixing those left 100 to 120 moves for the on-sale, up to 69 of them at once, and 117 to 135 for the tour. Resends still made the hot buckets of a stalled shard look hotter.
+During refusals a hot bucket now counts with at most 1.25 times its average, unless it has tripled. The largest plan of the ramp has 21 buckets. The price is that a real rise of less than threefold takes several seconds to count.
+
+On real processes, a ramp at 34,000/s ran with a busy loop on one shard's CPU. None of its 84 moves left that shard, but 6 went to it, and took 22 s. A shard for which the others keep refusing now gets no buckets.
 
 Wrong guesses:
 
+- Excluding a destination after a single stall. It then missed its share of a sale for good, and later plans made up for that: 148 moves instead of 125.
+- Scaling a shard's hot buckets down with its level in every case. A shard that is the first to report a general rise then hid its step until the others had reported, which delayed a real plan by 0.4 s.
 - Assuming that every shard always owes 1 s of work removed two false plans, but delayed a ramp's first plan, and its peak rose from 1.20 to 1.32. Both false plans were in the planner's first 5 s, so only those are exempt now.
 - Always equalizing levels, without an account of owed work, would hide a sale on all buckets of a shard and a ramp's first half. Not built.
 - Reserving room on the fee account's shard. A fee takes about 2 µs per replica and a request 42, so its cost of 1 overstates it. The planner divides it by 4, and never moves that bucket.
 
 ## What remains
 
-- Under lasting overload with 2.5 resends per request, the model still corrects up to 18 hot buckets per minute, and a ramp still gets a plan of up to 69 buckets. Resends make the hot buckets of a saturated shard look hotter.
+- A small step waits for its evidence. At 6,000 checkouts/s through a gateway, with committees of 10 and a round trip of 100 ms, the planner saw the step after 1.3 s and the plan came after 2.3 s.
+  Its excess of about 9,000/s is that of a burst which must cause no plan if it ends after a second.
 - A sale on all buckets of a shard is not relieved during an overload while its demand is below 3 times the ordinary level, unless other shards refuse three quarters of that level. It looks like a slow shard with resends.
 - Networks on protocol 5, and those of two shards, plan after two load reports.

@@ -13,6 +13,10 @@ use crate::bucket_costs::{BucketCosts, compute_noise, compute_smoothed_noise, co
 const MAX_ORDINARY_RATIO: f64 = 2.0;
 /// The same for its moving average, relative to the lower quartile of its shard.
 const MAX_SMOOTHED_ORDINARY_RATIO: f64 = 1.15;
+/// A hot bucket that has risen by this factor more than its shard's level is not scaled down.
+const MIN_STEP_RATIO: f64 = 3.0;
+/// With a backlog, a smaller rise may be resends, and counts up to this multiple of the bucket's average until it has lasted.
+const MAX_BACKLOGGED_RISE: f64 = 1.25;
 const ITERATION_COUNT: usize = 3;
 /// A level from fewer requests than this says little, so each is averaged with this many at the median level.
 const PRIOR_REQUEST_COUNT: f64 = 20.0;
@@ -111,13 +115,14 @@ pub struct BaseLevels {
 
 impl BaseLevels {
     /// Scales the costs of the `available` shards to their median base level, except for an excess that is demand. That of
-    /// a `backlogged` shard is demand only if hot accounts fill it, so that it has no ordinary buckets.
+    /// a `backlogged` shard is demand only if hot accounts fill it, so that it has no ordinary buckets. `settled` are
+    /// the `averages` from before a step.
     pub fn equalize_levels(
         &mut self,
         parameters: &Parameters,
         view: &mut ControlView,
         demand: &DemandView,
-        averages: &BucketCosts,
+        (averages, settled): (&BucketCosts, &BucketCosts),
         (available, backlogged): (&[ShardId], &[ShardId]),
         time_ms: u64,
     ) -> OrdinaryCosts {
@@ -135,6 +140,7 @@ impl BaseLevels {
         let median_level = sorted_levels.get(levels.len().saturating_sub(1) / 2).copied().unwrap_or(0.0);
 
         let (mut factors, mut limits) = (vec![1.0; costs.len()], vec![f64::INFINITY; costs.len()]);
+        let mut reported_limits = limits.clone();
         for (shard, level) in available.iter().zip(levels) {
             let (history, costs) = (&mut self.shards[shard.index()], &costs[shard.index()]);
             let prior =
@@ -154,13 +160,22 @@ impl BaseLevels {
             let demand_ratio =
                 if (is_new || backlogged.contains(shard)) && !is_filled() { 1.0 } else { demand_ratio };
             factors[shard.index()] = demand_ratio / ratio;
+            reported_limits[shard.index()] = compute_ordinary_limit(parameters, level, f64::INFINITY);
             limits[shard.index()] =
                 compute_ordinary_limit(parameters, level * demand_ratio / ratio, f64::INFINITY);
         }
-        for (owner, load) in view.ownership.owners.iter().zip(&mut view.loads) {
+        for ((bucket, owner), load) in (0..).map(BucketId).zip(&view.ownership.owners).zip(&mut view.loads) {
             let (cost, factor) = (f64::from(load.cost_per_s), factors[owner.index()]);
+            // The shard may only be the first to report a rise of all traffic, which must not hide a step.
+            let is_step = cost > reported_limits[owner.index()]
+                && cost * factor > MIN_STEP_RATIO * settled.get_cost(bucket);
+            let factor = if is_step { factor.max(1.0) } else { factor };
             // A low level is no evidence that hot buckets have more demand than they show.
-            let max_cost = cost.max(limits[owner.index()]);
+            let mut max_cost = cost;
+            if !is_step && backlogged.contains(owner) {
+                max_cost = cost.min(MAX_BACKLOGGED_RISE * averages.get_cost(bucket));
+            }
+            let max_cost = max_cost.max(limits[owner.index()]);
             load.cost_per_s = (cost * factor).min(max_cost).round() as u32;
         }
         OrdinaryCosts { level: median_level, limits }

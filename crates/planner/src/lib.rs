@@ -8,6 +8,7 @@ mod buckets;
 mod config;
 mod planner;
 mod sales;
+mod saturation;
 mod selection;
 mod service;
 mod settled_costs;

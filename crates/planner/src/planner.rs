@@ -15,6 +15,7 @@ use crate::base_levels::BaseLevels;
 use crate::bucket_costs::{BucketCosts, compute_noise};
 use crate::config::PlannerConfig;
 use crate::sales::SaleSpread;
+use crate::saturation::Saturation;
 use crate::settled_costs::SettledCosts;
 use crate::stalls::StallDetector;
 use crate::submission::build_plan;
@@ -65,6 +66,7 @@ pub struct Planner {
     base_levels: BaseLevels,
     smoothed_costs: BucketCosts,
     settled_costs: SettledCosts,
+    saturation: Saturation,
     stalls: StallDetector,
     aborts: AbortDetector,
     shards: Vec<ShardHistory>,
@@ -88,6 +90,7 @@ impl Planner {
             base_levels: BaseLevels::default(),
             smoothed_costs: BucketCosts::default(),
             settled_costs: SettledCosts::default(),
+            saturation: Saturation::default(),
             stalls: StallDetector::default(),
             aborts: AbortDetector::default(),
             shards: Vec::new(),

@@ -26,6 +26,10 @@ impl SettledCosts {
         }
     }
 
+    pub fn get_averages(&self) -> Option<&BucketCosts> {
+        self.copies.as_ref().map(|[settled, _]| settled)
+    }
+
     /// Divides the sum of the `loads` of `shards` among them as it was divided before. A bucket that is moving or has just
     /// moved may be the cause of the plan, so it counts with its current average.
     pub fn correct_loads(

@@ -83,7 +83,7 @@ impl Planner {
             parameters,
             view,
             demand,
-            &self.smoothed_costs,
+            (&self.smoothed_costs, self.settled_costs.get_averages().unwrap_or(&self.smoothed_costs)),
             (&available, &backlogged),
             self.timer.time_ms,
         );
@@ -104,6 +104,7 @@ impl Planner {
         let smoothed_mean_load = compute_mean(&comparable, &|index| smoothed_loads[index]);
         let report_interval_ms = parameters.load_report_interval_ms.max(1);
         let hot_load = self.compute_hot_load(network, mean_load);
+        self.saturation.add_view(view, demand, mean_load, elapsed_ms);
 
         let mut hot_shards = Vec::new();
         for (shard, history) in network.shards().zip(&mut self.shards) {
@@ -159,7 +160,9 @@ impl Planner {
         let list_destinations = |source: ShardId| {
             let max_load = reported_loads[source.index()] * MAX_DESTINATION_PERCENT / 100;
             let mut destinations = self.list_destinations(source, &available, now_ms);
-            destinations.retain(|shard| reported_loads[shard.index()] < max_load);
+            destinations.retain(|shard| {
+                reported_loads[shard.index()] < max_load && !self.saturation.is_saturated(*shard)
+            });
             destinations
         };
         let step = StepDemand::estimate_demand(

@@ -1,6 +1,6 @@
 //! Nothing moves off a shard that is only slow, and a sale is spread all the same.
 
-use mojave_types::ShardId;
+use mojave_types::{BucketId, ShardId};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -54,7 +54,7 @@ fn ramp_on_uneven_shards_moves_only_the_promoter() {
             "seed {seed}: {move_count} moves, {promoter_count} of the promoter, at most {} at once, peak {worst_ratio:.2}, then {ratio:.2}",
             model.max_concurrent_count
         );
-        move_count <= 135 && worst_ratio < 1.6 && ratio < 1.2
+        move_count <= 115 && model.max_concurrent_count <= 30 && worst_ratio < 1.6 && ratio < 1.2
     };
     assert_eq!(Vec::from_iter((0..6).map(run_ramp)), [true; 6]);
 }
@@ -74,7 +74,7 @@ fn step_on_uneven_shards_needs_few_corrections() {
             "seed {seed}: {} plans, {move_count} moves, {promoter_count} of the promoter, peak {ratio:.2}",
             model.plan_count
         );
-        move_count <= 140 && ratio < 1.12
+        move_count <= 128 && ratio < 1.12
     };
     assert_eq!(Vec::from_iter((0..6).map(run_step)), [true; 6]);
 }
@@ -89,4 +89,31 @@ fn hot_shard_whose_report_was_late_is_relieved_at_once() {
     model.down_shard = None;
     assert!(model.measure_detection_ms() <= 1000);
     assert_eq!(count_promoter_moves(&model, 128), model.started.len());
+}
+
+#[test]
+fn saturated_shard_gets_no_buckets() {
+    let mut model = Model::with_zipf_wallets(6, 140_000.0);
+    let capacities = [60_000.0, 60_000.0, 60_000.0, 12_000.0, 60_000.0, 60_000.0];
+    model.uneven_shards = Some(UnevenShards::new(capacities.into(), &model.costs));
+    for _ in 0..40 {
+        model.add_promoter_cost(128, 900.0);
+        model.run(1000);
+    }
+    assert!(model.started.len() > 50, "{} moves", model.started.len());
+    assert!(model.started.iter().all(|route| route.source == ShardId(1) && route.destination != ShardId(3)));
+}
+
+#[test]
+fn hot_buckets_that_double_during_an_overload_are_spread() {
+    let mut model = Model::with_zipf_wallets(6, 120_000.0);
+    model.add_promoter_cost(8, 2000.0);
+    model.set_refusals(&[BucketId(2)], 30_000);
+    model.run(20_000);
+    model.add_promoter_cost(8, 3000.0);
+    let detection_ms = model.measure_detection_ms();
+    assert!(
+        detection_ms <= 15_000 && model.started.iter().all(|route| route.source == ShardId(1)),
+        "{detection_ms} ms"
+    );
 }

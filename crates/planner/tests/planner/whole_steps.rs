@@ -80,3 +80,12 @@ fn step_is_planned_from_its_senders_although_its_shard_reports_nothing() {
     let counts = count_by_owner(&model, &buckets);
     assert!(model.plan_count == 1 && counts.iter().all(|count| (19..=24).contains(count)), "{counts:?}");
 }
+
+#[test]
+fn new_planner_sees_a_step_on_a_shard_that_reports_a_general_rise_first() {
+    let mut model = Model::with_zipf_wallets(6, 16_000.0);
+    model.run(2000);
+    model.scale_shard_cost(ShardId(1), 4.0);
+    model.add_promoter_cost(128, 16_000.0);
+    assert!(model.measure_detection_ms() <= 1000);
+}
