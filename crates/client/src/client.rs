@@ -182,6 +182,17 @@ impl Client {
     /// Resolves to the first certified entry, to the seller's entry if `awaits_allocation`, and to the final outcome. A
     /// stage that is skipped gets the result of the next one.
     pub fn submit_in_stages(&self, request: SignedRequest, awaits_allocation: bool) -> [Pending<Outcome>; 3] {
+        self.submit_with_queue_timeout(request, awaits_allocation, Micros::MAX)
+    }
+
+    /// Like [`Self::submit_in_stages`], for a caller that waits for less than the client's timeout. After `queue_timeout`,
+    /// the call ends if it still waits in a send queue. See [`ClientCore::set_queue_deadline`].
+    pub fn submit_with_queue_timeout(
+        &self,
+        request: SignedRequest,
+        awaits_allocation: bool,
+        queue_timeout: Micros,
+    ) -> [Pending<Outcome>; 3] {
         let (guard, mut promises) = (self.create_guard(), [None, None, None]);
         let stages = promises.each_mut().map(|stage_promise| {
             let (promise, pending) = Pending::new(guard.clone());
@@ -199,7 +210,11 @@ impl Client {
             promises[..=stage_index].iter_mut().for_each(|promise| resolve(promise, result.clone()));
         };
         let submit = if awaits_allocation { ClientCore::submit_with_allocation } else { ClientCore::submit };
-        guard.start(Box::new(move |core, now| submit(core, request, now)), Box::new(handler), false);
+        let start = move |core: &mut ClientCore, now: Micros| {
+            submit(core, request, now)
+                .inspect(|call| core.set_queue_deadline(*call, now.saturating_add(queue_timeout)))
+        };
+        guard.start(Box::new(start), Box::new(handler), false);
         stages
     }
 

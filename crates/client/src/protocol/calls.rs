@@ -75,6 +75,12 @@ impl ClientCore {
         Ok(call)
     }
 
+    /// Makes the submission `call` end instead of waiting in a send queue at or after `deadline`. Its error is then
+    /// `Refused(Overloaded)` if it has sent nothing, and otherwise `Timeout` with the last refusal.
+    pub fn set_queue_deadline(&mut self, call: CallId, deadline: Micros) {
+        self.submissions.set_queue_deadline(call, deadline, &mut self.context);
+    }
+
     /// Reads linearizably from the owner of the query's bucket, or from the control shard if it has none.
     pub fn read(&mut self, query: Query, now: Micros) -> Result<CallId, ClientError> {
         self.start_read(query, Target::Owner, now)

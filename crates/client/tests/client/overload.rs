@@ -377,3 +377,19 @@ fn refused_end_of_a_hold_is_retried_promptly_beside_a_backlog() {
         );
     }
 }
+
+#[test]
+fn calls_end_in_their_queue_at_its_deadline_and_the_others_settle_in_time() {
+    let (mut world, mut load) = (create_world(600 * SECOND), Load::default());
+    for _ in 0..20 * SECOND / TURN_INTERVAL {
+        load.run_phase(&mut world, 6000, TURN_INTERVAL);
+        for (call, started_at) in load.start_times.iter().rev().take(60) {
+            world.core.set_queue_deadline(*call, started_at + 3 * SECOND);
+        }
+    }
+    let execution_count = world.ledgers[0].execution_count;
+    assert!(execution_count > 38_500, "{execution_count} of 40,000 possible executions");
+    let [_, refused_count, refused_after_send_count] = count_failures(&mut world, &load);
+    assert!(refused_count > refused_after_send_count, "{refused_count}, {refused_after_send_count}");
+    assert!(world.events.iter().all(|(time, event)| time - load.start_times[&event.call()] < 4 * SECOND));
+}

@@ -9,7 +9,7 @@ use futures_util::future::{MaybeDone, OptionFuture, Shared, maybe_done};
 use futures_util::stream::{BoxStream, FuturesUnordered};
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use mojave_client::{Client, ClientError, Outcome, Pending};
-use mojave_types::{AccountId, Refusal, SignedRequest, Status, Step};
+use mojave_types::{AccountId, Micros, Refusal, SignedRequest, Status, Step};
 use serde::Deserialize;
 use tokio::runtime::Handle;
 use tokio::time::error::Elapsed;
@@ -34,6 +34,9 @@ const STALL_LIMIT_FACTOR: u32 = 2;
 const STALL_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A request on a healthy route waits this long for its result alone, which is cheaper. An outage takes longer to detect.
 const UNMONITORED_WAIT: Duration = Duration::from_secs(1);
+/// No request leaves a queue in the last part of its call's timeout, which is that timeout divided by this. Otherwise a
+/// standing queue would send each request just before its caller leaves, and the ledger would order its resend too.
+const SEND_MARGIN_DIVISOR: u32 = 4;
 
 /// `saved`: committed and irreversible on the sender's shard. `allocated`: the seller's shard has certified the
 /// seats of a purchase, and only their delivery remains; the status is then `saved` with `seats`, unless the final outcome
@@ -65,6 +68,20 @@ type SubmitResult = Result<Outcome, ClientError>;
 fn create_full_route_error() -> ApiError {
     let message = "too many requests wait for these shards; the request may still settle, so resend it";
     ApiError::new(Code::Overloaded, message).with_cause("full_route")
+}
+
+fn create_queue_timeout_error() -> ApiError {
+    let message = "the request waited in a queue for most of timeout_ms; it may still settle, so resend it";
+    ApiError::new(Code::Overloaded, message).with_cause("timeout_in_queue")
+}
+
+/// Returns whether `error` has ended a request in a send queue of its client.
+fn is_queue_timeout(error: &ClientError) -> bool {
+    use ClientError::{Refused, Timeout};
+    matches!(
+        error,
+        Refused(Refusal::Overloaded { .. }) | Timeout { last_refusal: Some(Refusal::Overloaded { .. }) }
+    )
 }
 
 /// A request that is in a client. Dropping it cancels the client's call.
@@ -117,6 +134,7 @@ impl SentRequest {
             Some(Ok(outcome)) if outcome.entry().step != Step::Replay => {
                 Some(Effect::Executed(outcome.status()))
             }
+            Some(Err(error)) if is_queue_timeout(error) => None,
             Some(Ok(_) | Err(ClientError::Refused(_) | ClientError::IdConflict(_))) => Some(Effect::Wasted),
             _ => None,
         };
@@ -241,6 +259,7 @@ impl SentRequest {
                 let error = ClientError::IdConflict(outcome.clone()).into();
                 return Resolution { outcome: Some(*outcome), error: Some(error) };
             }
+            Ok(Ok(Err(error))) if is_queue_timeout(&error) => create_queue_timeout_error(),
             Ok(Ok(Err(error))) => error.into(),
             Ok(Err(error)) => error,
             Err(_) => {
@@ -388,12 +407,11 @@ impl Batch {
         route: Route,
         mut permit: Permit,
     ) -> Result<Resolution, ApiError> {
+        let send_deadline = self.deadline - (self.deadline - self.started_at) / SEND_MARGIN_DIVISOR;
         if permit.is_queued() {
-            let message =
-                "timeout_ms passed while the request was queued behind others of its account; resend it";
             tokio::select! {
-                turn = timeout_at(self.deadline, permit.wait_for_turn()) => {
-                    turn.map_err(|_| ApiError::new(Code::Timeout, message).with_cause("timeout_in_queue"))??
+                turn = timeout_at(send_deadline, permit.wait_for_turn()) => {
+                    turn.map_err(|_| create_queue_timeout_error())??
                 }
                 error = self.monitor.wait_for_outage(route.0.owner) => return Err(error),
             }
@@ -403,14 +421,19 @@ impl Batch {
         let counterparty = request.request.operation.get_counterparty();
         let has_unique_reference = request.request.reference.is_some_and(|reference| reference.is_unique);
         let claim = has_unique_reference.then(|| Box::new(request.request.clone()));
-        let [first, allocated, last] = client.submit_in_stages(request, self.wait_for == WaitFor::Allocated);
+        let (now, latency_limit) =
+            (Instant::now(), permit.get_latency_limit(self.topology.get_normal_latency_limit()));
+        let late_at = now + latency_limit;
+        // Until `late_at` a request stays even without its caller, and only then does its window count it as late.
+        let queue_timeout = (send_deadline.max(late_at) - now).as_micros() as Micros;
+        let [first, allocated, last] =
+            client.submit_with_queue_timeout(request, self.wait_for == WaitFor::Allocated, queue_timeout);
         let first = first.shared();
         let awaited_stage = match self.wait_for {
             WaitFor::Saved => Some(first.clone()),
             WaitFor::Allocated => Some(allocated.shared()),
             WaitFor::Settled => None,
         };
-        let late_at = Instant::now() + permit.get_latency_limit(self.topology.get_normal_latency_limit());
         let mut call = Call(None);
         let sent = call.0.insert(SentRequest {
             first: maybe_done(first.clone()),

@@ -37,6 +37,8 @@ pub struct ShardState {
     pub is_saving: bool,
     /// These shards answer reads, but no submission.
     pub stalled_shards: Vec<ShardId>,
+    /// If set, each submission is refused as overloaded.
+    pub is_overloaded: bool,
     pub submitted_keys: BTreeSet<RequestKey>,
     /// The holders whose tickets each connection has asked for. A message with only such reads is never answered.
     pub queued_pages: HashMap<(ValidatorId, Peer), BTreeSet<AccountId>>,
@@ -113,6 +115,12 @@ impl ShardState {
                 ServerMessage::Status { id, status: self.status.clone().into() }
             }
             ClientMessage::Submit(_) if self.stalled_shards.contains(&shard) => return None,
+            ClientMessage::Submit(SignedRequest { request: Request { key, .. }, .. })
+                if self.is_overloaded =>
+            {
+                let refusal = OverloadCause::PendingRequests.into();
+                ServerMessage::Refused { key, account: key.account, signature: None, refusal }
+            }
             ClientMessage::Submit(signed) if self.is_saving => {
                 self.certify_saved_entry(network, signed.request)
             }
@@ -183,6 +191,7 @@ pub fn start_committees(shard_count: u16, shards: &[ShardId]) -> (Arc<Network>, 
         certifier: None,
         liar: None,
         is_saving: false,
+        is_overloaded: false,
         stalled_shards: Vec::new(),
         submitted_keys: BTreeSet::new(),
         queued_pages: HashMap::new(),

@@ -298,3 +298,18 @@ fn assert_payments_are_saved(running_shards: &[ShardId]) {
         assert_eq!(saved_count, 1000, "batch {batch_index} ended with {}", results[999]);
     }
 }
+
+#[test]
+fn requests_that_an_overloaded_shard_cannot_take_end_as_overloaded() {
+    let (fixture, state) = start_saving_gateway(&[ShardId(0), ShardId(1)]);
+    state.lock().unwrap().is_overloaded = true;
+    wait_for_ownership(&fixture);
+    let sign_request = |_| fixture.sign_operation(create_account_id(0), Operation::FreezeAccount);
+    // A slow machine may let a call reach its timeout first.
+    wait_until(|| {
+        let body = json!({"requests": Vec::from_iter((0..100).map(sign_request)), "timeout_ms": 4000});
+        let response = fixture.post_json("/v1/batches", &body);
+        let is_overloaded = |result: &serde_json::Value| result["error"]["code"] == "overloaded";
+        response.body["results"].as_array().unwrap().iter().all(is_overloaded)
+    });
+}

@@ -81,6 +81,12 @@ impl Submissions {
         }
     }
 
+    pub fn set_queue_deadline(&mut self, call: CallId, deadline: Micros, context: &mut Context) {
+        if let Some(submission) = self.calls.get_mut(call) {
+            submission.set_queue_deadline(deadline, context);
+        }
+    }
+
     /// Ends `call`, and sends a deferred call of its key instead.
     pub fn cancel(&mut self, call: CallId, context: &mut Context) {
         let Some(submission) = self.calls.get(call) else {
@@ -275,6 +281,14 @@ impl Submissions {
     /// At its outcome deadline, removes `call` and returns the procedure that continues it, with its start time.
     pub fn handle_timer(&mut self, call: CallId, context: &mut Context) -> Option<(Procedure, Micros)> {
         let submission = self.calls.get_mut(call)?;
+        if submission.has_missed_queue_deadline(context.now) {
+            let last_refusal = submission.last_refusal;
+            match submission.was_sent {
+                true => self.finish(call, Err(ClientError::Timeout { last_refusal }), context),
+                false => self.refuse_call(call, context),
+            }
+            return None;
+        }
         if submission.outcome_deadline > context.now {
             submission.handle_timer(context);
             return None;

@@ -50,6 +50,8 @@ pub struct Submission {
     pub(super) is_replay: bool,
     /// When the call becomes an `OutcomeWait`, because the recipient has pruned the id and the sender's record is not final.
     pub(super) outcome_deadline: Micros,
+    /// From this time on, the call ends instead of waiting in a send queue.
+    queue_deadline: Micros,
     /// The time of the earliest timer that has not fired.
     timer_at: Micros,
 }
@@ -81,6 +83,7 @@ impl Submission {
             permanent_refusals: Vec::new(),
             is_replay: false,
             outcome_deadline: Micros::MAX,
+            queue_deadline: Micros::MAX,
             timer_at: Micros::MAX,
         }
     }
@@ -204,12 +207,24 @@ impl Submission {
     /// Makes the `Submit` wait for its turn at the overloaded `shard`.
     pub(super) fn enqueue(&mut self, shard: ShardId, context: &mut Context) {
         let leg = &mut self.legs[Role::Sender as usize];
-        (leg.state, leg.due_at, leg.current.validator.shard) = (LegState::Queued, Micros::MAX, shard);
+        (leg.state, leg.current.validator.shard) = (LegState::Queued, shard);
+        self.set_due_time(Role::Sender, self.queue_deadline, context);
         // The watch may expire meanwhile, and one beside each refused attempt would burden the recipient's shard.
         self.legs[Role::Recipient as usize].stop();
         self.defers_watch = true;
         let queues = &mut context.shards[shard.index()].send_queues;
         queues.push(self.class, self.call, self.started_at, context.now);
+    }
+
+    pub(super) fn set_queue_deadline(&mut self, deadline: Micros, context: &mut Context) {
+        self.queue_deadline = deadline;
+        if self.legs[Role::Sender as usize].state == LegState::Queued {
+            self.set_due_time(Role::Sender, deadline, context);
+        }
+    }
+
+    pub(super) fn has_missed_queue_deadline(&self, now: Micros) -> bool {
+        self.legs[Role::Sender as usize].state == LegState::Queued && self.queue_deadline <= now
     }
 
     pub(super) fn is_in_full_queue(&self, context: &Context) -> bool {
