@@ -1,7 +1,7 @@
 """A cart with held seats is rejected for its payment leg. The corrected cart follows at once, and must buy the seats.
 
-The seller's shard is paused while the corrected cart is first sent, so the rejected cart still has the seats. The control
-sends the corrected cart once the seats are held again.
+The seller's shard is paused while the corrected cart is first sent, so the rejected cart still has the seats.
+The control sends the corrected cart once the seats are held again.
 """
 
 import signal

@@ -12,7 +12,6 @@ import mojave_ledger as mojave
 from support.localnet import Deployment, run_scenario
 from support.script import IS_CONTROL, SETUP_TIMEOUT_S, SetupError
 
-
 TIME_ZONE = datetime.timezone(datetime.timedelta(hours=5, minutes=45))
 
 
