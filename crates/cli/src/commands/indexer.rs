@@ -100,7 +100,10 @@ pub fn start_indexer(
     configure(&mut writer);
     for shard in writer.list_incomplete_retired_shards(client.network()).iter().filter(|_| archive.is_none())
     {
-        tracing::warn!(%shard, "the index lacks blocks of a retired shard; if its validators have stopped, pass --archive");
+        // The log is not set up yet.
+        crate::logging::print_notice(format_args!(
+            "the index lacks blocks of retired shard {shard}; if its validators have stopped, pass --archive"
+        ));
     }
     Ok(match archive {
         Some(archive) => Indexer::start(Arc::new(ArchivedSource::new(archive, client)), writer),
