@@ -39,6 +39,9 @@ Refusals amplify it by the same factor of at most 4 as before. They are clamped 
 The evidence for a step is unchanged: a cost of 8,000 above the mean. A flood must therefore pay for as many requests as before, but it may now send them within 0.3 s.
 Waiting for that much takes about 0.3 s of the 0.9, and the three commits and the read take the rest.
 
+Inflows exposed a weakness of the test for a changed distribution. It compared each view with the newest averages, which had already absorbed the step's first views, and it needs several requests per bucket.
+In two of five recorded runs it never fired, so the plan waited for the slower rule. It now compares with the averages of 1 to 2 s before, and a shift of most of the load to hot buckets suffices.
+
 ## The size of the step
 
 No early report has it: it covers a part of its interval, a saturated shard executes its capacity, and a checkout's confirmations come seconds later. But an even division of the
@@ -54,6 +57,9 @@ reports first left those that were low by chance. And the tolerance of 3% applie
 
 On real processes the first plan moved 86 buckets before, and 103 with this change alone. The worst p99 fell from 25 and 36 s to 11.1 s, with moves as slow as before.
 With inflows it moved 105, 21 to each shard.
+
+With few requests per bucket, many hot buckets were below the limit that rules out chance, and stayed: through a gateway, first plans moved 49 to 90 of 102. Once a step is certain, its limit is a third of the median hot bucket.
+In the model, at four requests per bucket and report, the plan grew from 63 buckets to 86. A plan may also be completed in an overload now, until its first move switches.
 
 **The price** is about 11 more moves for a step that was measured in full: 115 instead of 104 at the on-sale's size. A ramp that has outrun its plans gets no margin. With it, the source ended cold and
 one run of the model needed 146 moves.

@@ -57,6 +57,10 @@ impl BucketCosts {
         self.averages[bucket.index()]
     }
 
+    pub fn raise_cost(&mut self, bucket: BucketId, cost: f64) {
+        self.averages[bucket.index()] = self.get_cost(bucket).max(cost);
+    }
+
     pub fn compute_median(&self) -> f64 {
         *self.averages.clone().select_nth_unstable_by(BUCKET_COUNT / 2, f64::total_cmp).1
     }
@@ -100,11 +104,17 @@ impl BucketCosts {
         let reported_load: f64 = buckets.iter().map(get_reported).sum();
         let smoothed_load: f64 = buckets.iter().map(|bucket| self.get_cost(*bucket)).sum();
         let bucket_count = buckets.len() as f64;
-        // With less than one request per bucket in the average, the earlier distribution is unknown, and taken to be
-        // that of wallets, in which the buckets above `ordinary_limit` have a small share.
+        // That statistic needs several requests per bucket, so a shift of most of the load to hot buckets counts too.
+        let hot_buckets = buckets.iter().filter(|bucket| get_reported(bucket) > ordinary_limit);
+        let hot_share = hot_buckets.clone().map(get_reported).sum::<f64>() / reported_load.max(1.0);
+        let earlier_share =
+            hot_buckets.map(|bucket| self.get_cost(*bucket)).sum::<f64>() / smoothed_load.max(1.0);
+        if hot_share > (2.0 * earlier_share).max(0.5) {
+            return true;
+        }
+        // With less than one request per bucket in the average, the earlier distribution is unknown.
         if smoothed_load <= bucket_count {
-            let hot_costs = buckets.iter().map(get_reported).filter(|cost| *cost > ordinary_limit);
-            return 2.0 * hot_costs.sum::<f64>() > reported_load;
+            return false;
         }
         let scale = reported_load / smoothed_load;
         let compute_term = |bucket: &BucketId| {
@@ -115,5 +125,27 @@ impl BucketCosts {
             compute_variance_per_cost(parameters) * (1.0 + scale * SMOOTHED_VARIANCE_RATIO);
         buckets.iter().map(compute_term).sum::<f64>()
             > MAX_NOISE_DISPERSION * variance_per_cost * bucket_count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use mojave_control::ControlState;
+    use mojave_types::Network;
+    use mojave_types::testing::build_genesis;
+
+    use super::*;
+
+    #[test]
+    fn step_changes_the_distribution_even_with_few_requests_per_bucket() {
+        let network = Network::new(build_genesis(1, 4)).unwrap();
+        let (mut view, mut averages) = (ControlState::new(&network).build_view(0), BucketCosts::default());
+        let buckets = Vec::from_iter((0..683).map(BucketId));
+        view.loads.iter_mut().for_each(|load| load.cost_per_s = 2);
+        averages.add_view(&view, 500);
+        view.loads[..128].iter_mut().for_each(|load| load.cost_per_s = 40);
+        assert!(averages.has_distribution_changed(&network.settings.parameters, &view, &buckets, 36.0));
+        averages.add_view(&view, 60_000);
+        assert!(!averages.has_distribution_changed(&network.settings.parameters, &view, &buckets, 36.0));
     }
 }

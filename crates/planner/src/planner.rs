@@ -39,6 +39,8 @@ struct ShardHistory {
     /// The time of the `ViewTimer` at which `load` changed.
     changed_at_ms: u64,
     trend: LoadTrend,
+    /// The buckets that it owned in the previous view.
+    bucket_count: usize,
     ignored_until_ms: u64,
     /// From the time in which it reported no load.
     outage: Backlog,

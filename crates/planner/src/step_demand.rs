@@ -23,9 +23,28 @@ fn shrink_costs(parameters: &Parameters, costs: &mut [&mut u32]) {
     costs.iter_mut().for_each(|cost| **cost = (mean + weight * (f64::from(**cost) - mean)).round() as u32);
 }
 
+/// Returns the cost above which a bucket of `source` is more likely hot than ordinary. At few requests per bucket, many hot
+/// ones are below the limit that rules out chance.
+fn compute_hot_limit(
+    parameters: &Parameters,
+    view: &ControlView,
+    source: ShardId,
+    ordinary: &OrdinaryCosts,
+) -> f64 {
+    let loads = view.loads.iter().zip(&view.ownership.owners).filter(|(_, owner)| **owner == source);
+    let limit = ordinary.limits[source.index()];
+    let mut costs =
+        Vec::from_iter(loads.map(|(load, _)| f64::from(load.cost_per_s)).filter(|cost| *cost > limit));
+    costs.sort_by(f64::total_cmp);
+    let min_limit = 2.0 * (ordinary.level + compute_variance_per_cost(parameters));
+    costs.get(costs.len() / 2).map_or(limit, |median| (median / 3.0).max(min_limit).min(limit))
+}
+
 pub struct StepDemand {
     /// Its loads are the estimated demand.
     pub view: ControlView,
+    /// The moving averages, which lag the step, raised to the newest costs of the sources' hot buckets.
+    pub averages: BucketCosts,
     /// The cost per second of the hot buckets.
     hot_cost: f64,
 }
@@ -41,12 +60,19 @@ impl StepDemand {
         mean_load: f64,
     ) -> Option<Self> {
         sources.first()?;
-        let (mut demand, mut is_hot) = (view.clone(), Vec::new());
+        let (mut demand, mut is_hot, mut step_averages) = (view.clone(), Vec::new(), averages.clone());
+        let mut limits = ordinary.limits.clone();
+        for source in sources {
+            limits[source.index()] = compute_hot_limit(parameters, view, *source, ordinary);
+        }
         for ((bucket, owner), load) in (0..).map(BucketId).zip(&view.ownership.owners).zip(&mut demand.loads)
         {
             let (newest, average) = (f64::from(load.cost_per_s), averages.get_cost(bucket));
             let cost = if sources.contains(owner) { newest } else { average };
-            is_hot.push(cost.max(average) > ordinary.limits[owner.index()]);
+            is_hot.push(cost.max(average) > limits[owner.index()]);
+            if is_hot[bucket.index()] {
+                step_averages.raise_cost(bucket, cost);
+            }
             load.cost_per_s = if is_hot[bucket.index()] { cost } else { ordinary.level }.round() as u32;
         }
         let owners = project_owners(view);
@@ -74,7 +100,7 @@ impl StepDemand {
                 demand.pinned.push(bucket);
             }
         }
-        Some(Self { view: demand, hot_cost })
+        Some(Self { view: demand, averages: step_averages, hot_cost })
     }
 
     /// Returns the mean of the `loads` of `shards`, with a tolerance of `target_ratio` on the hot buckets' share alone.

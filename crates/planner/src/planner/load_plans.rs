@@ -11,8 +11,8 @@ use crate::trend::{LoadSample, LoadTrend, Urgency};
 
 /// The network is overloaded while refused requests are this share of its load.
 const MIN_REFUSED_PERCENT: u64 = 1;
-/// The source of a move works off its queues for this many report intervals after an overload.
-const DRAIN_INTERVALS: u64 = 4;
+/// In an overload, the source of a move works off its queues for this many report intervals after the switch.
+const DRAIN_INTERVALS: u64 = 6;
 /// Its destination works off the calls that clients have kept for this many.
 const ABSORPTION_INTERVALS: u64 = 20;
 /// A fee has the cost of a receipt, but takes only this fraction of a receipt's time, since its account is always cached.
@@ -51,8 +51,13 @@ impl Planner {
         let add_intervals = |count: u64| {
             now_ms.saturating_add(network.settings.parameters.load_report_interval_ms.saturating_mul(count))
         };
+        for (shard, history) in network.shards().zip(&mut self.shards) {
+            let bucket_count = view.ownership.owners.iter().filter(|owner| **owner == shard).count();
+            if std::mem::replace(&mut history.bucket_count, bucket_count) > bucket_count && is_overloaded {
+                history.draining_until_ms = add_intervals(DRAIN_INTERVALS);
+            }
+        }
         for status in view.moves.iter().filter(|_| is_overloaded) {
-            self.shards[status.route.source.index()].draining_until_ms = add_intervals(DRAIN_INTERVALS);
             self.shards[status.route.destination.index()].absorbing_until_ms =
                 add_intervals(ABSORPTION_INTERVALS);
         }
@@ -87,7 +92,8 @@ impl Planner {
             (&available, &backlogged),
             self.timer.time_ms,
         );
-        let earlier_costs = self.smoothed_costs.clone();
+        // Inflows reveal a step over several views, each of which is close to the newest averages.
+        let earlier_costs = self.settled_costs.get_averages().unwrap_or(&self.smoothed_costs).clone();
         self.smoothed_costs.add_view(view, elapsed_ms);
         self.settled_costs.follow_averages(&self.smoothed_costs, self.timer.time_ms);
         let mut loads = project_shard_loads(network, view, &[]);
@@ -180,7 +186,7 @@ impl Planner {
         if let Some(step) = step.as_ref().filter(|_| is_sudden) {
             let loads = project_shard_loads(network, &step.view, &[]);
             let target_load = step.compute_target_load(&loads, &comparable, self.config.target_ratio);
-            let mut trial = Selection::new(network, &step.view, loads, &self.smoothed_costs);
+            let mut trial = Selection::new(network, &step.view, loads, &step.averages);
             sources
                 .iter()
                 .for_each(|source| trial.relieve(*source, target_load, &list_destinations(*source)));

@@ -89,3 +89,29 @@ fn new_planner_sees_a_step_on_a_shard_that_reports_a_general_rise_first() {
     model.add_promoter_cost(128, 16_000.0);
     assert!(model.measure_detection_ms() <= 1000);
 }
+
+#[test]
+fn step_with_few_requests_per_bucket_is_divided_by_one_plan() {
+    for promoter_cost in [4000.0, 6000.0] {
+        let mut model = Model::with_zipf_wallets(5, 8000.0);
+        model.run(10_000);
+        model.add_promoter_cost(128, promoter_cost);
+        model.measure_detection_ms();
+        let move_count = crate::count_promoter_moves(&model, 128);
+        assert!((92..=112).contains(&move_count), "promoter_cost {promoter_cost}: {move_count} moves");
+    }
+}
+
+#[test]
+fn incomplete_plan_is_completed_in_an_overload_while_its_moves_run() {
+    let mut model = Model::with_zipf_wallets(6, 60_000.0);
+    model.move_ms = 8000;
+    model.run(10_000);
+    let buckets = model.list_promoter_buckets(128);
+    model.set_refusals(&buckets, 10_000);
+    model.add_promoter_cost(64, 20_000.0);
+    model.measure_detection_ms();
+    model.run(500);
+    buckets[64..].iter().for_each(|bucket| model.costs[bucket.index()] += 300.0);
+    assert!(model.measure_detection_ms() <= 1500);
+}
