@@ -1,3 +1,67 @@
 # A stricter limit for a hot shard
 
-[docs/flow-control.md](../../docs/flow-control.md#a-hot-shard) has the rules.
+[docs/flow-control.md](../../docs/flow-control.md#a-hot-shard) has the rules. This continues [the windows](flow-control.md).
+
+Real runs are `unannounced_sale_collapses.py` on 8 Xeon virtual CPUs, with crate-local LTO: 17,000 checkouts/s on 6 shards of 4, or 6,000/s through a gateway on 5 shards of 10.
+Builds ran on the machine's other cores, and the control's p99 varied from 1.5 to 3.2 s with that. So trust the latencies of the channels and the moves more than any single p99.
+
+## Problem
+
+Each step of a move waits in a channel to or from its source. In a traced step, each sending validator had 600 requests in flight to the hot shard after 2 s, which is 12,000 in all, and each of that shard's own had up to 1,100 more.
+The channels' latency rose from 0.39 to 2.3 s, and the moves took up to 21 s.
+
+A window starts at four times its least size, lets small classes double that, and corrects itself once per period of about 0.8 s. The hot shard's own senders were hardly limited, although a request costs it far more than a receipt.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Tight windows for all | The tester's trial cut moves from 8.0 to 3.6 s, but quadrupled the refusals, since the windows were as tight after the moves |
+| The source announces a pending move | The queue is full before there is a plan, and the announcement needs a hop and a protocol version. Not built. |
+| The source takes fewer receipts per block | Its commits stay fast, but the messages of a move still wait behind the receipts. Not built. |
+| Limit the requests for hot accounts | With 128 accounts, a validator needs 1,000 requests, or 1.5 s, to find them hot. Not built. |
+| **A second limit for the shard that a validator's requests concentrate on** | That shows within about 100 requests. It ends by itself when the buckets have moved, and the new owners have their whole windows. |
+
+The limit starts at a window's least size, and each completion changes it. An account that at most 2 of the last 4,096 requests name has separate slots, which protects the neighbors before any account is hot.
+Only a validator's own measurements count, so no peer can change the limit. A client can make a shard hot, which holds that shard to 1.5 times its latency and no less.
+
+## What it gains
+
+Each pair is one executable with a switch.
+
+| Build | Limit | Worst p99, s | The same for other transfers | Longest move of the first plan, s | Refusals |
+|---|---|---|---|---|---|
+| Before the other changes to moves, plans and clients | Off | 28.5 | 4.7 | 20.8 | 213,337 |
+| | First version | 8.4 | 2.0 | 9.0 | 149,337 |
+| The same, with later versions; the second run had 3% steal | On | 4.2; 10.0 | 2.5; 3.5 | 3.9; 4.3 | 141,292; 243,199 |
+| With those changes | Off | 4.8 | 3.2 | 6.6 | 64,081 |
+| | On; the second run had 11% steal | 3.1; 8.3 | 1.6; 3.6 | 3.6; 4.5 | 34,546; 132,141 |
+| | **And a late completion counts three times** | 2.6 | 1.2 | 3.0 | 34,262 |
+
+In the first pair, only the second run exempted releases.
+In the simulator, a step to 16,000 payments/s for a slow shard had 2,778 ms from saved to settled without the limit, and 672 ms with it. One account at twice the capacity settles about 8,000/s instead of 6,000/s,
+since the hot shard spends less on its own senders.
+
+## What it costs
+
+- A step within the capacity starts from a quarter of the window. In the simulator its p99 rose from 1,951 to 2,450 ms.
+- The planner sees less of a step. Its first plan came 1.7 to 1.8 s after the step, against 1.5 s without the limit.
+- One account at 58,500 payments/s, which no move helps, settled 38,000/s against 37,200/s, in one pair. But the hot shard's own senders starved, and 6,071 of their calls were refused for good.
+  So the least slack now grows from 100 to 250 ms after 4 s. That run was not repeated.
+
+## What failed
+
+| Option | Result |
+|---|---|
+| A slack that grows without a bound after 4 s | Other payments had a p99 of 1.3 to 1.9 s in the simulator, against 1 s without the limit |
+| A base latency that follows the mean until the first refusal | The limit for the hot shard's own senders took their queue for the base, and grew to 1,650 |
+| A slow start whenever the latency is low | Each lull caused an overshoot. The simulator's goodput alternated between 7,000 and 13,000/s. |
+| Counting refused requests toward becoming hot | Retries would make any full shard hot. Changed by argument. |
+| A slack of 0.3 times the base instead of 0.5 | Direct: p99 2.2 and 2.5 s, and moves of 2.3 s twice, which is better. Through a gateway: 12.7 and 10.9 s, because the first plans moved only 49 and 76 of about 100 buckets. It needs a planner that does not depend on admitted load. |
+| Windows with a quarter of the least size and half of the initial size | Through a gateway, the channels' latency after the moves was 1.7 s instead of 3 s, and the p99 4.8 s instead of 6.2 s, in one pair that also differed in the weight of late completions. It would slow each opening on fast machines, which we could not measure. Not adopted. |
+
+## What stands in the way
+
+- **Confirmations pass every limit.** From the third second of the sale they are a large part of the hot shard's work. With the limit at 100 per validator, its channels still took 0.9 s.
+- **The limit overshoots.** It reaches about 500 per validator just as the exports begin, and the latency then peaks at 1.3 s. Through a gateway it peaks at 2 s, from a base of 0.8 s.
+- **When all shards are saturated, none is hot.** The least sizes of the windows are then about a second of a slow shard's work, so channels take 1.5 to 3 s, and a second plan's moves took 6 to 11 s.

@@ -31,6 +31,8 @@ const MAX_SURGE_GAP: Micros = 2_000_000;
 const SLOW_START_SLACK_FRACTION: f64 = 0.5;
 /// One round trip at most triples the size.
 const MAX_STEP: f64 = 2.0;
+/// A late completion counts this many times, but removes at most its own slot.
+const LATE_STEP_FACTOR: f64 = 3.0;
 /// The least size, relative to the least initial one.
 const MIN_SIZE_DIVISOR: usize = 4;
 
@@ -191,7 +193,8 @@ impl HotShards {
         {
             MAX_STEP
         } else {
-            MAX_STEP.min((expected + slack) / latency.max(1) as f64 - 1.0)
+            let distance = (expected + slack) / latency.max(1) as f64 - 1.0;
+            distance.min(LATE_STEP_FACTOR * distance).clamp(-1.0, MAX_STEP)
         };
         let max_size = *used_count + if has_found_capacity { *used_count / 4 } else { *used_count };
         if step < 0.0 || limit.size < max_size.max(self.min_initial_size) as f64 {
@@ -272,10 +275,14 @@ mod tests {
     fn limit_keeps_the_target_latency_and_relaxes_if_the_shard_stays_hot() {
         for cost in [200, 500, 4000] {
             let mut model = Model::new();
-            let latencies = model.run_surge(STRICT_DURATION, cost);
-            assert!((500_000..620_000).contains(latencies.last().unwrap()), "cost {cost}: {latencies:?}");
-            let latencies = model.run_surge(2 * STRICT_DURATION, cost);
-            assert!((625_000..700_000).contains(latencies.last().unwrap()), "cost {cost}: {latencies:?}");
+            // The target is 600 ms. The highest cost reaches the least size, at which the base latency rises a little.
+            let strict = model.run_surge(STRICT_DURATION, cost).pop().unwrap();
+            assert!((550_000..650_000).contains(&strict), "{strict} us at cost {cost}");
+            let relaxed = model.run_surge(2 * STRICT_DURATION, cost).pop().unwrap();
+            assert!(
+                (strict + 25_000..750_000).contains(&relaxed),
+                "{strict} and then {relaxed} us at cost {cost}"
+            );
         }
     }
 
