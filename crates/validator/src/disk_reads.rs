@@ -71,7 +71,7 @@ impl Reader {
 /// Work of the protocol thread that `Executor::try_read` has interrupted. It is repeated once its rows are read.
 pub(crate) enum StateTask {
     Query(ClientId, ClientQuery),
-    /// A submission that a nearly full disk admits only if it is a resend.
+    /// A submission that is admitted only if its rows show that it is a resend or a confirmation.
     Resend(ClientId, Box<SignedRequest>),
     Pull(ValidatorId, ChannelPull),
     FindRange(RecordId),

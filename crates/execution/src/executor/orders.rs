@@ -22,14 +22,19 @@ fn get_request(item: &VerifiedItem) -> Option<&Request> {
 impl Executor {
     /// Returns how execution would treat `signed` in the newest state. It does not wait for the disk, so a confirmation
     /// whose rows have left the caches counts as any other order.
-    #[inline]
     pub fn classify_request(&mut self, signed: &SignedRequest) -> OrderClass {
+        self.classify_with_reads(signed, &mut StoreReads::default())
+    }
+
+    /// Like [`Self::classify_request`], but it uses the rows in `reads`, and adds the missing ones of a confirmation.
+    #[inline]
+    pub fn classify_with_reads(&mut self, signed: &SignedRequest, reads: &mut StoreReads) -> OrderClass {
         if let Operation::Cart { legs } = &signed.request.operation {
-            return self.classify_cart(signed, legs);
+            return self.classify_cart(signed, legs, reads);
         }
         if let Operation::ReleaseSeats { event, seats } = &signed.request.operation {
             let matches = |grants: &SeatGrants| grants.matches_release(seats);
-            return if self.uses_grants(signed, *event, 0, matches) {
+            return if self.uses_grants(signed, *event, 0, reads, matches) {
                 OrderClass::Confirmation
             } else {
                 OrderClass::Ordinary
@@ -37,7 +42,9 @@ impl Executor {
         }
         let Some(order) = signed.request.operation.get_primary_order() else { return OrderClass::Ordinary };
         if order.get_held_seats().is_some()
-            && self.uses_grants(signed, order.event, order.max_total, |grants| grants.matches_order(&order))
+            && self.uses_grants(signed, order.event, order.max_total, reads, |grants| {
+                grants.matches_order(&order)
+            })
         {
             OrderClass::Confirmation
         } else if self.is_limited_locally(signed.request.key.account, &order) {
@@ -47,7 +54,12 @@ impl Executor {
         }
     }
 
-    fn classify_cart(&mut self, signed: &SignedRequest, legs: &[CartLeg]) -> OrderClass {
+    fn classify_cart(
+        &mut self,
+        signed: &SignedRequest,
+        legs: &[CartLeg],
+        reads: &mut StoreReads,
+    ) -> OrderClass {
         let buyer = signed.request.key.account;
         let confirms_grants = |executor: &mut Self| {
             executor.create_hop_executor().list_unconfirmed_orders(buyer, legs).is_empty()
@@ -57,7 +69,7 @@ impl Executor {
             .iter()
             .all(|leg| leg.get_primary_order().is_some_and(|order| order.get_held_seats().is_some()))
             && self.state.buckets.is_active(buyer.bucket())
-            && self.try_read(&mut StoreReads::default(), confirms_grants) == Some(true)
+            && self.try_read(reads, confirms_grants) == Some(true)
         {
             OrderClass::Confirmation
         } else if legs
@@ -98,6 +110,7 @@ impl Executor {
         signed: &SignedRequest,
         event: EventId,
         max_total: Amount,
+        reads: &mut StoreReads,
         matches: impl Fn(&SeatGrants) -> bool,
     ) -> bool {
         let account = signed.request.key.account;
@@ -105,8 +118,7 @@ impl Executor {
             matches(&executor.create_hop_executor().ledger.load_sale_row(SaleKey::SeatGrants(account, event)))
                 && executor.can_pay(signed, max_total)
         };
-        self.state.buckets.is_active(account.bucket())
-            && self.try_read(&mut StoreReads::default(), check_request) == Some(true)
+        self.state.buckets.is_active(account.bucket()) && self.try_read(reads, check_request) == Some(true)
     }
 
     /// The sender's bucket is active.

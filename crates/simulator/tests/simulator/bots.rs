@@ -7,7 +7,7 @@ use mojave_simulator::{Direction, Scenario, get_account_id};
 use mojave_types::testing::derive_key;
 use mojave_types::{
     AccountId, BucketId, ClientMessage, EventId, Micros, Operation, OverloadCause, Refusal, Request,
-    RequestKey, SeatChoice, SeatRange, ServerMessage, ShardId, SignedRequest, Status, TicketTerms,
+    RequestKey, SaleRules, SeatChoice, SeatRange, ServerMessage, ShardId, SignedRequest, Status, TicketTerms,
 };
 use mojave_validator::PeerMessage;
 
@@ -51,8 +51,11 @@ fn build_order(seller: usize, number: u32) -> Operation {
 
 impl Sale {
     fn start(wallet_count: usize) -> Result<Self, String> {
-        let script =
-            Script::start(Scenario { base_delay: 25 * MILLISECOND, ..Scenario::create_quiet(2, 4) })?;
+        Self::start_scenario(wallet_count, Scenario::create_quiet(2, 4))
+    }
+
+    fn start_scenario(wallet_count: usize, scenario: Scenario) -> Result<Self, String> {
+        let script = Script::start(Scenario { base_delay: 25 * MILLISECOND, ..scenario })?;
         let mut sale =
             Self { script, key: derive_key("wallet"), start_times: BTreeMap::new(), latencies: Vec::new() };
         let (registrar, registrar_key) =
@@ -360,4 +363,41 @@ fn holds_are_admitted_after_a_burst_without_reverse_traffic() -> TestResult {
         load.sale.script.finish()?;
     }
     Ok(())
+}
+
+/// The caches keep no flushed row, so each validator must read the grants from its disk.
+#[test]
+fn granted_confirmation_and_release_pass_a_full_window_and_forged_ones_do_not() -> TestResult {
+    const REQUEST_COUNT: usize = 1200;
+    let scenario =
+        Scenario { adjust_tuning: |tuning| tuning.cache.row_bytes = 0, ..Scenario::create_quiet(2, 4) };
+    let mut load = WalletLoad { sale: Sale::start_scenario(2 * REQUEST_COUNT, scenario)?, sent_count: 0 };
+    let (script, seller) = (&mut load.sale.script, get_account_id(SELLER));
+    let event = EventId { issuer: seller, number: OPEN_EVENT };
+    let rules = SaleRules { hold_ms: Some(3_600_000), ..SaleRules::default() };
+    script.settle(&script.sign(SELLER, Operation::SetSaleRules { event_number: OPEN_EVENT, rules }))?;
+    script.settle(
+        &script.sign(0, Operation::HoldSeats { event, seats: SeatChoice::Named(vec![1, 2]), max_total: 0 }),
+    )?;
+    let snapshot_interval = script.get_network().genesis.parameters.snapshot_interval_ms * MILLISECOND;
+    for _ in 0..4 {
+        script.run_for(snapshot_interval)?;
+        script.transfer(0, 2, 1)?;
+    }
+    script
+        .set_filter(|_, to, message| to.shard == ShardId(0) || !matches!(message, PeerMessage::Consensus(_)));
+    load.send_requests(0, &build_hold(SELLER), REQUEST_COUNT)?;
+    let script = &mut load.sale.script;
+    script.run_for(SECOND)?;
+    let confirm =
+        |seat| Operation::Purchase { seller, event, seats: SeatChoice::Held(vec![seat]), max_total: 0 };
+    let release = |seat| Operation::ReleaseSeats { event, seats: vec![seat] };
+    for (connection, operation) in (1..).zip([confirm(1), release(2), confirm(3), release(3)]) {
+        let request = script.sign(0, operation);
+        script.send_raw(connection, get_validator_id(0, 0), &ClientMessage::Submit(request));
+    }
+    script.run_for(SECOND)?;
+    let refusal = Some(OverloadCause::ChannelBacklog.into());
+    assert_eq!([1, 2, 3, 4].map(|connection| load.find_refusal(connection)), [None, None, refusal, refusal]);
+    load.sale.script.finish()
 }

@@ -107,15 +107,17 @@ impl ClientService {
         self.overloaded_refusal_count
     }
 
+    /// `reads` has the rows that a job has read for a submission.
     pub fn handle_message(
         &mut self,
         client: ClientId,
         message: ClientMessage,
+        reads: StoreReads,
         context: &mut ClientContext<'_>,
     ) {
         let now = context.now;
         match message {
-            ClientMessage::Submit(request) => self.submit_request(client, request, false, context),
+            ClientMessage::Submit(request) => self.submit_request(client, request, false, reads, context),
             ClientMessage::Watch { key, account } => {
                 if !context.readiness.is_ready {
                     return context.outbox.refuse(client, key, account, OverloadCause::NotReady.into());

@@ -1,5 +1,6 @@
 //! Passes a submitted request through the throttle to admission, and subscribes its client.
 
+use mojave_execution::StoreReads;
 use mojave_types::{
     AccountId, ClientId, OrderClass, OverloadCause, Refusal, RequestKey, ShardId, SignedRequest,
 };
@@ -7,6 +8,7 @@ use mojave_types::{
 use super::watches::Watch;
 use super::{ClientContext, ClientService};
 use crate::demand_meter::RequestCosts;
+use crate::disk_reads::StateTask;
 use crate::mempool::{Counterparty, Priority, Slot};
 
 fn is_backlog_refusal(refusal: Refusal) -> bool {
@@ -26,24 +28,35 @@ impl ClientService {
             || operation.get_counterparty().into_iter().chain(legs).any(is_stalled)
     }
 
-    /// With `is_replay`, no channel's window or backlog limit applies.
+    /// With `is_replay`, no channel's window or backlog limit applies. `reads` has the rows that a job has read for `request`.
     pub fn submit_request(
         &mut self,
         client: ClientId,
         request: SignedRequest,
         is_replay: bool,
+        mut reads: StoreReads,
         context: &mut ClientContext<'_>,
     ) {
         let key = request.request.key;
         let costs = RequestCosts::from(&request.request);
-        let counterparty = if is_replay { None } else { self.find_counterparty(client, &request, context) };
+        let counterparty =
+            if is_replay { None } else { self.find_counterparty(client, &request, &mut reads, context) };
+        // It may be a confirmation whose grants are on disk. They are read only if it would otherwise be refused.
+        let unclassified = reads.has_misses().then(|| Box::new(request.clone()));
         let result = self.check_request(client, &request, is_replay, context).and_then(|()| {
             match context.mempool.admission.throttle_request(client, request, counterparty, context.now)? {
                 Some((request, slot)) => self.admit_request(client, request, slot, context),
                 None => Ok(()),
             }
         });
-        if let Err(refusal) = result {
+        if let Err(Refusal::Overloaded {
+            cause: OverloadCause::PendingRequests | OverloadCause::ChannelBacklog,
+            ..
+        }) = result
+            && let Some(request) = unclassified
+        {
+            context.outbox.disk_reads.push_task(StateTask::Resend(client, request), reads, context.now);
+        } else if let Err(refusal) = result {
             // An operation of an inactive protocol may have expired by now.
             if refusal == Refusal::Malformed {
                 context.refresh_ledger_time();
@@ -57,12 +70,13 @@ impl ClientService {
         &self,
         client: ClientId,
         signed: &SignedRequest,
+        reads: &mut StoreReads,
         context: &mut ClientContext<'_>,
     ) -> Option<Counterparty> {
         let request = &signed.request;
         let account = request.operation.get_counterparty()?;
         let class = if context.can_read_state {
-            context.executor.classify_request(signed)
+            context.executor.classify_with_reads(signed, reads)
         } else {
             OrderClass::Ordinary
         };

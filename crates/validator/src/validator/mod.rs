@@ -306,7 +306,7 @@ impl Validator {
         now: Micros,
     ) {
         if self.admit_to_disk(client, &message, &mut reads, now)
-            && !self.handle_blocked_resend(client, &message, reads, now)
+            && !self.handle_blocked_resend(client, &message, &mut reads, now)
         {
             let (clients, mut context) = self.borrow_clients(now);
             match message {
@@ -316,7 +316,7 @@ impl Validator {
                 {
                     clients.archive_queries.read_blocks(client, id, first_height, &mut context)
                 }
-                message => clients.handle_message(client, message, &mut context),
+                message => clients.handle_message(client, message, reads, &mut context),
             }
         }
     }

@@ -14,7 +14,7 @@ impl Validator {
         &mut self,
         client: ClientId,
         message: &ClientMessage,
-        mut reads: StoreReads,
+        reads: &mut StoreReads,
         now: Micros,
     ) -> bool {
         let ClientMessage::Submit(signed) = message else { return false };
@@ -23,13 +23,15 @@ impl Validator {
             return false;
         }
         let key = signed.request.key;
-        match context.executor.try_read(&mut reads, |executor| executor.get_record(key, key.account)) {
+        match context.executor.try_read(reads, |executor| executor.get_record(key, key.account)) {
             Some(Ok(None)) => return false,
             // Execution also tells why a record is unknown.
-            Some(_) => clients.submit_request(client, signed.clone(), true, &mut context),
+            Some(_) => {
+                clients.submit_request(client, signed.clone(), true, StoreReads::default(), &mut context)
+            }
             None => {
                 let task = StateTask::Resend(client, Box::new(signed.clone()));
-                context.outbox.disk_reads.push_task(task, reads, now);
+                context.outbox.disk_reads.push_task(task, std::mem::take(reads), now);
             }
         }
         true
