@@ -96,6 +96,10 @@ impl QuorumWatch {
 
     /// Returns whether `validator` is not ready, and data is arriving that may let it execute further blocks.
     pub fn poll_download(&mut self, validator: &Validator, endpoint: &Endpoint, now: Micros) -> bool {
+        // The archiver, whose polls call this, will see the new height.
+        if validator.is_executing_commit() {
+            return false;
+        }
         let status = validator.get_status(now);
         let is_ready = status.is_ready && self.has_quorum(validator, endpoint, now);
         let position = (!is_ready).then_some((status.executed_height, status.log_bytes));

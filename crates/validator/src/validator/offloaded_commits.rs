@@ -26,6 +26,11 @@ pub(super) struct DeferredInputs {
 }
 
 impl Validator {
+    /// Returns whether a job executes a commit. [`Self::get_status`] would wait for that, and no vote would leave meanwhile.
+    pub fn is_executing_commit(&self) -> bool {
+        self.pipeline.find_running_job().is_some()
+    }
+
     /// A saturated validator nearly always executes, so the moves that relieve it must not wait for the executor. Only a
     /// state sync does, since it replaces the store that the job reads. None ends during a job.
     fn can_sync_without_executor(&self) -> bool {
