@@ -136,7 +136,7 @@ impl Payload<'_> {
         if self.relay.get_verified_bytes() + request_count * MIN_ITEM_WEIGHT < MIN_STREAMED_WEIGHT {
             return None;
         }
-        let (mut builder, mut bundles) = (BatchBuilder::new(), self.relay.take_verified_bundles(self.now));
+        let (mut builder, mut bundles) = (BatchBuilder::new(), self.relay.take_verified_bundles());
         builder.fill_from(&mut bundles, self.executor);
         self.mempool.protocol_queue.restore_items(bundles);
         self.finish_batch(builder, TARGET_BATCH_BYTES)

@@ -30,11 +30,6 @@ pub(super) struct CommitRun {
     items: Vec<VerifiedItems>,
     pub previous_header: BlockHeader,
     previous_position: Option<Vec<u8>>,
-    started_at: Micros,
-}
-
-fn count_commit_bytes(commit: &Commit) -> usize {
-    commit.batches.iter().map(|(_, batch)| batch.bytes().len()).sum()
 }
 
 /// A job takes the executor, so it starts only at the end of a turn.
@@ -48,7 +43,8 @@ pub(super) enum Offloading {
 
 impl Pipeline {
     fn is_large(&self, commit: &Commit) -> bool {
-        count_commit_bytes(commit) >= self.config.tuning.min_offloaded_commit_bytes
+        let size_bytes: usize = commit.batches.iter().map(|(_, batch)| batch.bytes().len()).sum();
+        size_bytes >= self.config.tuning.min_offloaded_commit_bytes
     }
 
     /// Returns whether a large commit is ready. If so, the next attempt to execute that starts its job.
@@ -102,7 +98,7 @@ impl Pipeline {
         let executor = self.executor();
         let (previous_header, previous_position) =
             (executor.get_header().clone(), executor.get_position().map(<[u8]>::to_vec));
-        let run = CommitRun { kind, commit, items, previous_header, previous_position, started_at: now };
+        let run = CommitRun { kind, commit, items, previous_header, previous_position };
         self.was_offloaded = self.is_large(&run.commit);
         if self.was_offloaded {
             self.job_count += 1;
@@ -119,7 +115,6 @@ impl Pipeline {
     /// Waits for the running job, if there is one, and returns the valid items of its commit.
     pub fn finish_job(&mut self, outbox: &mut Outbox, now: Micros) -> Option<Vec<VerifiedItems>> {
         let (run, blocks) = (self.running.take()?, self.state.executor.finish_loan());
-        self.execution_rate.record_job(count_commit_bytes(&run.commit), run.started_at, now);
         Some(self.finish_run(run, blocks, outbox, now))
     }
 
@@ -130,7 +125,7 @@ impl Pipeline {
         outbox: &mut Outbox,
         now: Micros,
     ) -> Vec<VerifiedItems> {
-        let CommitRun { kind, commit, items, previous_header, previous_position, .. } = run;
+        let CommitRun { kind, commit, items, previous_header, previous_position } = run;
         self.last_entry_count = blocks.iter().map(|pending| pending.block.entries.len()).sum();
         match kind {
             RunKind::Decided { is_replaying } => self.finish_commit(

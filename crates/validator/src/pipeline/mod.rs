@@ -6,7 +6,6 @@ mod certificate_server;
 mod certification;
 mod commit_run;
 mod executed_state;
-mod execution_rate;
 mod prepare_phase;
 mod rollback_backoff;
 mod shared_executor;
@@ -30,7 +29,6 @@ use self::certification::Certification;
 pub(crate) use self::certification::{PendingBlock, PendingSnapshot};
 use self::commit_run::{CommitRun, Offloading};
 use self::executed_state::ExecutedState;
-use self::execution_rate::ExecutionRate;
 pub(crate) use self::shared_executor::SharedExecutor;
 use self::speculation::{Speculation, Stage};
 use crate::chain::Chain;
@@ -61,7 +59,6 @@ pub(crate) struct Pipeline {
     /// The commit that a job executes. Its number is `job_count`.
     running: Option<CommitRun>,
     job_count: u64,
-    pub execution_rate: ExecutionRate,
     /// Whether a job has executed the newest commit.
     was_offloaded: bool,
     /// When to try executing `commit` again, even without an event.
@@ -98,7 +95,6 @@ impl Pipeline {
             offloading: Offloading::Forbidden,
             running: None,
             job_count: 0,
-            execution_rate: ExecutionRate::default(),
             was_offloaded: false,
             execute_at: None,
             postponed_until: None,

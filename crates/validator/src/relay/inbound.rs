@@ -17,7 +17,6 @@ use mojave_flow::RateLimiters;
 use mojave_types::{Bundle, Item, Micros, SegmentRun, ShardId, ValidatorId, VerifiedItem};
 use rand_chacha::ChaCha20Rng;
 
-use super::intake::Intake;
 use super::repairs::{split_at_limit, split_repair};
 use crate::commit_time::CommitTime;
 use crate::config::Config;
@@ -111,8 +110,9 @@ pub(crate) struct InboundRelay {
     pub(super) rng: ChaCha20Rng,
     commit_time: CommitTime,
     held: BTreeMap<ValidatorId, VecDeque<HeldBundle>>,
-    /// Assembled bundles that are valid and wait for the next own batch.
-    pub(super) intake: Intake,
+    /// Assembled bundles that are valid and wait for the next own batch, and their size.
+    verified: VecDeque<VerifiedItem>,
+    verified_bytes: usize,
     invalid_bundles: RateLimiters<ValidatorId>,
     /// Indexed by source shard.
     proposals: Vec<Proposals>,
@@ -130,7 +130,8 @@ impl InboundRelay {
             config,
             rng,
             held: BTreeMap::new(),
-            intake: Intake::default(),
+            verified: VecDeque::new(),
+            verified_bytes: 0,
             invalid_bundles: RateLimiters::new(1, 0),
             proposals,
             vertex_count: 0,
@@ -188,7 +189,7 @@ impl InboundRelay {
         executor: &Executor,
         now: Micros,
     ) -> Result<(), Box<Item>> {
-        if self.intake.get_queued_bytes() >= MAX_PROPOSED_BYTES {
+        if self.verified_bytes >= MAX_PROPOSED_BYTES {
             return Ok(());
         }
         self.trim_bundle(&mut bundle, BundlePurpose::Uncertified, executor, now);
@@ -197,14 +198,20 @@ impl InboundRelay {
         for item in self.config.get_item_verifier().verify_each(items, &mut self.rng) {
             let item = item?;
             if self.claim_proposal(&item, executor, now) {
-                self.intake.push_bundle(item, size_bytes);
+                self.verified.push_back(item);
+                self.verified_bytes += size_bytes;
             }
         }
         Ok(())
     }
 
-    pub fn take_verified_bundles(&mut self, now: Micros) -> VecDeque<VerifiedItem> {
-        self.intake.take_bundles(self.create_execution_deadline(now).time)
+    pub fn get_verified_bytes(&self) -> usize {
+        self.verified_bytes
+    }
+
+    pub fn take_verified_bundles(&mut self) -> VecDeque<VerifiedItem> {
+        self.verified_bytes = 0;
+        std::mem::take(&mut self.verified)
     }
 
     pub fn hold_bundle(
@@ -276,7 +283,7 @@ impl InboundRelay {
     }
 
     pub fn has_due_bundle(&self, now: Micros) -> bool {
-        !self.intake.is_empty() || self.find_due_time().is_some_and(|due_at| due_at <= now)
+        !self.verified.is_empty() || self.find_due_time().is_some_and(|due_at| due_at <= now)
     }
 
     /// Removes the segments that are executed or that this validator has just proposed, so that a sender cannot pad
@@ -310,11 +317,9 @@ impl InboundRelay {
     /// Returns the due bundles that are valid and that add something. Each sender's oldest comes first, so that
     /// none can displace another's.
     pub fn take_due_bundles(&mut self, executor: &impl Borrow<Executor>, now: Micros) -> Vec<VerifiedItem> {
-        self.intake.remove_expired(now);
-        let mut size_bytes = self.intake.count_ready_bytes();
-        let mut items = Vec::from(self.take_verified_bundles(now));
-        // While bundles wait for the window here, those of the other primaries probably do too, and need no backup.
-        self.vertex_count += u64::from(self.intake.is_empty());
+        self.vertex_count += 1;
+        let mut size_bytes = self.verified_bytes;
+        let mut items = Vec::from(self.take_verified_bundles());
         let (mut repair_bytes, mut remainders) = (self.repair_limit_bytes, Vec::new());
         while size_bytes < MAX_PROPOSED_BYTES {
             // Repairs of one channel overlap, so each is trimmed only after the previous one has claimed its segments.

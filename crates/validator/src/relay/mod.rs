@@ -2,7 +2,6 @@
 
 mod assembly;
 mod inbound;
-mod intake;
 mod outbound;
 mod pulls;
 mod repairs;
@@ -57,15 +56,6 @@ impl Relay {
     pub fn set_commit_time(&mut self, commit_time: CommitTime) {
         self.inbound.set_commit_time(commit_time);
         self.outbound.set_commit_time(commit_time);
-    }
-
-    /// Limits the size of the other shards' segments that this validator has proposed and not executed.
-    pub fn set_intake_window(&mut self, window_bytes: Option<usize>) {
-        self.inbound.intake.window_bytes = window_bytes;
-    }
-
-    pub fn has_intake_window(&self) -> bool {
-        self.inbound.intake.window_bytes.is_some()
     }
 
     /// Sets the current round, or `None` while consensus is idle.
@@ -162,10 +152,9 @@ impl Relay {
         items: impl Iterator<Item = &'a VerifiedItem>,
         executor: &Executor,
     ) {
-        for bundle in items.filter_map(|item| executor.find_current_bundle(item.item())) {
-            self.outbound.observe_bundle(bundle);
-            self.inbound.intake.observe_executed(bundle);
-        }
+        items
+            .filter_map(|item| executor.find_current_bundle(item.item()))
+            .for_each(|bundle| self.outbound.observe_bundle(bundle));
     }
 
     /// Drops the bundles that execution no longer needs, and restarts or cancels the pull timers.
@@ -200,12 +189,12 @@ impl Relay {
 
     /// Returns the size of the bundles that [`Self::take_verified_bundles`] would return.
     pub fn get_verified_bytes(&self) -> usize {
-        self.inbound.intake.count_ready_bytes()
+        self.inbound.get_verified_bytes()
     }
 
     /// Returns the bundles that may be sent ahead of this validator's next vertex.
-    pub fn take_verified_bundles(&mut self, now: Micros) -> VecDeque<VerifiedItem> {
-        self.inbound.take_verified_bundles(now)
+    pub fn take_verified_bundles(&mut self) -> VecDeque<VerifiedItem> {
+        self.inbound.take_verified_bundles()
     }
 
     pub fn has_due_bundle(&self, now: Micros) -> bool {

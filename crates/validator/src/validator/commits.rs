@@ -4,7 +4,7 @@ use mojave_consensus::Commit;
 use mojave_execution::ExecutedBlock;
 use mojave_sync::FlushRequest;
 use mojave_types::storage::{Log, allow_blocking_reads};
-use mojave_types::{Certificate, Micros, MoveTask};
+use mojave_types::{Certificate, Micros};
 
 use super::Validator;
 use crate::chain::{CertifiedTip, RecentBlock};
@@ -12,9 +12,6 @@ use crate::effect::HaltCause;
 use crate::message::BlockSignature;
 use crate::outbox::Outbox;
 use crate::pipeline::{PendingBlock, PendingSnapshot, Pipeline};
-
-/// The least work that a saturated source keeps ordered during a move. Above it, that is the work of 1.5 round trips.
-const MIN_INTAKE_DURATION: Micros = 75_000;
 
 impl Validator {
     /// Continues from the snapshot on which the executor was just opened.
@@ -167,13 +164,6 @@ impl Validator {
         }
     }
 
-    /// Returns this validator's share of the bundles that may be ordered and not executed during a move.
-    fn compute_intake_window(&self, now: Micros) -> Option<usize> {
-        let duration = (self.consensus.get_round_trip().saturating_mul(3) / 2).max(MIN_INTAKE_DURATION);
-        let size_bytes = self.pipeline.execution_rate.compute_window_bytes(duration, now)?;
-        Some(size_bytes / self.pipeline.executor().get_header().eligible.len().max(1))
-    }
-
     /// Brings consensus, the relay, the mempool and the bulk work in line with the executed state.
     pub(super) fn follow_execution(&mut self, now: Micros) {
         if self.pipeline.speculation.find_decided_height().is_some() {
@@ -214,8 +204,6 @@ impl Validator {
         self.sealed.volumes.is_seal_urgent = sealed.has_unsealed_residue();
         self.consensus.set_protocol_version(executor.get_system_config().protocol_version);
         let tasks = executor.list_move_tasks(self.config.id.index);
-        let has_exports = tasks.iter().any(|task| matches!(task, MoveTask::Export { .. }));
-        self.relay.set_intake_window(self.compute_intake_window(now).filter(|_| has_exports));
         let prepare_phase = &mut self.pipeline.certification.prepare_phase;
         prepare_phase.is_obsolete = self.sync.has_durable_checkpoint();
         prepare_phase.follow_execution(executor, &tasks);

@@ -16,8 +16,6 @@ use crate::payload::Payload;
 use crate::peer_queue::MessageKind;
 use crate::pipeline::Pipeline;
 
-const MAX_PENDING_COMMITS_DURING_MOVE: usize = 1;
-
 impl Validator {
     pub fn poll(&mut self, now: Micros) {
         self.last_polled_at = now;
@@ -207,10 +205,7 @@ impl Validator {
         if self.readiness.is_ready && self.pipeline.is_in_term() {
             self.mempool.push_due_tick(&self.consensus, self.commit_time, now);
         }
-        // Like the receipts in `relay::intake`, requests must not lengthen the queue in which a move's next step will wait.
-        let delays_move = self.relay.has_intake_window()
-            && self.consensus.get_status().pending_commit_count > MAX_PENDING_COMMITS_DURING_MOVE;
-        let allows_requests = !self.readiness.is_behind && self.pipeline.is_in_term() && !delays_move;
+        let allows_requests = !self.readiness.is_behind && self.pipeline.is_in_term();
         let mut payload = Payload {
             mempool: &mut self.mempool,
             relay: &mut self.relay,
