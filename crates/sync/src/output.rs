@@ -9,11 +9,13 @@ use crate::checkpoint::Snapshot;
 use crate::ingestion::IngestionResult;
 use crate::message::{ChunkInfo, Message, Subject};
 
-/// Each queue runs its jobs in order, on a thread of its own.
+/// `Flush` and `Bulk` each run their jobs in order, on a thread of their own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum JobQueue {
     Flush,
     Bulk,
+    /// Its jobs run concurrently and only read. Their checkpoints must be kept until they have ended.
+    Scan,
 }
 
 pub enum Output {

@@ -21,7 +21,7 @@ pub enum JobQueue {
     Execution,
     Flush,
     Bulk,
-    /// Jobs that may wait long for object storage, and reads of the disk for peers and clients. They run concurrently.
+    /// Jobs that may wait long for object storage, reads of the disk for peers and clients, and scans of exports. They run concurrently.
     Archive,
 }
 

@@ -258,7 +258,7 @@ impl Downloader {
         transfer.refused_at = now;
         transfer.set_refusing(from, true);
         match index.map(|tag| split_tag(tag).0) {
-            None => transfer.handle_unavailable_manifest(from, compute_retry_time(now)),
+            None => transfer.handle_unavailable_manifest(from, compute_retry_time(now), now),
             Some(index) if let Some(sent_at) = self.requests.remove_request(from, (subject, index)) => {
                 // A peer that has held the request for that long may have the chunk at any moment.
                 transfer.record_failure(from, index, compute_retry_time(sent_at), now);
@@ -331,7 +331,7 @@ impl Downloader {
         let backlog_bytes: u64 = self.transfers.values().map(|transfer| transfer.size_bytes).sum();
         for transfer in self.transfers.values_mut() {
             transfer.needs_all_links |= backlog_bytes > MAX_EXPORTER_BACKLOG_BYTES;
-            transfer.request_manifest(self.config.tuning.request_timeout, now, outbox);
+            transfer.request_manifest(&self.requests, self.config.tuning.request_timeout, now, outbox);
         }
         loop {
             self.request_chunks(pacer, now, outbox);

@@ -9,7 +9,7 @@ use super::chunks::ChunkTable;
 use super::manifest::ManifestAssembler;
 use super::relays::{MAX_RELAYED_CHUNK_COUNT, Relays, Route};
 use super::requests::RequestTable;
-use super::source::{Source, choose_source};
+use super::source::{Source, choose_source, compute_rendezvous_weight};
 use crate::chunk::parts::{PartVerdict, split_tag};
 use crate::chunk::{KeyRange, Selection};
 use crate::ingestion::Work;
@@ -56,7 +56,7 @@ pub struct Transfer {
     committee_size: CommitteeSize,
     /// They are not asked once execution waits for the download.
     relays: Option<Relays>,
-    /// When the backup sources are asked too.
+    /// When the first backup source is asked too. At 0, all are.
     backups_start_at: Micros,
     /// Whether the backup sources are asked for chunks from the start.
     pub needs_all_links: bool,
@@ -131,21 +131,36 @@ impl Transfer {
         !self.is_urgent && self.is_small_bucket()
     }
 
-    pub fn request_manifest(&mut self, timeout: Micros, now: Micros, outbox: &mut Outbox) {
+    /// Asks the first sources, and from `backups_start_at` on one more backup per half `timeout`. Each costs the source a scan,
+    /// which delays its other buckets, so all members rank the backups alike.
+    pub fn request_manifest(
+        &mut self,
+        requests: &RequestTable,
+        timeout: Micros,
+        now: Micros,
+        outbox: &mut Outbox,
+    ) {
         if self.manifest.is_complete() {
             return;
         }
-        let uses_backups = outbox.poll_timer(self.backups_start_at, now);
-        for (id, source) in &self.sources {
-            if !source.is_corrupt && (uses_backups || !source.is_backup) {
-                self.manifest.poll_source(
-                    *id,
-                    (self.subject, &self.selection.sections),
-                    timeout,
-                    now,
-                    outbox,
-                );
+        let usable = self.sources.iter().filter(|(_, source)| !source.is_corrupt);
+        let (mut backups, first_sources): (Vec<_>, Vec<_>) = usable.partition(|(_, source)| source.is_backup);
+        if self.backups_start_at > 0 && !self.is_urgent {
+            let get_start_time =
+                |rank| self.backups_start_at.saturating_add((timeout / 2).saturating_mul(rank));
+            let count = (0..backups.len() as u64)
+                .take_while(|rank| outbox.poll_timer(get_start_time(*rank), now))
+                .count();
+            if count > 0 {
+                let number = self.get_chunk_number(0);
+                backups.sort_by_key(|(id, _)| {
+                    (!requests.has_replied(**id), compute_rendezvous_weight(number, **id))
+                });
             }
+            backups.truncate(count);
+        }
+        for (id, _) in first_sources.into_iter().chain(backups) {
+            self.manifest.poll_source(*id, (self.subject, &self.selection.sections), timeout, now, outbox);
         }
     }
 
@@ -191,10 +206,10 @@ impl Transfer {
         }
     }
 
-    pub fn handle_unavailable_manifest(&mut self, from: ValidatorId, retry_at: Micros) {
+    pub fn handle_unavailable_manifest(&mut self, from: ValidatorId, retry_at: Micros, now: Micros) {
         if self.sources.contains_key(&from) {
             self.manifest.handle_unavailable(from, retry_at);
-            self.backups_start_at = 0;
+            self.backups_start_at = self.backups_start_at.min(now);
         }
     }
 

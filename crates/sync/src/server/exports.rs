@@ -114,8 +114,12 @@ impl Exports {
         self.0.get(&id).is_some_and(|export| export.is_listed)
     }
 
-    pub fn list_heights(&self) -> impl Iterator<Item = Height> {
-        self.0.values().filter(|export| export.is_listed).map(|export| export.height)
+    /// Returns the heights of the exports that are listed, or that a job is scanning.
+    pub fn list_heights(&self, is_scanning: impl Fn(MoveId) -> bool) -> impl Iterator<Item = Height> {
+        self.0
+            .iter()
+            .filter(move |(id, export)| export.is_listed || is_scanning(**id))
+            .map(|(_, export)| export.height)
     }
 
     pub fn list_ids_above(&self, height: Height) -> impl Iterator<Item = MoveId> {

@@ -109,7 +109,8 @@ impl Server {
         let leased_heights = (self.leases.list_heights(catalog))
             .chain(self.archiver_reads.list_leased_heights(now))
             .filter(|_| !self.has_disk_pressure);
-        catalog.release_snapshots(self.exports.list_heights().chain(leased_heights).collect());
+        let export_heights = self.exports.list_heights(|id| self.scanner.is_running(id));
+        catalog.release_snapshots(export_heights.chain(leased_heights).collect());
         self.exports.remove_ended(catalog);
         let is_served = |id| self.exports.get_destination(id).is_some() || catalog.copies.contains_key(&id);
         let is_leased = |peer, id: SnapshotId| {
@@ -250,7 +251,7 @@ impl Server {
         self.exports.list_ids_above(height).any(|id| self.scanner.is_open(id))
     }
 
-    /// Returns whether a bucket is being scanned on the bulk queue.
+    /// Returns whether a bucket is being scanned.
     pub fn has_move_job(&self) -> bool {
         self.scanner.has_move_job()
     }

@@ -13,8 +13,8 @@ use crate::output::{JobQueue, JobResult, Outbox, ScanStep, SnapshotRead};
 
 /// A job does about this many chunks' worth of reading, so that no other job waits long on the bulk queue.
 const STEP_CHUNK_COUNT: usize = 8;
-/// Enough that the bulk thread does not idle between jobs.
-const MAX_MOVE_JOB_COUNT: usize = 2;
+/// On a saturated machine one thread gets a third of a CPU, and a plan of many buckets would wait seconds for its scans.
+const MAX_MOVE_JOB_COUNT: usize = 4;
 /// Small buckets share a job, since each job waits for a turn of the protocol thread.
 const MAX_BUCKETS_PER_JOB: usize = 32;
 /// A scan pauses this far ahead of the highest requested index.
@@ -63,8 +63,8 @@ impl ScanRequest {
     }
 }
 
-fn start_job(requests: Vec<ScanRequest>, chunk_bytes: usize, outbox: &mut Outbox) {
-    outbox.run(JobQueue::Bulk, move || {
+fn start_job(queue: JobQueue, requests: Vec<ScanRequest>, chunk_bytes: usize, outbox: &mut Outbox) {
+    outbox.run(queue, move || {
         let mut cost_bytes = 0;
         JobResult::Scanned(
             requests.into_iter().map(|request| request.read_chunks(chunk_bytes, &mut cost_bytes)).collect(),
@@ -132,6 +132,8 @@ pub struct Scanner {
     snapshot_requests: BTreeMap<ValidatorId, SnapshotId>,
     next_serial: u64,
     move_job_count: usize,
+    /// The size of the last bucket whose scan has ended.
+    last_bucket_bytes: Option<usize>,
     has_snapshot_job: bool,
     /// The size of all scanned chunks of buckets.
     pub exported_bytes: u64,
@@ -140,6 +142,10 @@ pub struct Scanner {
 impl Scanner {
     pub fn has_move_job(&self) -> bool {
         self.move_job_count > 0
+    }
+
+    pub fn is_running(&self, id: MoveId) -> bool {
+        self.scans.get(&Subject::Move(id)).is_some_and(|scan| scan.is_running)
     }
 
     pub fn is_open(&self, id: MoveId) -> bool {
@@ -225,6 +231,9 @@ impl Scanner {
             }
             scan.manifest.push(info);
         }
+        if subject.get_move_id().is_some() && is_manifest_complete(&scan.manifest) {
+            self.last_bucket_bytes = Some(scan.manifest.iter().map(|chunk| chunk.size_bytes as usize).sum());
+        }
         scan.answer_peers(subject, outbox);
     }
 
@@ -236,6 +245,9 @@ impl Scanner {
         chunk_bytes: usize,
         outbox: &mut Outbox,
     ) {
+        // A job gets the buckets that it can probably finish. The next job would pass any others, and an entry needs f+1 scans.
+        let bucket_bytes = self.last_bucket_bytes.unwrap_or(chunk_bytes).max(1);
+        let bucket_count = (STEP_CHUNK_COUNT * chunk_bytes / bucket_bytes).clamp(1, MAX_BUCKETS_PER_JOB);
         while self.move_job_count < MAX_MOVE_JOB_COUNT {
             let mut requests = Vec::new();
             let mut waiting = Vec::from_iter(self.scans.iter_mut().filter(|(_, scan)| scan.needs_job()));
@@ -248,7 +260,7 @@ impl Scanner {
                 {
                     scan.rows = scan.rows.take().or_else(|| find_rows(id));
                     requests.extend(scan.start_step(*subject, None));
-                    if is_large && scan.is_running || requests.len() == MAX_BUCKETS_PER_JOB {
+                    if is_large && scan.is_running || requests.len() == bucket_count {
                         break;
                     }
                 }
@@ -256,7 +268,7 @@ impl Scanner {
             if requests.is_empty() {
                 return;
             }
-            start_job(requests, chunk_bytes, outbox);
+            start_job(JobQueue::Scan, requests, chunk_bytes, outbox);
             self.move_job_count += 1;
         }
     }
@@ -280,7 +292,7 @@ impl Scanner {
             && let Some(scan) = self.scans.get_mut(&subject)
             && let Some(request) = scan.start_step(subject, Some((peer, id.height)))
         {
-            start_job(vec![request], chunk_bytes, outbox);
+            start_job(JobQueue::Bulk, vec![request], chunk_bytes, outbox);
             self.has_snapshot_job = true;
         }
     }

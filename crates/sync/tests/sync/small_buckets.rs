@@ -31,7 +31,7 @@ fn small_buckets_share_the_jobs_of_their_scans() {
     let mut cluster = Cluster::new(4, Tuning::default(), 1);
     Exports::new(&mut cluster, &[20; 100]);
     let job_count = cluster.get_node(get_id(SOURCE, 0)).job_count;
-    assert!(job_count < 15, "{job_count} jobs");
+    assert!(job_count < 20, "{job_count} jobs");
 }
 
 #[test]
@@ -66,4 +66,48 @@ fn request_that_precedes_the_flush_of_a_backup_exporter_ends_its_delay() {
     cluster.flush(sources[3], &flush);
     cluster.run_for(SECOND / 10);
     assert_eq!(cluster.get_node(sources[3]).flushed_height, Height(1));
+}
+
+/// Returns a cluster whose sources have flushed `count` exports, and scan each only on request, as under protocol 6.
+fn create_unscanned_exports(count: usize) -> (Cluster, Exports) {
+    let mut cluster = Cluster::new(10, Tuning::default(), 1);
+    let exports = Exports::new(&mut cluster, &vec![20; count]);
+    let sources = cluster.list_members(SOURCE);
+    sources.iter().for_each(|id| cluster.restart_node(*id));
+    cluster.set_tasks(&sources, Height(2), &Exports::list_export_tasks(count, false));
+    (cluster, exports)
+}
+
+#[test]
+fn slow_exporter_causes_one_further_scan() {
+    let (mut cluster, exports) = create_unscanned_exports(1);
+    cluster.extra_delays.insert(get_id(SOURCE, 0), 2 * SECOND);
+    measure_staging(&mut cluster, &exports);
+    let backups = &cluster.list_members(SOURCE)[4..];
+    assert_eq!(backups.iter().filter(|id| cluster.get_node(**id).service.count_moved_bytes() > 0).count(), 1);
+}
+
+#[test]
+fn scans_of_a_plan_run_concurrently() {
+    let (mut cluster, exports) = create_unscanned_exports(40);
+    cluster.scan_delay = SECOND / 2;
+    let duration = measure_staging(&mut cluster, &exports);
+    assert!(duration < 3 * cluster.scan_delay, "{duration} µs");
+}
+
+#[test]
+fn snapshot_of_an_aborted_move_is_kept_until_its_scan_has_ended() {
+    let (mut cluster, exports) = create_unscanned_exports(1);
+    let source = get_id(SOURCE, 0);
+    cluster.scan_delay = 10 * SECOND;
+    start_staging(&mut cluster, &exports);
+    cluster.run_for(SECOND / 10);
+    cluster.set_tasks(&[source], Height(3), &[]);
+    let is_kept_after_flush = |cluster: &mut Cluster, height| {
+        cluster.flush_all(&[source], &Flush::new(Height(height), &[Partition(0)], 5));
+        cluster.get_node(source).service.list_snapshot_heights().contains(&Height(1))
+    };
+    assert!(is_kept_after_flush(&mut cluster, 3));
+    cluster.run_for(11 * SECOND);
+    assert!(!is_kept_after_flush(&mut cluster, 4));
 }

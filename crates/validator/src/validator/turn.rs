@@ -281,6 +281,7 @@ impl Validator {
                 let queue = match queue {
                     mojave_sync::JobQueue::Flush => JobQueue::Flush,
                     mojave_sync::JobQueue::Bulk => JobQueue::Bulk,
+                    mojave_sync::JobQueue::Scan => JobQueue::Archive,
                 };
                 self.outbox.run(queue, || JobResult::Sync(job()));
             }
