@@ -59,7 +59,7 @@ On real processes the first plan moved 86 buckets before, and 103 with this chan
 With inflows it moved 105, 21 to each shard.
 
 With few requests per bucket, many hot buckets were below the limit that rules out chance, and stayed: through a gateway, first plans moved 49 to 90 of 102. Once a step is certain, its limit is a third of the median hot bucket.
-In the model, at four requests per bucket and report, the plan grew from 63 buckets to 86. A plan may also be completed in an overload now, until its first move switches.
+In the model, at four requests per bucket and report, the plan grew from 63 buckets to 86. On 32 shards, a sale on all 128 buckets of one left 16 of them there instead of 4, since none was hot by that shard's own level; the others' level now applies then. A plan may also be completed in an overload now, until its first move switches.
 
 **The price** is about 11 more moves for a step that was measured in full: 115 instead of 104 at the on-sale's size. A ramp that has outrun its plans gets no margin. With it, the source ended cold and
 one run of the model needed 146 moves.
@@ -82,6 +82,9 @@ Fixing those left 100 to 120 moves for the on-sale, up to 69 of them at once, an
 During refusals a hot bucket now counts with at most 1.25 times its average, unless it has tripled. The largest plan of the ramp has 21 buckets. The price is that a real rise of less than threefold takes several seconds to count.
 
 On real processes, a ramp at 34,000/s ran with a busy loop on one shard's CPU. None of its 84 moves left that shard, but 6 went to it, and took 22 s. A shard for which the others keep refusing now gets no buckets.
+
+On 70 machines the stadium's first plan moved 114 buckets, 1.7 s after the step, and no other followed. With the site loss it came after 2.5 s. But 37 s after the load had ended, 128 buckets left a slow shard that still worked off its backlog,
+at over 3 times the level of the idle others. The model repeated that with 1,205 moves. The limit for resends now follows the peak of the median level, and the model makes none. The cluster was not run again for it.
 
 Wrong guesses:
 

@@ -28,6 +28,8 @@ const REMOTE_COST_SHARE: f64 = 0.25;
 const UNKNOWN_BACKLOG_MS: u64 = 5000;
 /// An estimated backlog also shrinks by this share of the elapsed time, since clients give up and noise adds up.
 const BACKLOG_DECAY: f64 = 0.02;
+/// The time constant with which the peak of the median level is forgotten.
+const PEAK_DECAY_MS: f64 = 120_000.0;
 const MAX_BACKLOG_MS: f64 = 60_000.0;
 
 /// Returns the highest cost in one report of an ordinary bucket at `level`, with the noise of at most `max_level`.
@@ -111,6 +113,9 @@ pub struct OrdinaryCosts {
 pub struct BaseLevels {
     shards: Vec<ShardLevel>,
     started_at_ms: Option<u64>,
+    /// The highest recent median level, and the time at which it was last updated.
+    peak_level: f64,
+    peak_updated_at_ms: u64,
 }
 
 impl BaseLevels {
@@ -138,6 +143,9 @@ impl BaseLevels {
         let mut sorted_levels = levels.clone();
         sorted_levels.sort_by(f64::total_cmp);
         let median_level = sorted_levels.get(levels.len().saturating_sub(1) / 2).copied().unwrap_or(0.0);
+        let elapsed_ms = time_ms - std::mem::replace(&mut self.peak_updated_at_ms, time_ms);
+        self.peak_level =
+            median_level.max(self.peak_level * PEAK_DECAY_MS / (PEAK_DECAY_MS + elapsed_ms as f64));
 
         let (mut factors, mut limits) = (vec![1.0; costs.len()], vec![f64::INFINITY; costs.len()]);
         let mut reported_limits = limits.clone();
@@ -152,8 +160,8 @@ impl BaseLevels {
             }
             let demand_ratio = ratio.clamp(1.0, 1.0 + history.excess_ratio);
             let is_filled = || {
-                // The median level is too low while most shards are saturated.
-                let resent_level = MAX_RESEND_RATIO * (median_level.max(averages.compute_median()) + prior);
+                // The median level is too low while most shards are saturated, or have finished their backlogs.
+                let resent_level = MAX_RESEND_RATIO * (self.peak_level + prior);
                 let remote_level = compute_remote_level(view, demand, *shard);
                 remote_level > 0.0 && level.max(remote_level / REMOTE_COST_SHARE) >= resent_level
             };

@@ -59,6 +59,23 @@ impl StepDemand {
         sources: &[ShardId],
         mean_load: f64,
     ) -> Option<Self> {
+        // If a sale is on all buckets of a source, they are hot only by the limit of other shards.
+        let min_limit = ordinary.limits.iter().copied().fold(f64::INFINITY, f64::min);
+        let mut common = OrdinaryCosts { level: ordinary.level, limits: ordinary.limits.clone() };
+        sources.iter().for_each(|source| common.limits[source.index()] = min_limit);
+        [ordinary, &common]
+            .into_iter()
+            .find_map(|ordinary| Self::build_demand(parameters, view, averages, ordinary, sources, mean_load))
+    }
+
+    fn build_demand(
+        parameters: &Parameters,
+        view: &ControlView,
+        averages: &BucketCosts,
+        ordinary: &OrdinaryCosts,
+        sources: &[ShardId],
+        mean_load: f64,
+    ) -> Option<Self> {
         sources.first()?;
         let (mut demand, mut is_hot, mut step_averages) = (view.clone(), Vec::new(), averages.clone());
         let mut limits = ordinary.limits.clone();

@@ -117,3 +117,14 @@ fn hot_buckets_that_double_during_an_overload_are_spread() {
         "{detection_ms} ms"
     );
 }
+
+#[test]
+fn slow_shard_that_works_off_its_backlog_after_the_others_is_left_alone() {
+    let mut model = Model::with_zipf_wallets(16, 600_000.0);
+    let capacities = (0..16).map(|shard| if shard % 4 == 0 { 20_000.0 } else { 50_000.0 });
+    model.uneven_shards = Some(UnevenShards::new(capacities.collect(), &model.costs));
+    model.run(60_000);
+    model.costs.iter_mut().for_each(|cost| *cost /= 10.0);
+    model.run(80_000);
+    assert_eq!(model.started.len(), 0);
+}

@@ -82,7 +82,8 @@ impl UnevenShards {
             let receipt_budget =
                 (budget * totals[1] * self.receipt_weight / weighted_total).max(budget - totals[0]);
             let receipt_budget = receipt_budget.min(totals[1]);
-            let shares = [((budget - receipt_budget) / totals[0]).min(1.0), receipt_budget / totals[1]];
+            let shares =
+                [((budget - receipt_budget) / totals[0]).min(1.0), (receipt_budget / totals[1]).min(1.0)];
             let is_refusing = totals[0] + totals[1] - budget > capacity * WINDOW_S;
             for &bucket in &buckets {
                 for (kind, rate) in get_rates(bucket).into_iter().enumerate() {

@@ -115,3 +115,12 @@ fn incomplete_plan_is_completed_in_an_overload_while_its_moves_run() {
     buckets[64..].iter().for_each(|bucket| model.costs[bucket.index()] += 300.0);
     assert!(model.measure_detection_ms() <= 1500);
 }
+
+#[test]
+fn saturating_step_on_every_bucket_of_a_shard_is_divided_by_one_plan() {
+    let mut model = Model::with_zipf_wallets(32, 500_000.0);
+    let buckets = model.list_promoter_buckets(128);
+    model.run(5000);
+    let counts = run_saturating_step(&mut model, &buckets, 1.0);
+    assert!(counts.iter().all(|count| *count <= 8), "{counts:?}");
+}
