@@ -16,7 +16,7 @@ const HOT_START_FACTOR: usize = 3;
 const HOT_END_FACTOR: usize = 2;
 /// The weight of one request in the mean latency is 1 divided by this.
 const MEAN_DIVISOR: Micros = 16;
-/// Without a surge, or at the least size, the base latency rises to the mean over about this time.
+/// Without a surge, or if a limit far below its earlier size has not helped, the base latency rises to the mean over about this time.
 const BASE_RISE_DURATION: Micros = 4_000_000;
 /// The slack is half of the base latency, and at least this.
 const MIN_SLACK: Micros = 100_000;
@@ -41,6 +41,8 @@ struct Surge {
     last_refused_at: Micros,
     /// Whether the mean latency has exceeded the target. A later lull must not start another slow start.
     has_found_capacity: bool,
+    /// The most slots that were in use at a timely completion. After a stall, a slow start regains half of them.
+    max_timely_count: usize,
 }
 
 struct Limit {
@@ -51,6 +53,9 @@ struct Limit {
     base_latency: Option<Micros>,
     updated_at: Micros,
     surge: Option<Surge>,
+    /// When the current round trip started, and half of the size then. A stall makes all requests in flight late, and
+    /// must not take all their slots.
+    round_floor: (Micros, f64),
 }
 
 impl Limit {
@@ -58,7 +63,10 @@ impl Limit {
     fn update_base_latency(&mut self, mean_latency: Micros, min_size: f64, now: Micros) -> Micros {
         self.surge.take_if(|surge| now.abs_diff(surge.last_refused_at) > MAX_SURGE_GAP);
         let elapsed = now.saturating_sub(std::mem::replace(&mut self.updated_at, now));
-        let may_rise = self.surge.is_none() || self.size <= min_size;
+        let may_rise = self.surge.as_ref().is_none_or(|surge| {
+            let is_old = now.saturating_sub(surge.started_at) > STRICT_DURATION;
+            self.size <= min_size || is_old && self.size < (surge.max_timely_count / 2) as f64
+        });
         let weight = if may_rise { (elapsed as f64 / BASE_RISE_DURATION as f64).min(1.0) } else { 0.0 };
         let base = self.base_latency.unwrap_or(mean_latency);
         let rise = (mean_latency.saturating_sub(base) as f64 * weight) as Micros;
@@ -125,8 +133,14 @@ impl HotShards {
         {
             let initial_size = self.min_initial_size.max(destination.slot_count * 5 / 4);
             let (size, base_latency) = (initial_size as f64, destination.mean_latency);
-            destination.limit =
-                Some(Limit { size, initial_size, base_latency, updated_at: now, surge: None });
+            destination.limit = Some(Limit {
+                size,
+                initial_size,
+                base_latency,
+                updated_at: now,
+                surge: None,
+                round_floor: (now, size / 2.0),
+            });
         }
     }
 
@@ -151,7 +165,12 @@ impl HotShards {
             Some(limit) => {
                 limit
                     .surge
-                    .get_or_insert(Surge { started_at: now, last_refused_at: now, has_found_capacity: false })
+                    .get_or_insert(Surge {
+                        started_at: now,
+                        last_refused_at: now,
+                        has_found_capacity: false,
+                        max_timely_count: 0,
+                    })
                     .last_refused_at = now;
             }
             None => return,
@@ -184,21 +203,27 @@ impl HotShards {
         let min_size = self.min_initial_size.div_ceil(MIN_SIZE_DIVISOR) as f64;
         let base_latency = limit.update_base_latency(mean, min_size, now);
         let (expected, slack) = ((base_latency + own_delay) as f64, limit.compute_slack(base_latency, now));
-        let has_found_capacity = limit.surge.as_mut().is_some_and(|surge| {
-            surge.has_found_capacity |= mean as f64 > expected + slack;
-            surge.has_found_capacity
+        let may_slow_start = limit.surge.as_mut().is_none_or(|surge| {
+            if mean as f64 > expected + slack {
+                surge.has_found_capacity = true;
+            } else {
+                surge.max_timely_count = surge.max_timely_count.max(*used_count);
+            }
+            !surge.has_found_capacity || limit.size < (surge.max_timely_count / 2) as f64
         });
-        let step = if !has_found_capacity
-            && (latency.max(mean) as f64) < expected + SLOW_START_SLACK_FRACTION * slack
-        {
-            MAX_STEP
-        } else {
-            let distance = (expected + slack) / latency.max(1) as f64 - 1.0;
-            distance.min(LATE_STEP_FACTOR * distance).clamp(-1.0, MAX_STEP)
-        };
-        let max_size = *used_count + if has_found_capacity { *used_count / 4 } else { *used_count };
+        if now.abs_diff(limit.round_floor.0) >= latency {
+            limit.round_floor = (now, limit.size / 2.0);
+        }
+        let step =
+            if may_slow_start && (latency.max(mean) as f64) < expected + SLOW_START_SLACK_FRACTION * slack {
+                MAX_STEP
+            } else {
+                let distance = (expected + slack) / latency.max(1) as f64 - 1.0;
+                distance.min(LATE_STEP_FACTOR * distance).clamp(-1.0, MAX_STEP)
+            };
+        let max_size = *used_count + if may_slow_start { *used_count } else { *used_count / 4 };
         if step < 0.0 || limit.size < max_size.max(self.min_initial_size) as f64 {
-            limit.size = min_size.max(limit.size + step);
+            limit.size = min_size.max(limit.round_floor.1).max(limit.size + step);
         }
     }
 }
@@ -293,6 +318,23 @@ mod tests {
         model.delay = 4 * BASE_LATENCY;
         model.run_surge(10 * STRICT_DURATION, 500);
         assert!(model.fill_limit(false) > 2 * INITIAL_SIZE);
+    }
+
+    #[test]
+    fn limit_recovers_from_a_stall_within_a_few_round_trips() {
+        for stall_count in [1, 4] {
+            let mut model = Model::new();
+            let latency = model.run_surge(STRICT_DURATION, 100).pop().unwrap();
+            model.delay = 3 * BASE_LATENCY;
+            (0..stall_count).for_each(|_| _ = model.run_surge(1, 100));
+            model.delay = BASE_LATENCY;
+            model.run_surge(3 * BASE_LATENCY, 100);
+            let (count, earlier_count) = (model.fill_limit(false) as Micros, (latency - BASE_LATENCY) / 100);
+            assert!(
+                count > earlier_count / 2,
+                "{count} of {earlier_count} after {stall_count} late round trips"
+            );
+        }
     }
 
     #[test]
