@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use mojave_types::{Micros, ValidatorIndex, ValidatorSet};
+use mojave_types::{CommitteeSize, Micros, ValidatorIndex, ValidatorSet};
 
 use crate::CallId;
 
@@ -49,12 +49,10 @@ pub struct SendQueue {
     answered_at: Micros,
     /// The validators that have refused the class since a time.
     refusers: (ValidatorSet, Micros),
-    /// When f+1 validators had last done so, unless the shard has answered a call that was sent later.
+    /// When 2f+1 validators had last done so, unless the shard has answered a call that was sent later.
     refused_at: Option<Micros>,
     /// When the queue last released a call, or began to hold one.
     released_at: Micros,
-    /// While the backlog yields, the first call that is not part of it.
-    first_new_call: Option<CallId>,
 }
 
 impl SendQueue {
@@ -75,19 +73,19 @@ impl SendQueue {
         self.is_empty() && now.saturating_sub(self.refusers.1) > REFUSAL_LIFETIME
     }
 
-    /// Returns whether the refused call must wait. That needs `weak_quorum` validators, and so an honest one, to have
-    /// refused the class.
-    pub fn record_refusal(&mut self, validator: ValidatorIndex, weak_quorum: usize, now: Micros) -> bool {
+    /// Returns whether the refused call must wait. That needs f+1 validators, and so an honest one, to have refused the
+    /// class. The rate is limited only once 2f+1 have, since the others may have room for all calls.
+    pub fn record_refusal(&mut self, validator: ValidatorIndex, size: CommitteeSize, now: Micros) -> bool {
         if now.saturating_sub(self.refusers.1) > REFUSAL_LIFETIME {
             self.refusers = (ValidatorSet::default(), now);
         }
         self.refusers.0.insert(validator);
-        if self.refusers.0.len() >= weak_quorum {
+        if self.refusers.0.len() >= size.quorum() {
             // Only a yielding backlog has credit left over.
             self.credit = self.credit.fract();
             (self.refusers, self.refused_at) = ((ValidatorSet::default(), now), Some(now));
         }
-        self.refused_at.is_some() || !self.is_empty()
+        self.refusers.0.len() >= size.weak_quorum() || self.refused_at.is_some() || !self.is_empty()
     }
 
     pub fn push(&mut self, call: CallId, started_at: Micros, now: Micros) {
@@ -102,8 +100,8 @@ impl SendQueue {
         self.calls.remove(&call);
     }
 
-    pub fn get_oldest_call(&self) -> Option<CallId> {
-        self.calls.keys().next().copied()
+    pub fn get_newest_call(&self) -> Option<CallId> {
+        self.calls.keys().next_back().copied()
     }
 
     /// Returns how long the oldest call has waited.
@@ -141,13 +139,9 @@ impl SendQueue {
         Some(self.calls.first_entry().filter(|oldest| is_expiring(oldest.get()))?.remove_entry().0)
     }
 
-    pub fn set_yielding(&mut self, is_yielding: bool) {
-        if !is_yielding {
-            // The credit that the pace has left over would release the whole backlog.
-            self.first_new_call.take().inspect(|_| self.credit = self.credit.min(MAX_BURST_COUNT));
-        } else if self.first_new_call.is_none() {
-            self.first_new_call = Some(CallId(self.calls.last_key_value().map_or(0, |(call, _)| call.0 + 1)));
-        }
+    /// Drops the credit that the pace of a yielding backlog has left over, which would release it all at once.
+    pub fn limit_credit(&mut self) {
+        self.credit = self.credit.min(MAX_BURST_COUNT);
     }
 
     /// Grants the credit for the time since the last update, and that for a probe if one is due.
@@ -176,9 +170,9 @@ impl SendQueue {
         self.credit >= 1.0 && !self.is_empty()
     }
 
-    /// Returns the oldest call that may be sent although the backlog yields.
-    pub fn find_new_call(&self) -> Option<CallId> {
-        Some(*self.calls.range(self.first_new_call.filter(|_| self.has_credit())?..).next()?.0)
+    /// Returns the oldest call from `first_call` on, if one may be sent.
+    pub fn find_next_call(&self, first_call: CallId) -> Option<CallId> {
+        self.calls.range(first_call..).next().map(|(call, _)| *call).filter(|_| self.has_credit())
     }
 
     pub fn release_call(&mut self, call: CallId, now: Micros) {
@@ -203,7 +197,7 @@ mod tests {
     /// Returns a refused queue with the calls 0 to 9,999.
     fn create_backlog() -> SendQueue {
         let mut queue = SendQueue::new(NOW);
-        assert!(queue.record_refusal(ValidatorIndex(0), 1, NOW));
+        assert!(queue.record_refusal(ValidatorIndex(0), CommitteeSize(1), NOW));
         (0..10_000).for_each(|call| queue.push(CallId(call), 0, NOW));
         queue
     }
@@ -211,7 +205,7 @@ mod tests {
     fn release_calls(queue: &mut SendQueue, now: Micros) -> Vec<u64> {
         queue.update_credit(now);
         let release_call = || {
-            let call = queue.find_new_call().or(queue.get_oldest_call()).filter(|_| queue.has_credit())?;
+            let call = queue.find_next_call(CallId(0))?;
             queue.release_call(call, now);
             Some(call.0)
         };
@@ -219,18 +213,15 @@ mod tests {
     }
 
     #[test]
-    fn new_calls_go_first_only_while_the_backlog_yields() {
-        for (is_yielding, expected) in [(true, [10_000, 10_001, 0, 1]), (false, [0, 1, 2, 3])] {
-            let mut queue = create_backlog();
-            queue.set_yielding(is_yielding);
-            (10_000..10_002).for_each(|call| queue.push(CallId(call), NOW, NOW));
-            assert!(release_calls(&mut queue, NOW).is_empty());
-            queue.add_credit(4.0);
-            assert_eq!(release_calls(&mut queue, NOW), expected);
-            assert_eq!(queue.pop_expiring_call(2 * NOW, NOW), None);
-            assert_eq!(std::iter::from_fn(|| queue.pop_expiring_call(NOW, 2 * NOW)).count(), 9998);
-            assert_eq!(queue.next_deadline(), None);
-        }
+    fn calls_leave_in_order_until_they_expire() {
+        let mut queue = create_backlog();
+        assert!(release_calls(&mut queue, NOW).is_empty());
+        queue.add_credit(4.0);
+        assert_eq!(queue.find_next_call(CallId(5000)), Some(CallId(5000)));
+        assert_eq!(release_calls(&mut queue, NOW), [0, 1, 2, 3]);
+        assert_eq!(queue.pop_expiring_call(2 * NOW, NOW), None);
+        assert_eq!(std::iter::from_fn(|| queue.pop_expiring_call(NOW, 2 * NOW)).count(), 9996);
+        assert_eq!(queue.next_deadline(), None);
     }
 
     #[test]
@@ -254,15 +245,14 @@ mod tests {
 
     #[test]
     fn refusals_of_f_validators_queue_nothing() {
-        let mut queue = SendQueue::new(NOW);
+        let (mut queue, size) = (SendQueue::new(NOW), CommitteeSize(10));
         assert!((0..300).all(|number| !queue.record_refusal(
             ValidatorIndex((number % 3) as u8),
-            4,
+            size,
             NOW + number
         )));
-        assert!(queue.record_refusal(ValidatorIndex(9), 4, NOW + 300));
-        queue.record_answer(NOW + 300, NOW + 400);
-        assert!(!queue.record_refusal(ValidatorIndex(0), 4, NOW + 500));
+        assert!(queue.record_refusal(ValidatorIndex(9), size, NOW + 300));
+        assert!(!queue.record_refusal(ValidatorIndex(0), size, NOW + 2 * REFUSAL_LIFETIME));
     }
 
     #[test]

@@ -393,3 +393,16 @@ fn calls_end_in_their_queue_at_its_deadline_and_the_others_settle_in_time() {
     assert!(refused_count > refused_after_send_count, "{refused_count}, {refused_after_send_count}");
     assert!(world.events.iter().all(|(time, event)| time - load.start_times[&event.call()] < 4 * SECOND));
 }
+
+#[test]
+fn slow_queue_drains_although_four_validators_refuse_everything() {
+    let (mut world, mut load) =
+        (create_world(60 * SECOND), Load { has_new_senders: true, ..Load::default() });
+    let refusal = Behavior::Refuse(mojave_types::OverloadCause::ChannelBacklog.into());
+    world.set_behavior(10, refusal);
+    load.run_phase(&mut world, 100, 8 * SECOND);
+    world.set_behavior(4, refusal);
+    load.run_phase(&mut world, 100, 30 * SECOND);
+    let max_latency = find_max_latency(&load.collect_samples(&mut world), 20..38);
+    assert!(max_latency < 3 * SECOND, "{max_latency} us");
+}

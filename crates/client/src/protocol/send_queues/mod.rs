@@ -9,7 +9,7 @@ mod pace;
 use std::collections::BTreeMap;
 
 use mojave_flow::{HotAccounts, SenderRank};
-use mojave_types::{Micros, ShardId, ValidatorIndex};
+use mojave_types::{CommitteeSize, Micros, ShardId, ValidatorIndex};
 
 use self::backlog_policy::{BacklogPolicy, BacklogState};
 use super::send_queue::SendQueue;
@@ -60,6 +60,8 @@ pub struct SendQueues {
     finished_saved_times: BTreeMap<(Option<ShardId>, bool), Micros>,
     /// Until this time there are new submissions, to which a backlog yields.
     protected_until: Micros,
+    /// While the backlog yields, the first call that is not part of it.
+    first_new_call: Option<CallId>,
 }
 
 impl SendQueues {
@@ -90,14 +92,10 @@ impl SendQueues {
         &mut self,
         class: SendClass,
         validator: ValidatorIndex,
-        weak_quorum: usize,
+        size: CommitteeSize,
         now: Micros,
     ) -> bool {
-        self.queues.entry(class).or_insert_with(|| SendQueue::new(now)).record_refusal(
-            validator,
-            weak_quorum,
-            now,
-        )
+        self.queues.entry(class).or_insert_with(|| SendQueue::new(now)).record_refusal(validator, size, now)
     }
 
     pub fn push(&mut self, class: SendClass, call: CallId, started_at: Micros, now: Micros) {
@@ -162,9 +160,13 @@ impl SendQueues {
             timeout,
             now,
         );
-        let is_yielding = self.is_yielding(now);
+        if self.is_yielding(now) {
+            let find_newest_call = || self.queues.values().filter_map(SendQueue::get_newest_call).max();
+            self.first_new_call = self.first_new_call.or_else(|| Some(CallId(find_newest_call()?.0 + 1)));
+        } else if self.first_new_call.take().is_some() {
+            self.queues.values_mut().for_each(SendQueue::limit_credit);
+        }
         self.queues.retain(|_, queue| {
-            queue.set_yielding(is_yielding);
             queue.update_credit(now);
             !queue.is_idle(now)
         });
@@ -178,13 +180,15 @@ impl SendQueues {
         let mut queues: Vec<_> = self.queues.values_mut().filter(|queue| queue.has_credit()).collect();
         let mut calls = Vec::new();
         for queue in &mut queues {
-            while let Some(call) = queue.find_new_call() {
+            while let Some(call) = self.first_new_call.and_then(|first_call| queue.find_next_call(first_call))
+            {
                 queue.release_call(call, now);
                 calls.push(call);
             }
         }
-        while let Some((call, queue)) = (queues.iter_mut().filter(|queue| queue.has_credit()))
-            .filter_map(|queue| Some((queue.get_oldest_call()?, queue)))
+        while let Some((call, queue)) = queues
+            .iter_mut()
+            .filter_map(|queue| Some((queue.find_next_call(CallId(0))?, queue)))
             .min_by_key(|(call, _)| *call)
             && pace.as_mut().is_none_or(|pace| pace.try_release(now))
         {

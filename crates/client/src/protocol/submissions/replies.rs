@@ -84,13 +84,12 @@ impl Submission {
             }
         }
         let earlier_count = increment(&mut leg.refusal_count);
-        let weak_quorum = context.network.committee_size.weak_quorum();
         let queues = &mut context.shards[from.shard.index()].send_queues;
         let is_urgent = earlier_count < MAX_UNQUEUED_CONFIRMATION_REFUSALS && self.claims_hold();
         if matches!(refusal, Refusal::Overloaded { .. })
             && self.is_submit(role)
             && !is_urgent
-            && queues.record_refusal(self.class, from.index, weak_quorum, context.now)
+            && queues.record_refusal(self.class, from.index, context.network.committee_size, context.now)
         {
             self.enqueue(from.shard, context);
             // A bucket may have moved since the call was sent.
