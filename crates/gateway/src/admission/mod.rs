@@ -68,6 +68,13 @@ struct State {
 }
 
 impl State {
+    fn create_connection_share_error(&mut self, now: Micros) -> ApiError {
+        let message =
+            "calls that need a window hold their share of the connections, and this one's have the most";
+        let delay = Duration::from_micros(self.connection_shares.record_refusal(now));
+        ApiError::new(Code::Overloaded, message).with_cause("connection_share").with_retry_delay(delay)
+    }
+
     fn classify_operation(&self, operation: &Operation) -> RequestKind {
         match PrimaryOrder::from_operation(operation) {
             Some(order) if self.sold_out_events.is_sold_out(order) => RequestKind::SoldOutOrder,
@@ -81,12 +88,6 @@ impl State {
 fn get_parties(caller: CallerId, signed: &SignedRequest) -> Parties {
     let sender = signed.request.key.account;
     Parties { caller, sender, counterparty: signed.request.operation.get_counterparty().unwrap_or(sender) }
-}
-
-fn create_connection_share_error() -> ApiError {
-    let message =
-        "calls of busy accounts hold three quarters of the connections, and this one's have the most";
-    ApiError::new(Code::Overloaded, message).with_cause("connection_share")
 }
 
 fn create_full_queue_error() -> ApiError {
@@ -110,7 +111,7 @@ pub struct Permit {
     route: Route,
     order: Option<PrimaryOrder>,
     hold: Option<HoldKey>,
-    /// Its part of the connection of its call, unless it is light.
+    /// Its part of the connection of its call, unless it has a route slot.
     weight: usize,
     /// Set if it needs no window. Whoever sends the request holds it until the request leaves the client.
     pub route_slot: Option<RouteSlot>,
@@ -162,21 +163,21 @@ impl Admission {
         self.lock_state().windows.values().map(|window| window.queue.len()).sum()
     }
 
-    /// Fails if the sender of `signed` has used up its share. It changes no state, so it may precede the verification of
-    /// the signature.
+    /// Fails if the sender of `signed` has used up its share. It changes no rank or share, so it may precede the
+    /// verification of the signature.
     pub fn check_capacity(
         &self,
         caller: CallerId,
         signed: &SignedRequest,
         route: Route,
     ) -> Result<(), ApiError> {
-        let state = self.lock_state();
+        let mut state = self.lock_state();
         let rank = state.ranks.get_rank(state.ranks.find_sender_key(caller, caller, signed));
         if rank.is_light() || state.granted_holds.is_confirmation(&signed.request) {
             return Ok(());
         }
         if !state.connection_shares.has_capacity((rank, caller, route)) {
-            return Err(create_connection_share_error());
+            return Err(state.create_connection_share_error(self.read_clock()));
         }
         let window = state.windows.get(&(route, state.classify_operation(&signed.request.operation)));
         if window.is_some_and(|window| window.queue.is_full_for(rank, get_parties(caller, signed))) {
@@ -197,16 +198,17 @@ impl Admission {
         let (rank, order) =
             (state.ranks.record_request(caller, caller, signed), PrimaryOrder::from_operation(operation));
         let is_confirmation = state.granted_holds.take_hold(&signed.request);
-        let weight = if rank.is_light() || is_confirmation { 0 } else { CALL_WEIGHT.div_ceil(batch_size) };
-        if weight > 0 && !state.connection_shares.try_add((rank, caller, route), weight) {
-            return Err(create_connection_share_error());
-        }
         let (kind, parties) = (state.classify_operation(operation), get_parties(caller, signed));
         // The orders for its seller may have all slots of that counterparty.
         let counterparty = operation.get_counterparty().filter(|_| !is_confirmation);
         let route_slot = (rank.is_light() || is_confirmation)
             .then(|| self.route_slots.try_acquire_slot(route, counterparty))
             .flatten();
+        let weight =
+            if route_slot.is_some() || is_confirmation { 0 } else { CALL_WEIGHT.div_ceil(batch_size) };
+        if weight > 0 && !state.connection_shares.try_add((rank, caller, route), weight) {
+            return Err(state.create_connection_share_error(self.read_clock()));
+        }
         let (window, sent_at) = (route_slot.is_none().then_some((route, kind)), self.read_clock());
         let (slot, target_latency) = window.map_or((Slot::None, 0), |id| {
             let window = state.windows.entry(id).or_insert_with(|| Window::new(kind));

@@ -360,3 +360,21 @@ fn each_granted_hold_lets_one_confirmation_pass_a_full_window() {
     assert!(!request_permit(&admission, 0, 0, release).has_window());
     assert!(is_confirmation_queued());
 }
+
+#[test]
+fn first_requests_beyond_the_route_slots_are_refused_once_they_hold_their_connections() {
+    let admission = Arc::new(Admission::new(400));
+    let send_call =
+        |account| admission.request_permit(build_caller(0), &build_request(account, TRANSFER), ROUTE, 1).ok();
+    let permits: Vec<_> = (0..20_000).filter_map(send_call).collect();
+    // A rare collision of two senders' keys gives one of them another rank, and so a share of its own.
+    let window_count = permits.iter().filter(|permit| permit.has_window()).count();
+    assert!((300..320).contains(&window_count), "{window_count} calls have a window");
+}
+
+#[test]
+fn retry_delay_grows_while_the_connections_stay_full() {
+    let mut shares = ConnectionShares::new(400);
+    let delays = [0, 4, 8, 12, 16, 30].map(|second| shares.record_refusal(second * 1_000_000) / 1000);
+    assert_eq!(delays, [500, 2000, 4000, 6000, 6000, 500]);
+}

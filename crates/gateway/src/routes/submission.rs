@@ -27,16 +27,19 @@ use crate::text::decode_hex;
 
 /// A batch lets other connections have its thread after admitting this many requests.
 const REQUESTS_PER_TURN: usize = 16;
-/// The ratio of the default limits on HTTP/2 calls and on connections, by which such a call counts less.
-const STREAMS_PER_CONNECTION: usize = 8;
+/// An HTTP/2 call counts less than a connection by this. By default, 24,576 such calls may then use windows. With those
+/// that have a route slot they stay below the limit on calls, at which each new one would evict one that is nearly done.
+const STREAMS_PER_CONNECTION: usize = 4;
 /// A route is stalled once saved requests are late, and none has ended for this many normal latency limits.
 const STALL_LIMIT_FACTOR: u32 = 2;
 const STALL_POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A request on a healthy route waits this long for its result alone, which is cheaper. An outage takes longer to detect.
 const UNMONITORED_WAIT: Duration = Duration::from_secs(1);
-/// No request leaves a queue in the last part of its call's timeout, which is that timeout divided by this. Otherwise a
-/// standing queue would send each request just before its caller leaves, and the ledger would order its resend too.
-const SEND_MARGIN_DIVISOR: u32 = 4;
+/// A request may wait in queues for this part of its call's timeout. Otherwise a standing queue would send each request
+/// just before its caller leaves, and the ledger would order its resend too.
+const MAX_QUEUE_FRACTION: f64 = 0.6;
+/// A client keeps a request in its queue for at least this long, for a caller that does not wait.
+const MIN_QUEUE_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// `saved`: committed and irreversible on the sender's shard. `allocated`: the seller's shard has certified the
 /// seats of a purchase, and only their delivery remains; the status is then `saved` with `seats`, unless the final outcome
@@ -407,7 +410,7 @@ impl Batch {
         route: Route,
         mut permit: Permit,
     ) -> Result<Resolution, ApiError> {
-        let send_deadline = self.deadline - (self.deadline - self.started_at) / SEND_MARGIN_DIVISOR;
+        let send_deadline = self.started_at + (self.deadline - self.started_at).mul_f64(MAX_QUEUE_FRACTION);
         if permit.is_queued() {
             tokio::select! {
                 turn = timeout_at(send_deadline, permit.wait_for_turn()) => {
@@ -421,11 +424,9 @@ impl Batch {
         let counterparty = request.request.operation.get_counterparty();
         let has_unique_reference = request.request.reference.is_some_and(|reference| reference.is_unique);
         let claim = has_unique_reference.then(|| Box::new(request.request.clone()));
-        let (now, latency_limit) =
-            (Instant::now(), permit.get_latency_limit(self.topology.get_normal_latency_limit()));
-        let late_at = now + latency_limit;
-        // Until `late_at` a request stays even without its caller, and only then does its window count it as late.
-        let queue_timeout = (send_deadline.max(late_at) - now).as_micros() as Micros;
+        let now = Instant::now();
+        let late_at = now + permit.get_latency_limit(self.topology.get_normal_latency_limit());
+        let queue_timeout = (send_deadline - now).max(MIN_QUEUE_TIMEOUT).as_micros() as Micros;
         let [first, allocated, last] =
             client.submit_with_queue_timeout(request, self.wait_for == WaitFor::Allocated, queue_timeout);
         let first = first.shared();
