@@ -46,6 +46,9 @@ impl Lane {
         let light_count = self.mean_light_count as usize;
         if self.window.is_flooded() {
             self.window.get_size() + light_count
+        } else if self.hop_count > 1 && self.window.get_base_latency().is_none() {
+            // The first base of orders to another shard takes over a second. The start of a flood would inflate it.
+            self.window.get_size() + ORDINARY_BUSY_FACTOR * light_count
         } else {
             self.initial_size + ORDINARY_BUSY_FACTOR * light_count
         }
