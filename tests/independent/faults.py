@@ -81,6 +81,16 @@ class FaultInjector:
         self._recorder.enable_payouts(protocol_version=6)
         self._cluster.start_processes(names)
         self._require_in_quorum(names)
+        self._archive_first_checkpoints()
+
+    def _archive_first_checkpoints(self) -> None:
+        """Validators refuse the operations and proposals of protocol 5 until then. The next faults have no archiver."""
+        cluster = self._cluster
+        markers = [cluster.get_data_directory(name) / "awaits-checkpoints.json" for name in cluster.list_validators()]
+        cluster.wait_until(lambda: all(path.exists() for path in markers), "the refusal of new operations")
+        cluster.start_processes(ARCHIVERS[:1])
+        cluster.wait_until(lambda: not any(path.exists() for path in markers), "the first archived checkpoints")
+        cluster.kill_processes(ARCHIVERS[:1])
 
     def pause_validators(self) -> None:
         names = self._pick_minorities()
