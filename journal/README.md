@@ -47,6 +47,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [deleted-rows](decisions/deleted-rows.md): Reads that walk over deletions
 - [old-block-reads](decisions/old-block-reads.md): Disk reads that a peer can ask for
 - [slow-start](decisions/slow-start.md): A window follows a step within a few round trips
+- [fee-shard](decisions/fee-shard.md): What a fee costs its shard, why fees are not summed, and cheaper row look-ups
 
 ### Moves and the planner
 
@@ -58,6 +59,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [bulk-pacing](decisions/bulk-pacing.md): Copies that overlap their stages and yield to votes
 - [planner](decisions/planner.md): When to move, and which buckets
 - [planner-demand](decisions/planner-demand.md): Load reports that include refusals and reads
+- [planner-steps](decisions/planner-steps.md): Inflow reports, an even division of hot buckets, and an account of owed work for slow shards
 
 ### Storage and recovery
 
@@ -79,6 +81,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [one-chain-per-shard](decisions/one-chain-per-shard.md): One chain per shard in a restore
 - [recovery-point](decisions/recovery-point.md): A recovery point per shard
 - [unserved-checkpoints](decisions/unserved-checkpoints.md): Leaving a checkpoint that no correct peer serves
+- [consent-of-hosts](decisions/consent-of-hosts.md): When a host gives up its own blocks, and the signature round
 
 ### Reconfiguration
 
@@ -176,6 +179,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [protocol-3-scaling](decisions/protocol-3-scaling.md): The figures of protocol 3 on separate machines
 - [catch-up-on-a-shared-machine](decisions/catch-up-on-a-shared-machine.md): Why returning validators slow the others
 - [protocol-5-cost](decisions/protocol-5-cost.md): Protocol 5 against the previous release, and the goals that it misses
+- [unannounced-sale](decisions/unannounced-sale.md): The collapse of an unannounced sale, before and after, and where its time goes
 
 ## Bugs
 
@@ -235,6 +239,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A row above the frame limit stopped state sync](bugs/row-above-frame-limit.md)
 - [One faulty validator stopped its shard with a checkpoint that only it could prove](bugs/sync-stuck-on-unproven-checkpoint.md)
 - [One faulty validator filled the disks of all correct ones](bugs/uncommitted-batches-filled-disks.md)
+- [The block cache hid a flipped bit from the scan of a checkpoint](bugs/block-cache-hid-damaged-checkpoint.md)
 
 ### Time and clocks
 
@@ -304,6 +309,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A stalled move's backlog kept expired records](bugs/stalled-move-backlog.md)
 - [A stalled move's deltas filled their channel without bound](bugs/stalled-move-deltas.md)
 - [A clock jump deleted the volumes of buckets that had left](bugs/volumes-of-moved-buckets.md)
+- [The planner moved buckets off slow shards, and too few off a hot one](bugs/planner-moves-off-slow-shards.md)
 
 ### Restore
 
@@ -376,6 +382,9 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A restore from which nothing had run limited the next one](bugs/unstarted-restore-limited-the-next.md)
 - [A member that waited across a restore exited in a loop](bugs/waiting-member-exited-after-restore.md)
 - [A plan does not ask a retired shard for blocks that the archive lacks](bugs/plan-skips-unarchived-retired-shard.md)
+- [A host installed a cut below its own certified blocks](bugs/host-installed-an-older-cut.md)
+- [A checkpoint kept the credit of a discarded chain](bugs/checkpoint-kept-credit-of-fork.md)
+- [An adopted restore lacked the uncertified handover at its cut](bugs/adopted-restore-lacked-handover.md)
 
 ### Archive
 
@@ -428,6 +437,10 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [The replay of a cart's rejection lacked its leg](bugs/replayed-cart-rejection-lacked-its-leg.md)
 - [A shard retired with the timeout of a cart](bugs/retirement-dropped-cart-timeout.md)
 - [A restored price left its ranges split](bugs/seat-ranges-never-merged.md)
+- [Another operation's claim confirmed a duplicate](bugs/duplicate-confirmed-by-other-operation.md)
+- [A corrected cart overtook the return of its own seats](bugs/cart-retry-overtook-return.md)
+- [A postponed sale opened without its order rate](bugs/postponed-sale-lost-its-rate.md)
+- [A blocked channel refused resends](bugs/blocked-channel-refused-resends.md)
 
 ### Refunds
 
@@ -539,6 +552,9 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A hot seller's seat holds blocked the channel to its shard](bugs/seat-holds-bypassed-hot-seller-limit.md)
 - [A blocked read of the TLS key kept revoked tokens valid](bugs/blocked-tls-read-kept-tokens.md)
 - [Unsent HTTP/2 responses without a body had no limit](bugs/http2-responses-without-lease.md)
+- [A gateway listed a handover without the shard that its committee had added](bugs/handover-listed-before-added-shard.md)
+- [A cached seat map was older than it said](bugs/cached-seat-map-age.md)
+- [A cart blamed a running shard](bugs/cart-blamed-running-shard.md)
 
 ### Index
 
@@ -580,6 +596,10 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A ticket's history listed rejected transfers and listings](bugs/ticket-history-had-rejections.md)
 - [A gateway that could not read its database raised no alert](bugs/unreadable-index-raises-no-alert.md)
 - [An upgrade can make the listings of an event from after a gap unavailable](bugs/upgrade-refuses-event-after-gap.md)
+- [A restored index served missing rows as an answer](bugs/balances-outlived-index-restore.md)
+- [The ends of statements were not what their callers meant](bugs/statement-ends.md)
+- [A retired shard's tip marked the index as broken](bugs/retired-tip-broke-the-chain.md)
+- [An event's feed omitted hops of carts](bugs/event-feed-omitted-cart-hops.md)
 
 ### SDKs
 
@@ -602,6 +622,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [TypeScript did not recognize a stream with a charset](bugs/sdk-stream-with-charset.md)
 - [Resends for a stopped shard took a Python ledger's connections](bugs/sdk-submissions-blocked-by-resends.md)
 - [The SDKs took a cart's leg for an allocation](bugs/sdk-took-cart-leg-for-allocation.md)
+- [A device with a wrong clock could not buy or enter](bugs/device-clock-broke-ids-and-tokens.md)
 
 ### Deployment and upgrades
 
@@ -630,3 +651,4 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [The test of the index's retention timed out on the shared network's history](bugs/retention-test-pruned-shared-history.md)
 - [The peers of a split check raced on the report's path](bugs/check-peers-raced-on-report-path.md)
 - [The dashboard's test lost its hover](bugs/dashboard-test-lost-its-hover.md)
+- [The observers of a benchmark stopped before its generators](bugs/observers-stopped-before-generators.md)
