@@ -81,7 +81,7 @@ The model now has shards of unequal capacity that stall, and clients that resend
 Fixing those left 100 to 120 moves for the on-sale, up to 69 of them at once, and 117 to 135 for the tour. Resends still made the hot buckets of a stalled shard look hotter.
 During refusals a hot bucket now counts with at most 1.25 times its average, unless it has tripled. The largest plan of the ramp has 21 buckets. The price is that a real rise of less than threefold takes several seconds to count.
 
-On real processes, a ramp at 34,000/s ran with a busy loop on one shard's CPU. None of its 84 moves left that shard, but 6 went to it, and took 22 s. A shard for which the others keep refusing now gets no buckets.
+On real processes, a ramp at 34,000/s ran with a busy loop on one shard's CPU. None of its 84 moves left that shard, but 6 went to it, and took 22 s. A shard for which the others keep refusing now gets no buckets, and a second run had 81 moves, none to or from it.
 
 On 70 machines the stadium's first plan moved 114 buckets, 1.7 s after the step, and no other followed. With the site loss it came after 2.5 s. But 37 s after the load had ended, 128 buckets left a slow shard that still worked off its backlog,
 at over 3 times the level of the idle others. The model repeated that with 1,205 moves. The limit for resends now follows the peak of the median level, and the model makes none. The cluster was not run again for it.
@@ -89,14 +89,27 @@ at over 3 times the level of the idle others. The model repeated that with 1,205
 Wrong guesses:
 
 - Excluding a destination after a single stall. It then missed its share of a sale for good, and later plans made up for that: 148 moves instead of 125.
-- Scaling a shard's hot buckets down with its level in every case. A shard that is the first to report a general rise then hid its step until the others had reported, which delayed a real plan by 0.4 s.
+- Scaling a shard's hot buckets down with its level in every case. A shard that is the first to report a general rise then hid its step until the others had reported, which delayed a real plan by 0.2 s.
 - Assuming that every shard always owes 1 s of work removed two false plans, but delayed a ramp's first plan, and its peak rose from 1.20 to 1.32. Both false plans were in the planner's first 5 s, so only those are exempt now.
 - Always equalizing levels, without an account of owed work, would hide a sale on all buckets of a shard and a ramp's first half. Not built.
 - Reserving room on the fee account's shard. A fee takes about 2 µs per replica and a request 42, so its cost of 1 overstates it. The planner divides it by 4, and never moves that bucket.
 
 ## What remains
 
-- A small step waits for its evidence. At 6,000 checkouts/s through a gateway, with committees of 10 and a round trip of 100 ms, the planner saw the step after 1.3 s and the plan came after 2.3 s.
+The goal was a plan within 1 s. These are the ledger times of the first plan, one run each:
+
+| Build | Seconds after the step | Buckets |
+|---|---|---|
+| Before | 1.7 | 86 |
+| Even division | 1.6 | 103 |
+| Inflows | 0.9 | 105 |
+| Inflows, with the sale on shard 0 | 1.6; 0.2 s less in a replay of its views with the later fixes | 105 |
+| With the validators' limit for a hot shard | 1.5 | 105 |
+| The same with all fixes | 1.3 and 1.3 | 105 |
+| The same through a gateway | 2.0 and 2.2 | 101 and 102 |
+
+- The limit for a hot shard admits about 5,000 requests/s at first, and its refusals reach shard 0 only after about 1.1 s. So the evidence of 8,000 takes 0.3 to 0.4 s longer to arrive.
+- A small step waits for its evidence. At 6,000 checkouts/s through a gateway, with committees of 10 and a round trip of 100 ms, the planner saw the step after 1.3 s.
   Its excess of about 9,000/s is that of a burst which must cause no plan if it ends after a second.
-- A sale on all buckets of a shard is not relieved during an overload while its demand is below 3 times the ordinary level, unless other shards refuse three quarters of that level. It looks like a slow shard with resends.
+- A sale on all buckets of a shard is not relieved during an overload while its demand is below 3 times the ordinary level, unless other shards refuse three quarters of that level. It looks like a slow shard with resends. Earlier, any refusals for most of its buckets sufficed.
 - Networks on protocol 5, and those of two shards, plan after two load reports.

@@ -128,3 +128,15 @@ fn slow_shard_that_works_off_its_backlog_after_the_others_is_left_alone() {
     model.run(80_000);
     assert_eq!(model.started.len(), 0);
 }
+
+/// The bug is open: `journal/bugs/planner-moves-off-slow-shards.md`.
+#[test]
+#[should_panic(expected = "the sale was not spread")]
+fn small_sale_on_every_bucket_of_a_shard_is_spread_during_an_overload() {
+    let mut model = Model::new(32, 400_000.0);
+    model.set_refusals(&[BucketId(2)], 20_000);
+    model.run(10_000);
+    model.add_promoter_cost(128, 15_000.0);
+    model.run(20_000);
+    assert!(model.compute_peak_ratio() < 1.5, "the sale was not spread");
+}
