@@ -16,6 +16,8 @@ use crate::eviction::{EvictionPool, Lease};
 const STREAM_OVERHEAD_BYTES: usize = 2 << 10;
 /// An HTTP/2 stream in the send queue whose response was cancelled, or is the library's own.
 const UNLEASED_STREAM_BYTES: usize = 512;
+/// A connection with more calls whose bodies are incomplete gets no further one while the buffers are half full.
+const MAX_RECEIVING_CALL_COUNT: usize = 512;
 
 struct Activity {
     call_count: usize,
@@ -40,6 +42,8 @@ pub struct Caller {
     is_write_blocked: AtomicBool,
     /// The HTTP/2 calls that this poll of the connection has read, less those that it has passed to the guard.
     unseen_call_count: AtomicIsize,
+    /// Each call whose body is incomplete has a clone.
+    receiving_token: Arc<()>,
 }
 
 /// A complete call that the gateway works on. A connection without one is idle.
@@ -90,6 +94,7 @@ impl Caller {
             activity,
             is_write_blocked: AtomicBool::new(false),
             unseen_call_count: AtomicIsize::new(0),
+            receiving_token: Arc::default(),
         }
     }
 
@@ -106,6 +111,13 @@ impl Caller {
         activity.call_count += 1;
         activity.idle_lease = None;
         ActiveCall(self.clone())
+    }
+
+    /// Returns what a call holds while it receives its body, unless it must be refused. An HTTP/2 caller sends all heads
+    /// of a burst before their bodies. Full buffers would close its connection, and its resends would be the next burst.
+    pub fn try_start_receiving(&self) -> Option<Arc<()>> {
+        let has_few_calls = Arc::strong_count(&self.receiving_token) <= MAX_RECEIVING_CALL_COUNT;
+        (has_few_calls || !self.buffers.is_half_full()).then(|| self.receiving_token.clone())
     }
 
     pub fn record_progress(&self) {

@@ -58,6 +58,10 @@ impl EvictionPool {
         Lease { pool: self.clone(), id }
     }
 
+    pub fn is_half_full(&self) -> bool {
+        self.lock_holders().total_amount > self.capacity / 2
+    }
+
     pub fn evict_oldest(&self) {
         self.lock_holders().evict_oldest();
     }

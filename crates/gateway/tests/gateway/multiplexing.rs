@@ -223,3 +223,24 @@ fn sent_responses_without_a_body_leave_their_connection_open() {
         }
     });
 }
+
+#[test]
+fn burst_of_heads_is_partly_refused_and_its_connection_stays_open() {
+    let fixture = start_gateway(ConnectionLimits { max_buffered_bytes: 16 << 20, ..Default::default() });
+    run_with_connection(&fixture, async |sender, _| {
+        let head = Request::post("http://localhost/v1/requests").header("content-type", "application/json");
+        let head = head.body(()).unwrap();
+        let mut calls = Vec::new();
+        // Each health check shows that the gateway has read the heads before it.
+        for _ in 0..100 {
+            for _ in 0..100 {
+                calls.push(sender.clone().ready().await.unwrap().send_request(head.clone(), false).unwrap());
+            }
+            assert_eq!(send_call(&sender, "http://localhost/health", None).await.0, 200);
+        }
+        assert_eq!(calls.pop().unwrap().0.await.unwrap().status(), 503);
+        let (response, mut stream) = calls.swap_remove(0);
+        stream.send_data("{}".into(), true).unwrap();
+        assert_eq!(response.await.unwrap().status(), 400);
+    });
+}
