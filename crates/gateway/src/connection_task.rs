@@ -53,6 +53,15 @@ impl<F: Future + Send + 'static> hyper::rt::Executor<F> for CallExecutor {
     }
 }
 
+/// Dropping it cancels the calls. Each of them holds a clone of the executor, so nothing else would ever free them.
+struct CallCanceller<'a>(&'a CallExecutor);
+
+impl Drop for CallCanceller<'_> {
+    fn drop(&mut self) {
+        self.0.calls.lock().unwrap_or_else(PoisonError::into_inner).clear();
+    }
+}
+
 /// Notes that there is work, and wakes the task only while that waits for work.
 #[derive(Default)]
 struct WorkSignal {
@@ -89,6 +98,7 @@ impl WorkSignal {
 
 /// Returns once `connection` ends, which cancels its calls. `executor` is that of `connection`.
 pub async fn run_connection(connection: impl Future, executor: CallExecutor) {
+    let _canceller = CallCanceller(&executor);
     let (mut connection, CallExecutor { signal, waker, .. }) = (pin!(connection), &executor);
     loop {
         let (mut has_work, mut call_count) = (true, 0);

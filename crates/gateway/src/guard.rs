@@ -157,7 +157,8 @@ impl Guard {
         let (access, mut bytes) = (self.check_access(&head.uri, &head.headers), Vec::new());
         if !body.is_end_stream() {
             let message = "too many calls of this connection have an incomplete body; resend it";
-            let _token = caller.try_start_receiving().ok_or_else(|| ApiError::new(Code::Overloaded, message))?;
+            let _token =
+                caller.try_start_receiving().ok_or_else(|| ApiError::new(Code::Overloaded, message))?;
             let lease = caller.create_buffer_lease(head_size);
             // Closing with unread input would reset the connection before a refused caller has read the error.
             let append_data = |data: &[u8]| {

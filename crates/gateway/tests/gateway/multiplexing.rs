@@ -14,8 +14,9 @@ use serde_json::json;
 use socket2::{Domain, Socket, Type};
 use tokio::task::JoinHandle;
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, wait_until};
 use crate::limits::{assert_write_is_admitted, open_stream};
+use crate::waiting_calls::count_queued_requests;
 
 const STREAM_TYPE: &str = "application/x-ndjson";
 const HEADERS: u8 = 1;
@@ -243,4 +244,18 @@ fn burst_of_heads_is_partly_refused_and_its_connection_stays_open() {
         stream.send_data("{}".into(), true).unwrap();
         assert_eq!(response.await.unwrap().status(), 400);
     });
+}
+
+#[test]
+fn closed_connection_frees_the_slots_of_its_calls() {
+    let fixture = start_gateway(ConnectionLimits::default());
+    run_with_connection(&fixture, async |sender, _| {
+        let mut streams = Vec::new();
+        while count_queued_requests(&fixture) == 0.0 {
+            let requests = Vec::from_iter((0..1000).map(|_| fixture.sign_request()));
+            let body = json!({"requests": requests, "timeout_ms": 600_000}).to_string();
+            streams.push(send_call(&sender, "http://localhost/v1/batches", Some(body)).await);
+        }
+    });
+    wait_until(|| count_queued_requests(&fixture) == 0.0);
 }

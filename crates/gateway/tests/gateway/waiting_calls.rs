@@ -123,7 +123,7 @@ fn open_admitted_batch(fixture: &Fixture, mut requests: Vec<String>, wait_for: &
     stream
 }
 
-fn count_queued_requests(fixture: &Fixture) -> f64 {
+pub fn count_queued_requests(fixture: &Fixture) -> f64 {
     let mut text = String::new();
     open_stream(fixture, "GET /metrics HTTP/1.0\r\n\r\n").read_to_string(&mut text).unwrap();
     text.lines()
