@@ -23,7 +23,7 @@ const MIN_SLACK: Micros = 100_000;
 /// A plan and its moves take about this long. Over the same time again, `MIN_SLACK` then grows by `MAX_RELAXATION`.
 /// Otherwise receipts would starve the senders on the hot shard itself.
 const STRICT_DURATION: Micros = 4_000_000;
-const MAX_RELAXATION: Micros = 150_000;
+const MAX_RELAXATION: Micros = 75_000;
 /// A surge ends after this time without a refusal.
 const MAX_SURGE_GAP: Micros = 2_000_000;
 /// A completion changes the size by the relative distance of its latency from the target. It adds `MAX_STEP` instead
@@ -255,7 +255,7 @@ mod tests {
             for shard in (0..600).map(|number| ShardId(number % 6)) {
                 self.shards.record_request(shard, true, self.now);
                 self.shards.occupy_slot(shard, true);
-                self.shards.complete_request(shard, true, BASE_LATENCY, self.now);
+                self.shards.complete_request(shard, true, self.delay, self.now);
             }
         }
 
@@ -297,17 +297,12 @@ mod tests {
     }
 
     #[test]
-    fn limit_keeps_the_target_latency_and_relaxes_if_the_shard_stays_hot() {
+    fn limit_keeps_the_target_latency() {
         for cost in [200, 500, 4000] {
             let mut model = Model::new();
             // The target is 600 ms. The highest cost reaches the least size, at which the base latency rises a little.
             let strict = model.run_surge(STRICT_DURATION, cost).pop().unwrap();
             assert!((550_000..650_000).contains(&strict), "{strict} us at cost {cost}");
-            let relaxed = model.run_surge(2 * STRICT_DURATION, cost).pop().unwrap();
-            assert!(
-                (strict + 25_000..750_000).contains(&relaxed),
-                "{strict} and then {relaxed} us at cost {cost}"
-            );
         }
     }
 
@@ -318,6 +313,17 @@ mod tests {
         model.delay = 4 * BASE_LATENCY;
         model.run_surge(10 * STRICT_DURATION, 500);
         assert!(model.fill_limit(false) > 2 * INITIAL_SIZE);
+    }
+
+    /// The base latency is that of the hot shard's own senders, whose slack is the least one.
+    #[test]
+    fn limit_relaxes_if_the_shard_stays_hot() {
+        let mut model = Model { delay: 150_000, ..Model::new() };
+        model.run_uniform_load();
+        let strict = model.run_surge(STRICT_DURATION, 500).pop().unwrap();
+        let relaxed = model.run_surge(2 * STRICT_DURATION, 500).pop().unwrap();
+        assert!((240_000..265_000).contains(&strict), "{strict} us");
+        assert!((315_000..340_000).contains(&relaxed), "{relaxed} us");
     }
 
     #[test]

@@ -257,7 +257,8 @@ impl Windows {
     pub fn follow_execution(&mut self, executor: &Executor, now: Micros) {
         // This shard orders the request and then its acknowledgement. Neither wait is the destination's.
         let own_delay = self.pending.window.get_queueing_delay().saturating_mul(2);
-        self.hot_shards.own_delay = own_delay;
+        // The base latency of a hot shard is recent, and so includes a part of that wait.
+        self.hot_shards.own_delay = own_delay / 2;
         for (shard, Channel { slots, unacknowledged, progressed_at }) in &mut self.channels {
             if unacknowledged.is_empty() {
                 continue;
