@@ -48,6 +48,8 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [old-block-reads](decisions/old-block-reads.md): Disk reads that a peer can ask for
 - [slow-start](decisions/slow-start.md): A window follows a step within a few round trips
 - [fee-shard](decisions/fee-shard.md): What a fee costs its shard, why fees are not summed, and cheaper row look-ups
+- [hot-shard-limit](decisions/hot-shard-limit.md): A stricter limit keeps the queue before a hot shard short, so that its moves are fast
+- [backlog-pacing](decisions/backlog-pacing.md): How fast a client sends its backlog, when it resends, and how a gateway ends an overload
 
 ### Moves and the planner
 
@@ -60,6 +62,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [planner](decisions/planner.md): When to move, and which buckets
 - [planner-demand](decisions/planner-demand.md): Load reports that include refusals and reads
 - [planner-steps](decisions/planner-steps.md): Inflow reports, an even division of hot buckets, and an account of owed work for slow shards
+- [moves-under-overload](decisions/moves-under-overload.md): The phases of a move off a saturated shard, and a window that lost
 
 ### Storage and recovery
 
@@ -214,6 +217,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [Each unverified bundle made a validator read a channel's early window](bugs/unverified-bundle-read-early-window.md)
 - [Leads about validators that were tried](bugs/validator-leads.md)
 - [Wasteful connections displaced a busy sender of the same rank](bugs/wasteful-connections-share-rank.md)
+- [The start of a flood inflated the base latency of its lane](bugs/flood-inflated-its-base-latency.md)
 
 ### Storage and state sync
 
@@ -310,6 +314,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A stalled move's deltas filled their channel without bound](bugs/stalled-move-deltas.md)
 - [A clock jump deleted the volumes of buckets that had left](bugs/volumes-of-moved-buckets.md)
 - [The planner moved buckets off slow shards, and too few off a hot one](bugs/planner-moves-off-slow-shards.md)
+- [A saturated source needed 3 to 11 s to serve a few MiB](bugs/saturated-source-exported-slowly.md)
 
 ### Restore
 
@@ -523,6 +528,8 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [`status` reported a healthy distant shard as silent](bugs/status-missed-distant-shard.md)
 - [Tentative replies of discarded blocks](bugs/tentative-replies-of-discarded-blocks.md)
 - [A write of a moved account waited for its silent first shard](bugs/write-waited-for-silent-first-shard.md)
+- [A client's backlog drained at a capacity from before a move](bugs/backlog-drained-at-stale-capacity.md)
+- [Checkouts lost their holds in an unannounced sale](bugs/releases-waited-behind-holds.md)
 
 ### Gateway and dashboard
 
@@ -555,6 +562,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A gateway listed a handover without the shard that its committee had added](bugs/handover-listed-before-added-shard.md)
 - [A cached seat map was older than it said](bugs/cached-seat-map-age.md)
 - [A cart blamed a running shard](bugs/cart-blamed-running-shard.md)
+- [An overload through gateways sustained itself](bugs/gateway-overload-sustained-itself.md)
 
 ### Index
 
