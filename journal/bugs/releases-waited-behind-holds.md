@@ -23,7 +23,7 @@ One run each on 8 Xeon virtual CPUs, with crate-local LTO:
 | The grant and then the confirmation each waited 2 to 3 s in a channel | The [limit for a hot shard](../decisions/hot-shard-limit.md) |
 | A validator that did not have the grants in its caches treated a confirmation as an order, on each retry. By reading; we did not count these. | Before it refuses one, a job reads its rows. Such reads are paced per client, so forged confirmations gain nothing. |
 
-**Result.** With the changes to moves, plans and clients, no hold was lost in any of 6 direct runs. Through a gateway, four runs of different settings lost 0, 1, 75 and 201; the last two had a stricter limit that was not adopted. These runs preceded the last fix of the table.
+**Result.** With the changes to moves, plans and clients, no hold was lost in any of 6 direct runs. Through a gateway, four runs of different settings lost 0, 1, 75 and 201; the last two had a stricter limit that was not adopted. These runs preceded the last fix of the table. With it, two direct runs and two through a gateway lost none.
 
 **Open.** A caller has at most 16,384 calls on one connection to a gateway. If waiting holds fill it, its confirmations wait in the caller, where no exemption helps. The benchmark's generator has one such queue per thread,
 and loses holds once the backlog exceeds it. A confirmation also waits in the channel to a saturated issuer, since channels keep their order.

@@ -38,8 +38,9 @@ Each pair is one executable with a switch.
 | | On; the second run had 11% steal | 3.1; 8.3 | 1.6; 3.6 | 3.6; 4.5 | 34,546; 132,141 |
 | | **And a late completion counts three times** | 2.6 | 1.2 | 3.0 | 34,262 |
 | With the recovery from stalls, while tests saturated the other cores | On | 10.3 | 3.2 | 4.6 | 231,971 |
+| The final version | On | 2.4 | 1.1 | 2.9 | 27,070 |
 
-In the last run the validators used all of their CPUs for 28,000 requests/s, where other runs used 88% for 31,000. Through a gateway, that build had a p99 of 6.1 s and lost no hold.
+Through a gateway, the final version had a p99 of 4.9 s and moves of 6.5 s, in one run. In the run with 10.3 s the validators used all of their CPUs for 28,000 requests/s, where other runs used 88% for 31,000. Through a gateway, that build had a p99 of 6.1 s and lost no hold.
 In the first pair, only the second run exempted releases.
 In the simulator, a step to 16,000 payments/s for a slow shard had 2,778 ms from saved to settled without the limit, and 672 ms with it. One account at twice the capacity settles about 8,000/s instead of 6,000/s,
 since the hot shard spends less on its own senders.
@@ -59,7 +60,7 @@ since the hot shard spends less on its own senders.
 | A base latency that follows the mean until the first refusal | The limit for the hot shard's own senders took their queue for the base, and grew to 1,650 |
 | A slow start whenever the latency is low | Each lull caused an overshoot. The simulator's goodput alternated between 7,000 and 13,000/s. |
 | No bound on how fast the limit shrinks | One late round trip took it from 2,000 slots to 50, and it regrew by a fifth per round trip. After a pause of 0.7 s, one account settled about 16,000/s for the next 8 s, against 26,000/s before. With at most one halving per round trip and a slow start to half of the earlier size, it had 31,000/s again after 3 s. |
-| A target that includes twice the sender's own queueing delay, and a least slack that grows to 250 ms | Beside one account at five times the capacity, the simulator's other payments had a p99 around 1,000 ms. With that delay once it is 978 ms, with 175 ms alone 1,017 ms, and with both 801 ms at no lower goodput. Both were adopted after the last run on real processes. |
+| A target that includes twice the sender's own queueing delay, and a least slack that grows to 250 ms | Beside one account at five times the capacity, the simulator's other payments had a p99 around 1,000 ms. With that delay once it is 978 ms, with 175 ms alone 1,017 ms, and with both 801 ms at no lower goodput. Both were adopted. |
 | Counting refused requests toward becoming hot | Retries would make any full shard hot. Changed by argument. |
 | A slack of 0.3 times the base instead of 0.5 | Direct: p99 2.2 and 2.5 s, and moves of 2.3 s twice, which is better. Through a gateway: 12.7 and 10.9 s, because the first plans moved only 49 and 76 of about 100 buckets. It needs a planner that does not depend on admitted load. |
 | Windows with a quarter of the least size and half of the initial size | Through a gateway, the channels' latency after the moves was 1.7 s instead of 3 s, and the p99 4.8 s instead of 6.2 s, in one pair that also differed in the weight of late completions. It would slow each opening on fast machines, which we could not measure. Not adopted. |
