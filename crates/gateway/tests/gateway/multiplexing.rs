@@ -248,14 +248,23 @@ fn burst_of_heads_is_partly_refused_and_its_connection_stays_open() {
 
 #[test]
 fn closed_connection_frees_the_slots_of_its_calls() {
-    let fixture = start_gateway(ConnectionLimits::default());
-    run_with_connection(&fixture, async |sender, _| {
-        let mut streams = Vec::new();
-        while count_queued_requests(&fixture) == 0.0 {
-            let requests = Vec::from_iter((0..1000).map(|_| fixture.sign_request()));
-            let body = json!({"requests": requests, "timeout_ms": 600_000}).to_string();
-            streams.push(send_call(&sender, "http://localhost/v1/batches", Some(body)).await);
+    let fixture = start_gateway(ConnectionLimits { max_buffered_bytes: 1 << 20, ..Default::default() });
+    run_with_connection(&fixture, async |sender, connection| {
+        let head = Request::post("http://localhost/v1/requests").header("content-type", "application/json");
+        let (head, mut calls) = (head.body(()).unwrap(), Vec::new());
+        while count_queued_requests(&fixture) < 500.0 {
+            for _ in 0..200 {
+                let body = json!({"request": fixture.sign_request(), "timeout_ms": 600_000}).to_string();
+                let mut call =
+                    sender.clone().ready().await.unwrap().send_request(head.clone(), false).unwrap();
+                call.1.send_data(body.into(), true).unwrap();
+                calls.push(call);
+            }
+            assert_eq!(send_call(&sender, "http://localhost/health", None).await.0, 200);
         }
+        // These fill the buffers, so the gateway closes the connection before any call is reset.
+        let _heads: Vec<_> = (0..2000).map(|_| sender.clone().send_request(head.clone(), false)).collect();
+        connection.await.unwrap();
     });
     wait_until(|| count_queued_requests(&fixture) == 0.0);
 }
