@@ -30,6 +30,9 @@ f+1 refusals now start a queue, and only 2f+1 limit its rate. We suspect this in
 Validators ignore age, so a younger queue's answers also release calls of the oldest one. With 1/8 per answer, the model's longest wait was 12.2 s where 6.7 s is the least; with 3/4 it is under 10 s.
 A moved call earns its own release, up to 1,024 at once.
 
+A queue without answers probes with a 32nd of its length, from 2 to 64 calls, at most every 150 ms instead of 32 calls every 20 ms. Short queues thus send far fewer, and the longest restart from twice as many.
+Those send more in an outage of 60 s, so the bound of their test rose from 4,000 to 5,000 probes.
+
 ## A yielding backlog
 
 | Option | Result |

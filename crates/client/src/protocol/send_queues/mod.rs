@@ -205,3 +205,25 @@ impl SendQueues {
         self.queues.values().filter_map(find_deadline).min()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn new_calls_go_first_only_while_the_backlog_yields() {
+        const TIMEOUT: Micros = 60_000_000;
+        for (drain_time, expected) in [(2_000_000, [10_000, 10_001]), (Micros::MAX, [0, 1])] {
+            let (mut queues, class, mut now) = (SendQueues::new(drain_time), SendClass::default(), 0);
+            (0..10_000).for_each(|call| queues.push(class, CallId(call), now, now));
+            for arrival_count in [3000; 4].into_iter().chain([10; 8]) {
+                now += 500_000;
+                (0..arrival_count).for_each(|_| _ = queues.try_bypass(class, now));
+                (0..1000).for_each(|_| queues.record_answer(class, 0, now, now));
+                queues.follow_backlog(TIMEOUT, now);
+            }
+            (10_000..10_002).for_each(|call| queues.push(class, CallId(call), now, now));
+            assert_eq!(queues.release_calls(TIMEOUT, now)[..2], expected.map(CallId));
+        }
+    }
+}
