@@ -244,6 +244,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [One faulty validator stopped its shard with a checkpoint that only it could prove](bugs/sync-stuck-on-unproven-checkpoint.md)
 - [One faulty validator filled the disks of all correct ones](bugs/uncommitted-batches-filled-disks.md)
 - [The block cache hid a flipped bit from the scan of a checkpoint](bugs/block-cache-hid-damaged-checkpoint.md)
+- [A member that joined a committee during a state sync executed its commits twice](bugs/term-started-during-state-sync.md)
 
 ### Time and clocks
 

@@ -39,6 +39,8 @@ pub(super) struct Terms {
     decided_round: Round,
     /// The archiver still reads the batches of its last commits.
     pub previous_consensus: Option<Consensus>,
+    /// The height and the position of the snapshot that a state sync has chosen last.
+    chosen_snapshot: Option<(Height, Vec<u8>)>,
     /// While the committee has ended above it: the executed height, and since when it is unchanged.
     stall: Option<(Height, Micros)>,
     peer_rotation: Option<PeerRotation>,
@@ -129,6 +131,7 @@ impl Terms {
             rng: ChaCha20Rng::from_seed(mojave_crypto::hash_parts(&[b"mojave/terms", &seed]).0),
             decided_round: get_decided_round(term.index),
             previous_consensus: None,
+            chosen_snapshot: None,
             stall: None,
             peer_rotation: None,
             peer_term_indexes: Vec::new(),
@@ -283,8 +286,23 @@ impl Validator {
         self.terms.gossip.announce_handovers(&self.config.network, &mut self.outbox, now);
     }
 
+    pub(super) fn handle_snapshot_chosen(&mut self, height: Height, position: Vec<u8>, now: Micros) {
+        self.terms.chosen_snapshot = Some((height, position));
+        self.install_chosen_position(now);
+    }
+
+    /// The consensus of the chosen snapshot's term continues from that snapshot, whichever of the two came first. From an
+    /// earlier position, it would deliver commits that the snapshot has executed.
+    fn install_chosen_position(&mut self, now: Micros) {
+        if let Some((height, position)) = &self.terms.chosen_snapshot
+            && self.is_in_term(*height)
+        {
+            self.consensus.install_position(position, &mut *self.log, now);
+        }
+    }
+
     /// Returns whether the position of the snapshot at `height` is one of the running consensus.
-    pub(super) fn is_in_term(&self, height: Height) -> bool {
+    fn is_in_term(&self, height: Height) -> bool {
         let term = self.get_term();
         get_term_start(term) <= Some(height)
             && term.get_successor().is_none_or(|next| height + 1 < next.first_height)
@@ -322,6 +340,9 @@ impl Validator {
         consensus.set_protocol_version(self.pipeline.executor().get_system_config().protocol_version);
         self.terms.previous_consensus = Some(std::mem::replace(&mut self.consensus, consensus));
         (self.terms.index, self.terms.decided_round) = (term.index, Round(0));
+        if self.sync.has_chosen_snapshot() {
+            self.install_chosen_position(now);
+        }
         self.terms.peer_rotation = None;
         self.terms.gossip.restart_exchanges(&self.config.network, now);
         self.outbox.discard_consensus_messages();

@@ -292,9 +292,7 @@ impl Validator {
             }
             mojave_sync::Output::SnapshotChosen { position, height } => {
                 self.pipeline.certification.prefetcher.start(height);
-                if self.is_in_term(height) {
-                    allow_blocking_reads(|| self.consensus.install_position(&position, &mut *self.log, now))
-                }
+                allow_blocking_reads(|| self.handle_snapshot_chosen(height, position, now))
             }
             mojave_sync::Output::SnapshotStalled => self.resume_from_log(now),
             mojave_sync::Output::SnapshotUnavailable => {
