@@ -22,7 +22,7 @@ A window starts at four times its least size, lets small classes double that, an
 | Limit the requests for hot accounts | With 128 accounts, a validator needs 1,000 requests, or 1.5 s, to find them hot. Not built. |
 | **A second limit for the shard that a validator's requests concentrate on** | That shows within about 100 requests. It ends by itself when the buckets have moved, and the new owners have their whole windows. |
 
-The limit starts at a window's least size, and each completion changes it. An account that at most 2 of the last 4,096 requests name has separate slots, which protects the neighbors before any account is hot.
+The limit starts at [twice](#the-initial-size) a window's least size, and each completion changes it. An account that at most 2 of the last 4,096 requests name has separate slots, which protects the neighbors before any account is hot.
 Only a validator's own measurements count, so no peer can change the limit. A client can make a shard hot, which holds that shard to 1.5 times its latency and no less.
 
 ## What it gains
@@ -47,10 +47,29 @@ since the hot shard spends less on its own senders.
 
 ## What it costs
 
-- A step within the capacity starts from a quarter of the window. In the simulator its p99 rose from 1,951 to 2,450 ms.
+- A step within the capacity starts from half of the window, and started from a quarter in the runs above. In the simulator its p99 rose from 1,951 to 2,450 ms.
 - The planner sees less of a step. Its first plan came 1.7 to 1.8 s after the step, against 1.5 s without the limit.
 - One account at 58,500 payments/s, which no move helps, settled 38,000/s against 37,200/s, in one pair. But the hot shard's own senders starved, and 6,071 of their calls were refused for good.
   So the least slack now grows from 100 to 175 ms after 4 s. Later runs, with 250 ms, still had 11,000 to 53,000 such refusals and no timeout, but on a slower machine and without a control.
+
+## The initial size
+
+The limit first started at a window's least size, and so refused the start of a step that the shard could take. On 32 shared CPUs, `sudden-sale.toml` at half its rate had a worst p99 of 1.56 to 1.72 s, against 0.89 to 0.98 s in 0.2.0.
+We repeated that on 8 CPUs with 4 shards of 4 and 22,000 requests/s, while tests ran on the other cores. Each figure is one run. The limit caused nearly all of the difference, and the larger plan did not.
+
+| Initial size, in least sizes | That step's worst p99, ms | The same for transfers | The sale's worst p99, s | Through a gateway, s | Holds lost through it | The simulator's step beyond the capacity, ms |
+|---|---|---|---|---|---|---|
+| 0.2.0 | 527 | 377 | | | | |
+| No limit | 550 | 393 | | | | |
+| 1 | 879 | 583 | 2.4 | 5.7; 6.3 | 1; 0 | 544 |
+| **2** | 606; 586 | 427; 419 | 13.7; 2.0; 2.5 | 5.3; 6.3 | 0; 0 | 559 |
+| 3 | 559 | 402 | 1.9 | 5.7; 6.8; 5.8 | 2; 0; 2 | 765 |
+| 4 | 546 | 384 | 1.9 | 4.1 | 0 | 982, where its test allows 900 |
+
+An earlier pair with 5 to 7% steal had 797 ms for 0.2.0 and 1,064 ms for size 1. Size 3 made the moves through a gateway take 7.3 s, against 5.9 and 6.4 s for size 1, and 6.4 and 7.7 s for size 2.
+The run with 13.7 s lost 4,519 holds. Its moves had ended after 2.3 s, and it was healthy for 10 s more, until other processes left the validators 1.5 CPUs instead of 5.
+
+Size 2 still costs 60 to 80 ms here. The step on 32 CPUs is over twice as large for the same limit, so more of its regression probably remains. It was not run again.
 
 ## What failed
 

@@ -112,4 +112,6 @@ The goal was a plan within 1 s. These are the ledger times of the first plan, on
 - A small step waits for its evidence. At 6,000 checkouts/s through a gateway, with committees of 10 and a round trip of 100 ms, the planner saw the step after 1.3 s.
   Its excess of about 9,000/s is that of a burst which must cause no plan if it ends after a second.
 - A sale on all buckets of a shard is not relieved during an overload while its demand is below 3 times the ordinary level, unless other shards refuse three quarters of that level. It looks like a slow shard with resends. Earlier, any refusals for most of its buckets sufficed.
+- On 32 shared CPUs, `bots.toml` at half its rate made 101 to 374 moves for a promoter with 8 accounts, against 7 to 180 in 0.2.0. Its worst p99 was 1.5 to 1.7 s, against 1.1 to 1.3 s. That was before the last change for slow shards.
+  After it, 4 shards of 4 on 8 CPUs made 7 and 8 moves in 15 s, at 0.15 and 0.4 times the rate. The cause is unknown, and these smaller runs do not show that it is gone.
 - Networks on protocol 5, and those of two shards, plan after two load reports.

@@ -33,7 +33,9 @@ const SLOW_START_SLACK_FRACTION: f64 = 0.5;
 const MAX_STEP: f64 = 2.0;
 /// A late completion counts this many times, but removes at most its own slot.
 const LATE_STEP_FACTOR: f64 = 3.0;
-/// The least size, relative to the least initial one.
+/// The least initial size, relative to `min_window_size`. A lower one refuses the start of a step that the shard can take.
+const INITIAL_SIZE_FACTOR: usize = 2;
+/// The least size is `min_window_size` divided by this.
 const MIN_SIZE_DIVISOR: usize = 4;
 
 struct Surge {
@@ -48,7 +50,7 @@ struct Surge {
 struct Limit {
     size: f64,
     /// Requests for rare counterparties may always have this many slots.
-    initial_size: usize,
+    rare_slot_limit: usize,
     /// The mean latency before the surge, and when it was last updated.
     base_latency: Option<Micros>,
     updated_at: Micros,
@@ -96,7 +98,7 @@ struct Destination {
 
 pub(super) struct HotShards {
     shard_count: usize,
-    min_initial_size: usize,
+    min_window_size: usize,
     /// The destinations of the recent requests.
     recent: VecDeque<ShardId>,
     destinations: BTreeMap<ShardId, Destination>,
@@ -106,9 +108,9 @@ pub(super) struct HotShards {
 }
 
 impl HotShards {
-    pub fn new(own_shard: ShardId, shard_count: usize, min_initial_size: usize) -> Self {
+    pub fn new(own_shard: ShardId, shard_count: usize, min_window_size: usize) -> Self {
         let (recent, destinations) = Default::default();
-        Self { shard_count, min_initial_size, recent, destinations, own_delay: 0, own_shard }
+        Self { shard_count, min_window_size, recent, destinations, own_delay: 0, own_shard }
     }
 
     fn record_arrival(&mut self, shard: ShardId, now: Micros) {
@@ -131,12 +133,12 @@ impl HotShards {
             && destination.recent_count >= RECENT_REQUESTS_PER_SHARD
             && destination.recent_count * (shard_count - 1) > HOT_START_FACTOR * other_count
         {
-            let initial_size = self.min_initial_size.max(destination.slot_count * 5 / 4);
-            let (size, base_latency) = (initial_size as f64, destination.mean_latency);
+            let rare_slot_limit = self.min_window_size.max(destination.slot_count * 5 / 4);
+            let size = rare_slot_limit.max(INITIAL_SIZE_FACTOR * self.min_window_size) as f64;
             destination.limit = Some(Limit {
                 size,
-                initial_size,
-                base_latency,
+                rare_slot_limit,
+                base_latency: destination.mean_latency,
                 updated_at: now,
                 surge: None,
                 round_floor: (now, size / 2.0),
@@ -154,7 +156,7 @@ impl HotShards {
         };
         let size = limit.size as usize;
         slot_count < size
-            || is_rare && rare_count < limit.initial_size
+            || is_rare && rare_count < limit.rare_slot_limit
             || slot_count < size * 5 / 4 && is_small()
     }
 
@@ -200,7 +202,7 @@ impl HotShards {
         *mean_latency = Some(mean);
         let Some(limit) = limit else { return };
         let own_delay = if shard == self.own_shard { 0 } else { self.own_delay };
-        let min_size = self.min_initial_size.div_ceil(MIN_SIZE_DIVISOR) as f64;
+        let min_size = self.min_window_size.div_ceil(MIN_SIZE_DIVISOR) as f64;
         let base_latency = limit.update_base_latency(mean, min_size, now);
         let (expected, slack) = ((base_latency + own_delay) as f64, limit.compute_slack(base_latency, now));
         let may_slow_start = limit.surge.as_mut().is_none_or(|surge| {
@@ -222,7 +224,7 @@ impl HotShards {
                 distance.min(LATE_STEP_FACTOR * distance).clamp(-1.0, MAX_STEP)
             };
         let max_size = *used_count + if may_slow_start { *used_count } else { *used_count / 4 };
-        if step < 0.0 || limit.size < max_size.max(self.min_initial_size) as f64 {
+        if step < 0.0 || limit.size < max_size.max(self.min_window_size) as f64 {
             limit.size = min_size.max(limit.round_floor.1).max(limit.size + step);
         }
     }
@@ -232,7 +234,7 @@ impl HotShards {
 mod tests {
     use super::*;
 
-    const INITIAL_SIZE: usize = 100;
+    const MIN_WINDOW_SIZE: usize = 100;
     const HOT_SHARD: ShardId = ShardId(1);
     const BASE_LATENCY: Micros = 400_000;
 
@@ -246,7 +248,7 @@ mod tests {
         /// Six shards have had the same number of requests.
         fn new() -> Self {
             let mut model =
-                Self { shards: HotShards::new(ShardId(0), 6, INITIAL_SIZE), delay: BASE_LATENCY, now: 0 };
+                Self { shards: HotShards::new(ShardId(0), 6, MIN_WINDOW_SIZE), delay: BASE_LATENCY, now: 0 };
             model.run_uniform_load();
             model
         }
@@ -289,10 +291,10 @@ mod tests {
     #[test]
     fn surge_starts_at_the_initial_size_and_leaves_slots_for_rare_counterparties() {
         let mut model = Model::new();
-        assert_eq!(model.fill_limit(false), INITIAL_SIZE);
+        assert_eq!(model.fill_limit(false), 2 * MIN_WINDOW_SIZE);
         assert!(model.shards.has_free_slot(HOT_SHARD, false, || true));
         assert!(model.shards.has_free_slot(ShardId(2), false, || false));
-        assert_eq!(model.fill_limit(true), INITIAL_SIZE);
+        assert_eq!(model.fill_limit(true), MIN_WINDOW_SIZE);
         assert!(!model.shards.has_free_slot(HOT_SHARD, false, || true));
     }
 
@@ -312,7 +314,7 @@ mod tests {
         model.run_surge(STRICT_DURATION, 500);
         model.delay = 4 * BASE_LATENCY;
         model.run_surge(10 * STRICT_DURATION, 500);
-        assert!(model.fill_limit(false) > 2 * INITIAL_SIZE);
+        assert!(model.fill_limit(false) > 2 * MIN_WINDOW_SIZE);
     }
 
     /// The base latency is that of the hot shard's own senders, whose slack is the least one.
