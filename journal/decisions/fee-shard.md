@@ -68,5 +68,5 @@ With `MIMALLOC_ALLOW_THP=0`, one run had no such stall, and took 192 µs instead
 ## What stands in the way
 
 - **The fee shard's excess grows with the number of shards.** With purchases alone it is a quarter of a shard's load at 6 shards, and by extrapolation two thirds at 16. Its validators also receive 94 bytes per fee, which matters where packets are expensive.
-  We did not measure that on separate machines. If that shard saturates there without hot buckets, complete the sum.
+  [On separate machines](unannounced-sale.md#what-stands-in-the-way), that shard seems to fall behind while a site is down, so the sum may be worth completing.
 - **The profile is now flat.** `memmove` has 9%, and none of its callers had 1%. Signatures take about a seventh, compressing blocks 7%, and flushes and checkpoints 8%. No function of execution has 2%.
