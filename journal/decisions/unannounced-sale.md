@@ -11,16 +11,16 @@ The smallest cluster that holds these loads is that of [the earlier table](time-
 
 ## The changes
 
-Each part has its own entry, with its options and the gain of each change by itself. These are single runs on 8 cores, where the release had a worst p99 of 24 to 36 s.
+Each part has its own entry, with its options and the gain of each change by itself. These are single runs on 8 cores, where the code before them had a worst p99 of 24 to 36 s.
 
 | Change, by itself | Worst p99, s | Entry |
 |---|---|---|
-| Transfers do not wait for the executor | 4.8 and 7.2 | [moves-under-overload](moves-under-overload.md) |
+| Transfers do not wait for the executor | 4.8 | [moves-under-overload](moves-under-overload.md) |
 | A short queue before the hot shard, and releases pass the windows | 8.4 | [hot-shard-limit](hot-shard-limit.md) |
 | Clients pace their backlog by rates | 9.3 and 16.5 | [backlog-pacing](backlog-pacing.md) |
 | One plan for the whole step | 11.1 | [planner-steps](planner-steps.md) |
 | No fees at all, as the limit of summing them | 24 and 34 | [fee-shard](fee-shard.md) |
-| All but the last | 2.0 to 3.1 | |
+| All but the last | 2.0 to 3.1; 8.3 to 13.7 in three runs that other processes disturbed | |
 
 ## The machines
 

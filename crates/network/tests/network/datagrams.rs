@@ -120,7 +120,10 @@ fn datagrams_reach_a_host_name_whose_connections_come_from_another_address() {
 #[test]
 fn datagrams_pass_between_ipv4_and_dual_stack_listeners() {
     let mut fixture = create_fixture();
-    fixture.listeners[1] = mojave_network::bind_all_interfaces(0).unwrap();
+    // Any UDP socket of the machine may have the number of a free TCP port.
+    fixture.listeners[1] = std::iter::repeat_with(|| mojave_network::bind_all_interfaces(0).unwrap())
+        .find(|listener| std::net::UdpSocket::bind(listener.local_addr().unwrap()).is_ok())
+        .unwrap();
     *fixture.get_address(1) = format!("localhost:{}", fixture.listeners[1].local_addr().unwrap().port());
     open_path(&mut fixture.start_validator(0), &mut fixture.start_validator(1));
 }
