@@ -183,6 +183,8 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [catch-up-on-a-shared-machine](decisions/catch-up-on-a-shared-machine.md): Why returning validators slow the others
 - [protocol-5-cost](decisions/protocol-5-cost.md): Protocol 5 against the previous release, and the goals that it misses
 - [unannounced-sale](decisions/unannounced-sale.md): The collapse of an unannounced sale, before and after, and where its time goes
+- [unannounced-sale-on-one-machine](decisions/unannounced-sale-on-one-machine.md): The new overload handling against 0.2.0, including the workloads that became worse
+- [slow-disk-windows](decisions/slow-disk-windows.md): What is written in the on-sale's slowest windows
 
 ## Bugs
 
