@@ -69,7 +69,7 @@ We repeated that on 8 CPUs with 4 shards of 4 and 22,000 requests/s, while tests
 An earlier pair with 5 to 7% steal had 797 ms for 0.2.0 and 1,064 ms for size 1. Size 3 made the moves through a gateway take 7.3 s, against 5.9 and 6.4 s for size 1, and 6.4 and 7.7 s for size 2.
 The run with 13.7 s lost 4,519 holds. Its moves had ended after 2.3 s, and it was healthy for 10 s more, until other processes left the validators 1.5 CPUs instead of 5.
 
-Size 2 still costs 60 to 80 ms here. The step on 32 CPUs is over twice as large for the same limit, so more of its regression probably remains. It was not run again.
+Size 2 still costs 60 to 80 ms here. The step on 32 CPUs is over twice as large for the same limit, and [its regression remains](unannounced-sale-on-one-machine.md#with-the-doubled-limit): 1.67 to 2.05 s.
 
 ## What failed
 

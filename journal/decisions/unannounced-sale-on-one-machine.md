@@ -55,6 +55,11 @@ In the sudden sale and with bots, the loss is in the window of the step; later w
 The new planner moves about 105 buckets within two seconds, and the old one about 94 in two to four groups. These runs do not separate that from the [limit for a hot shard](hot-shard-limit.md), which was doubled afterwards.
 The bots' promoter has only 8 accounts; we did not trace why hundreds of buckets move. The two slower oversubscribed runs had up to 6% and 3% of stolen CPU time in a second.
 
+## With the doubled limit
+
+`5607f08d` ran the sudden sale three times, without the old build in between. **The doubled limit did not help:** the latency was 1,666, 2,052 and 1,854, and 963, 1,060 and 903 for unrelated transfers.
+Each run had 105 moves and 56,000 to 64,000 refusals. Later windows had 706 to 1,097 ms, and I/O pressure reached 19 to 40%. The cause of the regression on 32 CPUs remains untraced.
+
 ## The manual's figures for 0.2.0
 
 [protocol-5-cost.md](protocol-5-cost.md) has the runs of `ec28f18a` that these replace. Their on-sale had 1,009 to 1,647 ms, against 673 to 788 for `8094d70` here, so only figures of one series are comparable.
