@@ -10,6 +10,7 @@ from test_transport import answer_read
 from vectors import NETWORK, OTHER, SIGNER, VECTORS
 
 import mojave_ledger as mojave
+from mojave_ledger import _id_clock
 
 LEDGER_TIME_MS = 1_800_000_000_123
 WALL_TIME_MS = LEDGER_TIME_MS - 48 * 3_600_000
@@ -20,6 +21,8 @@ LEAD = {"certificate": VECTORS["certificate"], "buckets": [SIGNER_BUCKET]}
 @pytest.fixture(autouse=True)
 def set_wall_clock(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(time, "time_ns", lambda: WALL_TIME_MS * 1_000_000)
+    # A wall clock that stands still would otherwise count as set back in a slow run.
+    monkeypatch.setattr(_id_clock, "_get_device_origin_ms", _id_clock._get_device_time_ms)
 
 
 def get_id_time_ms(ledger: mojave.Ledger, signer: mojave.Signer) -> int:
@@ -108,3 +111,29 @@ def test_time_is_the_median_of_the_device_the_gateway_and_the_ledger(
     gateway.network_fields = {"time_ms": gateway_time_ms, "newest_certificate": certificate}
     with mojave.Ledger(gateway.url, NETWORK) as ledger:
         assert get_id_time_ms(ledger, SIGNER) == expected_ms
+
+
+@pytest.mark.parametrize("gateway_time_ms", [WALL_TIME_MS - 24 * 3_600_000 + 1000, -1])
+def test_gateway_cannot_date_an_id_near_the_end_of_its_retention(gateway: Any, gateway_time_ms: int) -> None:
+    gateway.network_fields = {"time_ms": gateway_time_ms}
+    with mojave.Ledger(gateway.url, NETWORK) as ledger:
+        assert get_id_time_ms(ledger, SIGNER) == WALL_TIME_MS - 2 * 3_600_000
+
+
+@pytest.mark.parametrize(
+    ("offset_ms", "step_ms", "expected_offset_ms"),
+    [(3_600_000, 3_600_000, 0), (3_600_000, 60_000, 3_600_000), (-3_600_000, -3_600_000, 0)],
+    ids=["slow clock is corrected", "slow device was suspended", "fast clock is corrected"],
+)
+def test_offset_ends_with_the_correction_of_the_device_clock(
+    gateway: Any, monkeypatch: pytest.MonkeyPatch, offset_ms: int, step_ms: int, expected_offset_ms: int
+) -> None:
+    gateway.network_fields = {"time_ms": WALL_TIME_MS + offset_ms}
+    gateway.network_fields["newest_certificate"] = VECTORS["certificate"] if offset_ms > 0 else None
+    gateway.script = [answer_read]
+    with mojave.Ledger(gateway.url, NETWORK) as ledger:
+        monkeypatch.setattr(time, "time_ns", lambda: (WALL_TIME_MS + step_ms) * 1_000_000)
+        assert get_id_time_ms(ledger, SIGNER) == WALL_TIME_MS + step_ms + expected_offset_ms
+        gateway.network_fields = {"time_ms": WALL_TIME_MS - 4_000_000}
+        ledger.get_account(OTHER)
+        assert get_id_time_ms(ledger, SIGNER) == max(WALL_TIME_MS - 4_000_000, WALL_TIME_MS + step_ms - 7_200_000)

@@ -1,8 +1,8 @@
 /**
  * The time for new request ids: the wall clock, or a certified ledger time of the sender's shard if that is later.
  *
- * The wall clock is the median of this device's clock, the gateway's and the newest certified time, so no single one of
- * them can move it.
+ * The wall clock is the median of this device's clock, the gateway's and the newest certified time. A gateway can
+ * withhold new certificates, so it can move that time back by itself, and `MAX_BACKDATING_DIVISOR` bounds how far.
  */
 
 import { RejectedError, UnresolvedError } from "./errors.js";
@@ -17,6 +17,8 @@ const MIN_OUTCOME_REFRESH_INTERVAL_MS = 5000;
 const MAX_LEAD_AGE_MS = 30_000;
 /** A smaller offset may be the delay of a response. */
 const MIN_CLOCK_OFFSET_MS = 10_000;
+/** An id is at most the record retention divided by this behind the device's clock. Its record ends that much earlier. */
+const MAX_BACKDATING_DIVISOR = 12;
 
 /** The members of a response to /v1/network that an older gateway lacks. */
 export interface GatewayClock {
@@ -28,6 +30,11 @@ export interface LedgerLead {
   certificate: string;
   time_ms?: number;
   buckets: number[];
+}
+
+/** It changes when the device's clock is set, and rises by the duration of a suspension. */
+function getDeviceOriginMs(): number {
+  return Date.now() - performance.now();
 }
 
 function mixBits(value: bigint): bigint {
@@ -48,16 +55,26 @@ export class IdClock {
   /** Both offsets are relative to this device's clock, which also runs while it is suspended. */
   #gatewayOffsetMs = 0;
   #certifiedOffsetMs = Number.NEGATIVE_INFINITY;
+  #deviceOriginMs = getDeviceOriginMs();
 
   constructor(private readonly network: Network) {}
+
+  /** Returns false if the device's clock may have been corrected since the offsets were measured. */
+  #hasValidOffsets(): boolean {
+    const stepMs = getDeviceOriginMs() - this.#deviceOriginMs;
+    // A long suspension looks like the correction of a slow clock. Keeping its offset would extend a token's lifetime.
+    const isCorrected = this.#gatewayOffsetMs > 0 && stepMs >= this.#gatewayOffsetMs - MIN_CLOCK_OFFSET_MS / 2;
+    return !isCorrected && stepMs > -MIN_CLOCK_OFFSET_MS / 2;
+  }
 
   #observeCertifiedTime(timeMs: number): void {
     this.#certifiedOffsetMs = Math.max(this.#certifiedOffsetMs, timeMs - Date.now());
   }
 
-  /** Returns whether the caller must refresh the leads because of their age. */
+  /** Returns whether the caller must refresh the leads because of their age, or of a step of the device's clock. */
   claimPeriodicRefresh(): boolean {
-    if (performance.now() - this.#refreshedAt < MAX_LEAD_AGE_MS) return false;
+    const hasStepped = Math.abs(getDeviceOriginMs() - this.#deviceOriginMs) >= MIN_CLOCK_OFFSET_MS / 2;
+    if (!hasStepped && performance.now() - this.#refreshedAt < MAX_LEAD_AGE_MS) return false;
     this.#refreshedAt = performance.now();
     return true;
   }
@@ -66,7 +83,8 @@ export class IdClock {
   claimRefresh(result: SubmitResult): boolean {
     if (result instanceof UnresolvedError) {
       // The sender has a lower lead after a move, or an id that is current here is too old for the ledger.
-      return result.code === "id_in_future" || (result.code === "outcome_unknown" && !result.isFinal);
+      const mayBeMisdated = !result.isFinal || this.#gatewayOffsetMs !== 0;
+      return result.code === "id_in_future" || (result.code === "outcome_unknown" && mayBeMisdated);
     }
     const outcome = result instanceof RejectedError ? result.outcome : result;
     if (outcome) this.#observeCertifiedTime(outcome.ledger_time_ms);
@@ -90,9 +108,11 @@ export class IdClock {
   }
 
   updateOffsets({ time_ms: gatewayTimeMs, newest_certificate: certificate }: GatewayClock): void {
-    const offsetMs = Number.isSafeInteger(gatewayTimeMs) ? Number(gatewayTimeMs) - Date.now() : 0;
+    const reportedOffsetMs = Number.isSafeInteger(gatewayTimeMs) ? Number(gatewayTimeMs) - Date.now() : 0;
+    const offsetMs = Math.max(reportedOffsetMs, -Math.floor(this.network.recordRetentionMs / MAX_BACKDATING_DIVISOR));
     this.#gatewayOffsetMs = Math.abs(offsetMs) >= MIN_CLOCK_OFFSET_MS ? offsetMs : 0;
     this.#certifiedOffsetMs = Number.NEGATIVE_INFINITY;
+    this.#deviceOriginMs = getDeviceOriginMs();
     if (this.#gatewayOffsetMs === 0 || typeof certificate !== "string") return;
     try {
       this.#observeCertifiedTime(this.network.verifyLedgerTimeMs(certificate));
@@ -102,7 +122,8 @@ export class IdClock {
   }
 
   getTimeMs(sender: AccountId): number {
-    const [low, high] = [Math.min(0, this.#gatewayOffsetMs), Math.max(0, this.#gatewayOffsetMs)];
+    const offsetMs = this.#gatewayOffsetMs !== 0 && this.#hasValidOffsets() ? this.#gatewayOffsetMs : 0;
+    const [low, high] = [Math.min(0, offsetMs), Math.max(0, offsetMs)];
     const wallTimeMs = Date.now() + Math.min(high, Math.max(low, this.#certifiedOffsetMs));
     if (this.#timesByBucketMs.size === 0) return wallTimeMs;
     return Math.max(wallTimeMs, this.#timesByBucketMs.get(computeBucket(sender)) ?? 0);

@@ -89,3 +89,31 @@ test("time is the median of the device's, the gateway's and the ledger's", async
     assert.equal(getIdTimeMs(await Ledger.connect(gateway.url, network), signer.account), expectedMs);
   }
 });
+
+test("gateway cannot date an id near the end of its retention", async (context) => {
+  context.mock.method(Date, "now", () => WALL_TIME_MS);
+  const gateway = await startGateway(context, []);
+  for (const gatewayTimeMs of [WALL_TIME_MS - 24 * 3_600_000 + 1000, -1]) {
+    gateway.networkFields = { time_ms: gatewayTimeMs };
+    const ledger = await Ledger.connect(gateway.url, network);
+    assert.equal(getIdTimeMs(ledger, signer.account), WALL_TIME_MS - 2 * 3_600_000);
+  }
+});
+
+test("offset ends with the correction of the device's clock, and outlasts a short suspension", async (context) => {
+  const gateway = await startGateway(context, []);
+  const [deviceClock, startedAt] = [context.mock.method(Date, "now"), performance.now()];
+  context.mock.method(performance, "now", () => startedAt);
+  for (const [offsetMs, stepMs, expectedOffsetMs] of [
+    [3_600_000, 3_600_000, 0],
+    [3_600_000, 60_000, 3_600_000],
+    [-3_600_000, -3_600_000, 0],
+  ]) {
+    deviceClock.mock.mockImplementation(() => WALL_TIME_MS);
+    const certificate = offsetMs > 0 ? vectors.certificate : null;
+    gateway.networkFields = { time_ms: WALL_TIME_MS + offsetMs, newest_certificate: certificate };
+    const ledger = await Ledger.connect(gateway.url, network);
+    deviceClock.mock.mockImplementation(() => WALL_TIME_MS + stepMs);
+    assert.equal(getIdTimeMs(ledger, signer.account), WALL_TIME_MS + stepMs + expectedOffsetMs);
+  }
+});

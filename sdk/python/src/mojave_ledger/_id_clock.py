@@ -1,7 +1,7 @@
 """The time for new request ids: the wall clock, or a certified ledger time of the sender's shard if that is later.
 
-The wall clock is the median of this device's clock, the gateway's and the newest certified time, so no single one of
-them can move it.
+The wall clock is the median of this device's clock, the gateway's and the newest certified time. A gateway can
+withhold new certificates, so it can move that time back by itself, and `_MAX_BACKDATING_DIVISOR` bounds how far.
 """
 
 import contextlib
@@ -23,10 +23,17 @@ _MIN_OUTCOME_REFRESH_INTERVAL_S = 5.0
 _MAX_LEAD_AGE_S = 30.0
 # A smaller offset may be the delay of a response.
 _MIN_CLOCK_OFFSET_MS = 10_000
+# An id is at most the record retention divided by this behind the device's clock. Its record ends that much earlier.
+_MAX_BACKDATING_DIVISOR = 12
 
 
 def _get_device_time_ms() -> int:
     return time.time_ns() // 1_000_000
+
+
+def _get_device_origin_ms() -> float:
+    """It changes when the device's clock is set, and rises by the duration of a suspension."""
+    return _get_device_time_ms() - 1000 * time.monotonic()
 
 
 def _mix_bits(value: int) -> int:
@@ -47,13 +54,22 @@ class IdClock:
         self._refreshed_at, self._outcome_refreshed_at = time.monotonic(), -math.inf
         # Both are relative to this device's clock, which also runs while it is suspended.
         self._gateway_offset_ms, self._certified_offset_ms = 0, -math.inf
+        self._device_origin_ms = _get_device_origin_ms()
+
+    def _has_valid_offsets(self) -> bool:
+        """Returns false if the device's clock may have been corrected since the offsets were measured."""
+        step_ms = _get_device_origin_ms() - self._device_origin_ms
+        # A long suspension looks like the correction of a slow clock. Keeping its offset would prolong tokens.
+        max_step_ms = self._gateway_offset_ms - _MIN_CLOCK_OFFSET_MS / 2 if self._gateway_offset_ms > 0 else math.inf
+        return -_MIN_CLOCK_OFFSET_MS / 2 < step_ms < max_step_ms
 
     def _observe_certified_time(self, time_ms: int) -> None:
         self._certified_offset_ms = max(self._certified_offset_ms, time_ms - _get_device_time_ms())
 
     def claim_periodic_refresh(self) -> bool:
-        """Returns whether the caller must refresh the leads because of their age."""
-        if time.monotonic() - self._refreshed_at < _MAX_LEAD_AGE_S:
+        """Returns whether the caller must refresh the leads because of their age or a step of the device's clock."""
+        has_stepped = abs(_get_device_origin_ms() - self._device_origin_ms) >= _MIN_CLOCK_OFFSET_MS / 2
+        if not has_stepped and time.monotonic() - self._refreshed_at < _MAX_LEAD_AGE_S:
             return False
         self._refreshed_at = time.monotonic()
         return True
@@ -65,7 +81,8 @@ class IdClock:
         for result in results:
             if isinstance(result, UnresolvedError):
                 # The sender has a lower lead after a move, or an id that is current here is too old for the ledger.
-                if result.code == "id_in_future" or (result.code == "outcome_unknown" and not result.is_final):
+                may_be_misdated = not result.is_final or self._gateway_offset_ms != 0
+                if result.code == "id_in_future" or (result.code == "outcome_unknown" and may_be_misdated):
                     return True
                 continue
             outcome = result.outcome if isinstance(result, RejectedError) else result
@@ -94,8 +111,9 @@ class IdClock:
     def _update_offsets(self, document: dict[str, Any]) -> None:
         gateway_time_ms, certificate = document.get("time_ms"), document.get("newest_certificate")
         offset_ms = gateway_time_ms - _get_device_time_ms() if isinstance(gateway_time_ms, int) else 0
+        offset_ms = max(offset_ms, -(self._network.parameters.record_retention_ms // _MAX_BACKDATING_DIVISOR))
         self._gateway_offset_ms = offset_ms if abs(offset_ms) >= _MIN_CLOCK_OFFSET_MS else 0
-        self._certified_offset_ms = -math.inf
+        self._certified_offset_ms, self._device_origin_ms = -math.inf, _get_device_origin_ms()
         if self._gateway_offset_ms and isinstance(certificate, str):
             # One that this object cannot verify only corrects nothing.
             with contextlib.suppress(LedgerError, ValueError):
@@ -103,7 +121,7 @@ class IdClock:
 
     def get_time_ms(self, sender: AccountId) -> int:
         wall_time_ms = _get_device_time_ms()
-        if self._gateway_offset_ms:
+        if self._gateway_offset_ms and self._has_valid_offsets():
             wall_time_ms += int(sorted([0, self._gateway_offset_ms, self._certified_offset_ms])[1])
         if not self._times_by_bucket_ms:
             return wall_time_ms
