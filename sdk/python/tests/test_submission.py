@@ -25,6 +25,14 @@ def test_same_bytes_are_resent_until_settled(gateway, ledger):
     assert gateway.received == [[TRANSFER.data.hex()]] * 5
 
 
+def test_request_from_any_buffer_equals_that_from_bytes() -> None:
+    for buffer in (memoryview(TRANSFER.data).cast("c"), bytearray(TRANSFER.data)):
+        request = mojave.SignedRequest(buffer)
+        assert (request.decode_body(), hash(request)) == (TRANSFER.decode_body(), hash(TRANSFER))
+    with pytest.raises(TypeError, match="data must be bytes"):
+        mojave.SignedRequest(TRANSFER.data.hex())
+
+
 def test_only_unresolved_requests_are_resent(gateway, ledger):
     gateway.script = [[build_error("unknown_key"), build_error("timeout")], [REJECTED]]
     results = ledger.submit_batch([OTHER_REQUEST, TRANSFER])

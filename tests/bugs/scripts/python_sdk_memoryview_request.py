@@ -10,8 +10,6 @@ import mojave_ledger as mojave
 from support.localnet import Deployment, run_scenario
 from support.script import IS_CONTROL, get_time_ms
 
-EXPECTED_FAILURE = r"code invalid_response and is_final=False"
-
 
 def run_test(deployment: Deployment) -> tuple[bool, str]:
     deployment.start_network("--no-indexer", "--emulate-link", "20,0,0")

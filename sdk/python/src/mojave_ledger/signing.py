@@ -92,6 +92,14 @@ class SignedRequest:
 
     data: bytes
 
+    def __post_init__(self) -> None:
+        """Copies any other buffer, such as the `memoryview` that a database driver returns for a binary column."""
+        if type(self.data) is not bytes:
+            try:
+                object.__setattr__(self, "data", memoryview(self.data).tobytes())
+            except TypeError:
+                raise TypeError(f"data must be bytes or another buffer, got {type(self.data).__name__}") from None
+
     @classmethod
     def sign(cls, network_id: Digest, key: SecretKey, request: Request) -> Self:
         body = encode_value(request)
