@@ -11,10 +11,13 @@ their indexes in the saved one. The batch's checksum must confirm the result.
 The merge undoes one swap, and failed for `[a, b]`, `[b, a, c]` and `[c, b, a, d]`. So each saved manifest gives a second candidate: the payment that it has at an unpaid index is swapped there from a paid one.
 That finds the returned payments however often the others have moved, if one manifest has paid them all.
 
-**Cost.** A run of a changed file reads the previous manifest. A refusal reads the saved ones twice.
+Neither matched if payments of different runs had returned, or if the file was sorted again after the return. What a run without the manifest does to the paid rows is a permutation,
+so it shows as the cycles between two manifests. A run now undoes those cycles along sequences of the saved manifests, shortest first. That gives each index the payment under which it was paid, whichever have returned.
+Trying every assignment of returns to manifests would take exponential time. Recording each run's paid indexes would not help existing batches, and runs that lost a race or were discarded by a restore would need a search all the same.
 
-**Open.** No candidate may match if the rows were reordered twice without the manifests and payments of different runs have returned, or if the file was sorted again after the return. The file is then
-refused, and nothing is paid. Trying every assignment of returns to manifests takes exponential time, and the ledger has only a checksum of the payments.
+**Cost.** A run of a changed file reads the previous manifest. A refusal reads the saved ones three times, and then tries up to 1,024 candidates, or fewer above 16,384 rows, from the 16 most similar manifests.
+A batch that is beyond those limits is refused, and nothing is paid.
 
-**Tests.** `returned_row_is_paid_after_its_file_was_reordered_and_extended`, `returned_row_is_paid_after_a_machine_without_the_manifest_reordered_its_file` and
-`returned_row_is_paid_after_two_machines_without_the_manifests_reordered_its_file`. `returned_rows_of_two_manifests_are_paid_after_their_file_was_reordered_twice` is expected to fail.
+**Tests.** `returned_row_is_paid_after_its_file_was_reordered_and_extended`, `returned_row_is_paid_after_a_machine_without_the_manifest_reordered_its_file`,
+`returned_row_is_paid_after_two_machines_without_the_manifests_reordered_its_file`, `returned_rows_of_two_manifests_are_paid_after_their_file_was_reordered_twice`
+and `any_returns_are_paid_from_a_sorted_file_after_each_run_has_shuffled_the_paid_rows`

@@ -5,6 +5,7 @@ mod earlier_rows;
 mod journal_import;
 mod ledger_batch;
 mod manifest;
+mod manifest_history;
 mod named_batch;
 mod old_journal;
 mod paid_recipients;

@@ -11,6 +11,7 @@ use mojave_types::AccountId;
 
 use super::ledger_batch::LedgerBatch;
 use super::manifest::Manifest;
+use super::manifest_history::search_history;
 use super::old_journal::OldPayments;
 use super::payout_file::{Payment, PayoutRow};
 
@@ -118,7 +119,8 @@ impl Schedule {
                     manifest.swap_returned(&earlier, |index| batch.is_paid(index)),
                 ]
             };
-            batch.load_manifests(directory).flat_map(list_candidates).find(is_matching)
+            let merged = batch.load_manifests(directory).flat_map(list_candidates).find(is_matching);
+            merged.or_else(|| search_history(&manifest, directory, is_matching))
         };
         let manifest = if is_matching(&manifest) {
             // A return frees the index under which its row was paid, so paid rows keep theirs wherever those are known.

@@ -297,11 +297,37 @@ fn returned_row_is_paid_after_two_machines_without_the_manifests_reordered_its_f
     repeat_last_file_after_returns(&[&[1, 2, 3], &[3, 1, 2, 4], &[4, 3, 1, 2, 5]], &[0, 0]);
 }
 
-/// The bug is open: `journal/bugs/reordered-batch-refused-after-return.md`.
 #[test]
-#[should_panic(expected = "is refused")]
 fn returned_rows_of_two_manifests_are_paid_after_their_file_was_reordered_twice() {
     repeat_last_file_after_returns(&[&[1, 2, 3], &[2, 3, 1, 4, 5], &[3, 4, 2, 5, 1, 6]], &[3, 0]);
+}
+
+#[test]
+fn any_returns_are_paid_from_a_sorted_file_after_each_run_has_shuffled_the_paid_rows() {
+    let mut rng = StdRng::seed_from_u64(3);
+    for _ in 0..300 {
+        let (mut model, directory) = (BatchModel::default(), tempfile::tempdir().unwrap());
+        let (mut amounts, run_count, mut next_amount) = (Vec::new(), rng.random_range(2..=4), 1..);
+        let mut rejected_amount = None;
+        for run_index in 0..run_count {
+            amounts.shuffle(&mut rng);
+            // The row that the previous run could not pay now follows the new ones.
+            amounts.extend(next_amount.by_ref().take(rng.random_range(1..6)).chain(rejected_amount));
+            let paid_count = amounts.len();
+            rejected_amount = rng.random_bool(0.5).then(|| next_amount.next()).flatten();
+            let file = Vec::from_iter(amounts.iter().copied().chain(rejected_amount));
+            assert!(model.start_run(&file, Path::new("missing")));
+            model.runs[run_index].0.manifest.save(directory.path()).unwrap();
+            (0..paid_count).for_each(|row_index| model.send_row(run_index, row_index, true));
+        }
+        for _ in 0..rng.random_range(1..5) {
+            model.return_payment(rng.random_range(0..amounts.len()));
+        }
+        amounts.sort();
+        assert!(model.start_run(&amounts, directory.path()), "{amounts:?} is refused");
+        (0..amounts.len()).for_each(|row_index| model.send_row(run_count, row_index, true));
+        assert_eq!(model.list_paid_amounts(), amounts);
+    }
 }
 
 #[test]
