@@ -3,13 +3,14 @@
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, PoisonError, RwLock};
 
-use anyhow::{Context, Result, ensure};
-use rustls::ServerConfig;
+use anyhow::{Context, Result, bail, ensure};
+use rustls::client::verify_server_cert_signed_by_trust_anchor;
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
-use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
+use rustls::{CertificateError, RootCertStore, ServerConfig};
 use tokio_rustls::TlsAcceptor;
 
 use crate::reload_thread::ReloadThread;
@@ -66,9 +67,29 @@ fn load_certified_key(certificate_path: &Path, key_path: &Path) -> Result<Arc<Ce
     Ok(Arc::new(certified_key))
 }
 
+/// Returns why callers would now refuse the first certificate of `certified_key` for its dates, if they would.
+fn find_date_error(certified_key: &CertifiedKey) -> Option<&'static str> {
+    let certificate = ParsedCertificate::try_from(certified_key.end_entity_cert().ok()?).ok()?;
+    // The verification checks the dates before it looks for an issuer.
+    let (roots, now) = (RootCertStore::empty(), UnixTime::now());
+    match verify_server_cert_signed_by_trust_anchor(&certificate, &roots, &[], now, &[]).err()? {
+        rustls::Error::InvalidCertificate(
+            CertificateError::Expired | CertificateError::ExpiredContext { .. },
+        ) => Some("has expired"),
+        rustls::Error::InvalidCertificate(
+            CertificateError::NotValidYet | CertificateError::NotValidYetContext { .. },
+        ) => Some("is not valid yet"),
+        _ => None,
+    }
+}
+
 impl TlsFiles {
     pub fn open(certificate_path: PathBuf, key_path: PathBuf) -> Result<Self> {
-        let identity = TlsIdentity(Arc::new(RwLock::new(load_certified_key(&certificate_path, &key_path)?)));
+        let certified_key = load_certified_key(&certificate_path, &key_path)?;
+        if let Some(error) = find_date_error(&certified_key) {
+            tracing::warn!("--tls-certificate {} {error}", certificate_path.display());
+        }
+        let identity = TlsIdentity(Arc::new(RwLock::new(certified_key)));
         Ok(Self { certificate_path, key_path, identity, last_error: None })
     }
 
@@ -87,7 +108,11 @@ impl TlsFiles {
         for path in [&self.certificate_path, &self.key_path] {
             ensure!(path.is_file(), "{} must be a regular file to be reloaded", path.display());
         }
-        load_certified_key(&self.certificate_path, &self.key_path)
+        let certified_key = load_certified_key(&self.certificate_path, &self.key_path)?;
+        if let Some(error) = find_date_error(&certified_key) {
+            bail!("--tls-certificate {} {error}", self.certificate_path.display());
+        }
+        Ok(certified_key)
     }
 
     /// Keeps the previous certificate while the files are unusable, since a renewal replaces them one at a time.

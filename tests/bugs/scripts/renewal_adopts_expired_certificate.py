@@ -17,8 +17,6 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from support.localnet import Deployment, run_scenario
 from support.script import IS_CONTROL, SETUP_TIMEOUT_S, wait_or_raise
 
-EXPECTED_FAILURE = r"certificate has expired"
-
 
 def install_certificate(directory: Path, name: str, start_day: int, end_day: int) -> str:
     """The days are relative to now. Returns the certificate as PEM."""
