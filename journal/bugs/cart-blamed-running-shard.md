@@ -8,7 +8,8 @@
 
 **Fix.** A cart's route ends at a leg whose shard is known to be stopped, if it has one.
 
-**Open.** Carts that were sent before the gateway noticed the outage still count for their first leg, until they time out. The Rust client also queues a cart by its first leg,
-so many refused carts delay the purchases from that seller.
+The Rust client also queued a cart by its first leg, so purchases from that seller waited behind the refused carts. A cart's queue now depends on the shards of all its legs.
 
-**Test.** `cart_hides_stopped_shard_from_gateway` in `tests/bugs`
+**Open.** Carts that were sent before the gateway noticed the outage still count for their first leg, until they time out.
+
+**Tests.** `cart_hides_stopped_shard_from_gateway` in `tests/bugs`, and `carts_that_are_refused_for_a_later_leg_delay_no_purchase_from_their_first_seller`

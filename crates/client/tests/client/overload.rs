@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use mojave_client::{CallId, ClientConfig, ClientError, ClientEvent};
 use mojave_types::{
-    AccountId, BucketId, EventId, Micros, Operation, Refusal, SeatChoice, ShardId, ValidatorId,
+    AccountId, BucketId, CartLeg, EventId, Micros, Operation, Refusal, SeatChoice, ShardId, ValidatorId,
     ValidatorIndex,
 };
 
@@ -405,4 +405,27 @@ fn slow_queue_drains_although_four_validators_refuse_everything() {
     load.run_phase(&mut world, 100, 30 * SECOND);
     let max_latency = find_max_latency(&load.collect_samples(&mut world), 20..38);
     assert!(max_latency < 3 * SECOND, "{max_latency} us");
+}
+
+#[test]
+fn carts_that_are_refused_for_a_later_leg_delay_no_purchase_from_their_first_seller() {
+    let mut world =
+        World::with_shard_count(3, ClientConfig { timeout: 60 * SECOND, ..ClientConfig::default() });
+    world.set_behavior(10, Behavior::RefuseCarts);
+    let (seller, seats) = (build_account(2, 1), SeatChoice::Any(1));
+    let event = EventId { issuer: seller, number: 1 };
+    let legs = vec![
+        CartLeg::Purchase { seller, event, seats: seats.clone(), max_total: 1 },
+        CartLeg::Payment { to: build_account(3, 2), amount: 1 },
+    ];
+    let mut submit_request = |number: u128, operation: Operation| {
+        let request = world.sign(AccountId((number << 64).to_be_bytes()).with_bucket(BucketId(0)), operation);
+        let call = world.core.submit(request, world.now).unwrap();
+        world.run_for(TURN_INTERVAL);
+        call
+    };
+    (0..1000).for_each(|number| _ = submit_request(number, Operation::Cart { legs: legs.clone() }));
+    let purchase = submit_request(1000, Operation::Purchase { seller, event, seats, max_total: 1 });
+    world.run_for(SECOND);
+    assert!(world.events.iter().any(|(_, event)| event.call() == purchase));
 }

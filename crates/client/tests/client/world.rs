@@ -23,6 +23,8 @@ pub enum Behavior {
     /// Every frame for it causes a failed dial.
     Down,
     Refuse(Refusal),
+    /// Refuses each cart, as for a leg whose shard has stopped.
+    RefuseCarts,
     /// Drops submissions, but reports their entries when another validator orders them.
     OnlyWatch,
     /// Answers at once with an invented outcome under invalid signatures.
@@ -414,6 +416,11 @@ impl World {
         let (behavior, is_submit) = (self.behaviors.get(&to).copied(), entry.step != Step::Replay);
         let refusal = match behavior {
             Some(Behavior::Refuse(refusal)) => Some(refusal),
+            Some(Behavior::RefuseCarts)
+                if matches!(&entry.step, Step::Request { operation: Operation::Cart { .. }, .. }) =>
+            {
+                Some(OverloadCause::ChannelBacklog.into())
+            }
             Some(Behavior::ForgeCertificate) => return self.forge_outcome(to, entry),
             _ if owner != to.shard => Some(Refusal::WrongShard { owner }),
             _ if is_submit && self.migrating_bucket == Some(account.bucket()) => {

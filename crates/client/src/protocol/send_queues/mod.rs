@@ -33,6 +33,8 @@ pub struct SendClass {
     rank_group: u8,
     /// The shard of the counterparty. Validators push back per channel.
     pub destination: Option<ShardId>,
+    /// One bit, modulo 64, for each further shard of a cart's legs. Any of their channels can be the one that pushes back.
+    further_destinations: u64,
     pub is_round_trip: bool,
     is_counterparty_hot: bool,
 }
@@ -40,11 +42,13 @@ pub struct SendClass {
 impl SendClass {
     pub fn new(rank: SenderRank, is_round_trip: bool, is_counterparty_hot: bool) -> Self {
         let rank_group = rank.0.div_ceil(2).min(MAX_RANK_GROUP);
-        Self { rank_group, destination: None, is_round_trip, is_counterparty_hot }
+        Self { rank_group, destination: None, further_destinations: 0, is_round_trip, is_counterparty_hot }
     }
 
-    pub fn with_destination(self, destination: ShardId) -> Self {
-        Self { destination: Some(destination), ..self }
+    pub fn with_destinations(self, destination: ShardId, leg_shards: impl Iterator<Item = ShardId>) -> Self {
+        let further_shards = leg_shards.filter(|shard| *shard != destination);
+        let further_destinations = further_shards.fold(0, |bits, shard| bits | 1 << (shard.index() % 64));
+        Self { destination: Some(destination), further_destinations, ..self }
     }
 }
 

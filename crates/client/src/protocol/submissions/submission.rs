@@ -103,10 +103,10 @@ impl Submission {
             .get_counterparty()
             .is_some_and(|account| queues.hot_accounts.record_request(account));
         let rank = context.sender_ranks.record_request((), (), &request);
-        submission.class = SendClass::new(rank, submission.is_round_trip, is_hot)
-            .with_destination(submission.get_counterparty_shard(context));
+        submission.class = SendClass::new(rank, submission.is_round_trip, is_hot);
         submission.defers_watch = is_hot && body.operation.get_primary_order().is_some();
         submission.request = Some(request);
+        submission.class = submission.compute_class(context);
         if submission.claims_hold()
             || context.shards[shard.index()].send_queues.try_bypass(submission.class, context.now)
         {
@@ -115,6 +115,13 @@ impl Submission {
             submission.enqueue(shard, context);
         }
         submission
+    }
+
+    /// Returns its class with the shards that now own its counterparty and its legs.
+    fn compute_class(&self, context: &Context) -> SendClass {
+        let legs = self.request.iter().flat_map(|signed| signed.request.operation.get_legs());
+        let leg_shards = legs.map(|leg| context.routes.get_owner(leg.get_account().bucket()));
+        self.class.with_destinations(self.get_counterparty_shard(context), leg_shards)
     }
 
     /// Returns whether it confirms or releases a seat hold. Only validators can tell a real one, which their windows never
@@ -425,7 +432,7 @@ impl Submission {
 
     /// Moves a queued `Submit` to the queue that a new one like it would join. Only the answers to that one pace it.
     pub(super) fn follow_move(&mut self, context: &mut Context) {
-        let class = self.class.with_destination(self.get_counterparty_shard(context));
+        let class = self.compute_class(context);
         let leg = &mut self.legs[Role::Sender as usize];
         let shard = leg.hint.unwrap_or_else(|| context.routes.get_owner(leg.account.bucket()));
         if leg.state == LegState::Queued && (shard, class) != (leg.current.validator.shard, self.class) {
