@@ -35,6 +35,12 @@ pub enum ArchiveRequest {
         id: u64,
         height: Height,
     },
+    /// The same for a block of the retired `shard`. A validator before wire version 5 cannot decode it.
+    GetRetiredHeaderPath {
+        id: u64,
+        shard: ShardId,
+        height: Height,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -21,13 +21,11 @@ const ALL_HISTORY: Reader = Reader::History(ClientClass::All);
 
 pub(crate) enum ArchiveQuery {
     /// A `ClientMessage::GetBlocks` for a block that this validator lacks.
-    Blocks {
-        id: u64,
-        first_height: Height,
-        next_local_height: Option<Height>,
-    },
+    Blocks { id: u64, first_height: Height, next_local_height: Option<Height> },
     HeaderPath {
         id: u64,
+        /// A retired shard, or `None` for this validator's own.
+        shard: Option<ShardId>,
         height: Height,
     },
 }
@@ -173,7 +171,8 @@ impl ArchiveQueries {
                             read_archived_blocks(&*archive, shard, id, first_height, next_local_height)
                         })
                     }
-                    ArchiveQuery::HeaderPath { id, height } => {
+                    ArchiveQuery::HeaderPath { id, shard: retired_shard, height } => {
+                        let shard = retired_shard.unwrap_or(shard);
                         let path =
                             archive.and_then(|archive| archive.read_header_path(shard, height).ok()?);
                         Some(ServerMessage::Archive(ArchiveReply::HeaderPath { id, path }))

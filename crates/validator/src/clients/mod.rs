@@ -166,7 +166,12 @@ impl ClientService {
                 read_pages(client, root, key, context)
             }
             ClientMessage::Archive(ArchiveRequest::GetHeaderPath { id, height }) => {
-                self.archive_queries.push_archive_query(client, ArchiveQuery::HeaderPath { id, height }, now)
+                let query = ArchiveQuery::HeaderPath { id, shard: None, height };
+                self.archive_queries.push_archive_query(client, query, now)
+            }
+            ClientMessage::Archive(ArchiveRequest::GetRetiredHeaderPath { id, shard, height }) => {
+                let query = ArchiveQuery::HeaderPath { id, shard: Some(shard), height };
+                self.archive_queries.push_archive_query(client, query, now)
             }
             // The shell handles these, since only it knows whether the client is an archiver.
             ClientMessage::Archive(
