@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use mojave_types::{
     AccountId, Answer, Epoch, ProtocolVersion, Query, Reference, Refusal, Request, RequestId, RequestKey,
-    SegmentCounts, ShardId, Status,
+    SegmentCounts, ShardId, Status, ValidatorId,
 };
 
 use crate::{Client, ClientError};
@@ -150,8 +150,8 @@ impl Client {
         })
     }
 
-    /// Returns the request that claims the reference of `duplicate` for the same operation. Before protocol 6, validators
-    /// do not tell the operation, so it is the request that claims it for any.
+    /// Returns the request that claims the reference of `duplicate` for the same operation. A release before protocol 6
+    /// does not tell the operation, so it is then the request that claims it for any.
     async fn read_claim(
         &self,
         duplicate: &Request,
@@ -173,7 +173,7 @@ impl Client {
     }
 
     /// Resolves to true once a request with the reference and the operation of `duplicate` has settled, and to false once
-    /// no such request claims the reference. `version` is at most the active one.
+    /// no such request claims the reference. A quorum of the sender's shard supports `version`, which need not be active.
     pub async fn confirm_claim(
         &self,
         duplicate: &Request,
@@ -199,9 +199,32 @@ impl Client {
         Ok(false)
     }
 
+    /// Returns a protocol that a quorum of the shard of `account` supports: the active one, or a higher one that the first
+    /// 2f+1 reports name.
+    fn fetch_supported_protocol(&self, account: AccountId) -> Result<ProtocolVersion, ClientError> {
+        let active = self.fetch_protocol_version(account)?;
+        if active == ProtocolVersion::LATEST {
+            return Ok(active);
+        }
+        let (shard, size) = (self.read(Query::Account(account)).wait()?.shard, self.network().committee_size);
+        let request_status = |index| self.get_validator_status(ValidatorId { shard, index });
+        let (mut calls, mut versions) =
+            (Vec::from_iter(size.members().iter().map(request_status)), Vec::new());
+        while !calls.is_empty() && versions.len() < size.quorum() {
+            std::thread::sleep(POLL_INTERVAL);
+            calls.retain_mut(|call| {
+                let Some(result) = call.try_take() else { return true };
+                versions.extend(result.map(|status| status.supported_protocol));
+                false
+            });
+        }
+        versions.sort_unstable();
+        Ok(versions.into_iter().nth_back(size.quorum() - 1).unwrap_or(active).max(active))
+    }
+
     /// Blocks for [`Self::confirm_claim`], up to the client's timeout.
     pub fn wait_for_claim(&self, duplicate: &Request) -> Result<bool, ClientError> {
-        let version = self.fetch_protocol_version(duplicate.key.account)?;
+        let version = self.fetch_supported_protocol(duplicate.key.account)?;
         pollster::block_on(self.confirm_claim(duplicate, version, &self.create_blocking_timer()))
     }
 }

@@ -66,6 +66,13 @@ impl ShardSample {
         versions.into_iter().nth_back(self.validators.len().saturating_sub(1) / 3)
     }
 
+    /// Returns the highest protocol that 2f+1 validators support, so that f+1 correct ones answer its queries.
+    pub fn find_supported_protocol(&self) -> Option<ProtocolVersion> {
+        let mut versions = Vec::from_iter(self.list_statuses().map(|status| status.supported_protocol));
+        versions.sort_unstable();
+        versions.into_iter().nth_back(self.validators.len().saturating_sub(1) / 3 * 2)
+    }
+
     /// A validator that replays its log or catches up executes old entries, which are no load.
     pub fn compute_entries_per_s(&self) -> Option<u64> {
         find_median(self.validators.iter().flatten().filter_map(|ValidatorSample { status, previous }| {

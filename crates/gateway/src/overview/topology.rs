@@ -22,6 +22,8 @@ const BASE_DRIFT_FACTOR: f64 = 1.02;
 pub struct Topology {
     /// It is `None` until a shard has answered.
     pub protocol_version: Option<ProtocolVersion>,
+    /// What a quorum of each shard supported when it last answered.
+    supported_protocols: Arc<BTreeMap<ShardId, ProtocolVersion>>,
     ownership: Option<Arc<Ownership>>,
     /// The source of each move that has switched, and whose bucket is not known to be active.
     handoff_sources: Arc<BTreeMap<BucketId, ShardId>>,
@@ -48,12 +50,20 @@ impl Topology {
         sample.control.iter().for_each(|control| self.record_control_view(&control.value));
         let versions = sample.shards.iter().filter_map(ShardSample::find_protocol_version);
         self.protocol_version = self.protocol_version.max(versions.max());
+        let supported = (0..).map(ShardId).zip(&sample.shards);
+        Arc::make_mut(&mut self.supported_protocols)
+            .extend(supported.filter_map(|(shard, sample)| Some((shard, sample.find_supported_protocol()?))));
         if let Some(latency) = sample.shards.iter().filter_map(|shard| shard.header_latency).max() {
             let floor = MIN_LATENCY_LIMIT / READS_PER_LATENCY_LIMIT;
             let drifted =
                 self.base_latency.map_or(latency, |base| base.max(floor).mul_f64(BASE_DRIFT_FACTOR));
             self.base_latency = Some(drifted.min(latency));
         }
+    }
+
+    /// Returns the highest protocol whose queries `shard` is known to answer.
+    pub fn find_supported_protocol(&self, shard: ShardId) -> Option<ProtocolVersion> {
+        self.supported_protocols.get(&shard).copied().max(self.protocol_version)
     }
 
     pub fn get_normal_latency_limit(&self) -> Duration {

@@ -9,7 +9,7 @@ use futures_util::future::{MaybeDone, OptionFuture, Shared, maybe_done};
 use futures_util::stream::{BoxStream, FuturesUnordered};
 use futures_util::{FutureExt, Stream, StreamExt, stream};
 use mojave_client::{Client, ClientError, Outcome, Pending};
-use mojave_types::{AccountId, Micros, Refusal, SignedRequest, Status, Step};
+use mojave_types::{AccountId, Micros, ProtocolVersion, Refusal, SignedRequest, Status, Step};
 use serde::Deserialize;
 use tokio::runtime::Handle;
 use tokio::time::error::Elapsed;
@@ -455,7 +455,11 @@ impl Batch {
             self.monitor.wait_for_outage(route.1.owner).await
         };
         let reader = (client, &*self.confirmation_slots);
-        let version = self.topology.protocol_version.unwrap_or(client.network().genesis.protocol_version);
+        let genesis_version = client.network().genesis.protocol_version;
+        let version = match genesis_version {
+            ProtocolVersion::LATEST => genesis_version,
+            _ => self.monitor.find_supported_protocol(route.0.owner).await.unwrap_or(genesis_version),
+        };
         Ok(Box::pin(confirm_duplicate(reader, resolution, &claim, version, (self.deadline, outage))).await)
     }
 }
