@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import time
 from pathlib import Path
@@ -128,3 +129,41 @@ def test_aborted_move_names_its_bucket_and_old_errors_are_not_quoted(page: Page,
                     ]
                 )
                 expect(rows.locator(".good")).to_have_count(1)
+
+
+def test_new_gateway_knows_the_age_of_a_stale_archive(page: Page, tmp_path: Path) -> None:
+    with start_localnet(tmp_path / "network", "--shards", 1, "--no-indexer") as localnet:
+        send_transfers(localnet, 1)
+        localnet.wait_for_first_archived_blocks()
+        with pause_processes(localnet.find_processes("\0archiver\0")):
+            send_transfers(localnet, 1)
+            wait_until(lambda: (fetch_shards(localnet)[0]["archive_lag_ms"] or 0) > 32_000)
+            # The newest block is then young, and says nothing about the oldest one that the archive lacks.
+            send_transfers(localnet, 1)
+            with start_server("gateway", "--network", localnet.directory, "--listen", "127.0.0.1:0") as gateway:
+                page.goto(gateway.url)
+                states = set()
+
+                def has_exact_lag() -> bool:
+                    states.add(page.locator("#connection").inner_text())
+                    return bool(re.search(r"Archive\s*\d+ \w+ behind", page.locator("#summary").inner_text()))
+
+                wait_until(has_exact_lag)
+                assert "● Live" not in states
+                expect(page.get_by_role("alert")).to_contain_text("The archive lacks blocks of shard 0")
+
+
+def test_banner_counts_the_requests_that_an_outage_refuses(page: Page, tmp_path: Path) -> None:
+    alert = page.get_by_role("alert")
+    with start_localnet(tmp_path / "network", "--shards", 1, "--no-indexer") as localnet:
+        request = localnet.ledger.sign(localnet.treasury, mojave.Transfer(localnet.treasury.account, 1))
+        page.goto(localnet.url)
+        with localnet.pause_validators("0-0", "0-1"):
+            expect(alert).to_contain_text("Requests on its accounts time out or are refused")
+
+            def shows_refusals() -> bool:
+                body = {"requests": [request.data.hex()] * 3, "timeout_ms": 500}
+                httpx.post(f"{localnet.url}/v1/batches", json=body, timeout=TEST_TIMEOUT_S)
+                return bool(re.search(r"Of (\S+) requests .* refused \1 \(.*stopped_shard", alert.inner_text()))
+
+            wait_until(shows_refusals)

@@ -4,7 +4,7 @@ import { createElement, fetchApi, formatTime, getElement, TOKEN_KEY, updateChild
 import { renderHeatMap } from "./heat-map.js";
 import { renderPlans, renderResults, renderShards, renderSummary } from "./panels.js";
 import { startSeatMap } from "./seat-map.js";
-import { listOverloads, listProblems, listRisks } from "./status.js";
+import { listChecks, listDelays, listProblems, listRisks } from "./status.js";
 
 const POLL_INTERVAL_MS = 1000;
 const MIN_FETCH_TIMEOUT_MS = 5000;
@@ -55,10 +55,11 @@ async function refreshPage() {
   updatedAtMs = Date.now();
   updateChildren("network-name", [body.network_name]);
   for (const render of [renderSummary, renderResults, renderShards, renderHeatMap, renderPlans]) render(body);
-  const [problems, overloads, risks] = [listProblems(body), listOverloads(body), listRisks(body)];
-  if (problems.length > 0) renderStatus("▲ Degraded", [...problems, ...overloads, ...risks], true);
-  else if (overloads.length > 0) renderStatus("■ Overloaded", [...overloads, ...risks], true);
+  const [problems, delays, risks, checks] = [listProblems, listDelays, listRisks, listChecks].map((list) => list(body));
+  if (problems.length > 0) renderStatus("▲ Degraded", [...problems, ...delays, ...risks], true);
+  else if (body.traffic.is_overloaded) renderStatus("■ Overloaded", [...delays, ...risks], true);
   else if (risks.length > 0) renderStatus("◆ At risk", risks, true, "warning");
+  else if (checks.length > 0) renderStatus("◌ Checking", checks, true, "warning");
   else renderStatus("● Live", [], true, "good");
 }
 

@@ -6,15 +6,19 @@ import { createElement, fetchApi, formatNumber, getElement, updateChildren } fro
 const STATES = ["available", "held", "sold", "withdrawn"];
 const MAX_CELL_PIXELS = 14;
 const TARGET_HEIGHT_PIXELS = 320;
-const RETRY_DELAY_MS = 1000;
-/** The gateway sends an event at least once a second. */
-const SILENCE_TIMEOUT_MS = 5000;
+/** It polls, since a stream would hold one of the six HTTP/1.1 connections that all tabs of a browser share. */
+const POLL_INTERVAL_MS = 500;
+/** The map is marked as outdated once a poll takes this long. */
+const LATE_TIMEOUT_MS = 5000;
+const FETCH_TIMEOUT_MS = 60_000;
 
 const canvas = getElement("seat-map");
 /** Each range has the index of its first seat in `states`, which has one byte per seat. */
 let map = { ranges: [], states: new Uint8Array() };
 let grid = { columnCount: 1, cellPixels: 1 };
 let controller = new AbortController();
+/** @type {number | undefined} */
+let selectedSeat;
 
 function applySnapshot(snapshot) {
   const states = new Uint8Array(snapshot.ranges.reduce((sum, range) => sum + range.seat_count, 0));
@@ -28,16 +32,6 @@ function applySnapshot(snapshot) {
     startIndex += range.seat_count;
   }
   map = { ...snapshot, states };
-}
-
-function applyDelta({ changes, counts }) {
-  map.counts = counts;
-  for (const [bits, state] of STATES.entries()) {
-    for (const seat of changes[state]) {
-      const range = map.ranges.findLast((range) => range.first_seat <= seat);
-      map.states[range.startIndex + seat - range.first_seat] = bits;
-    }
-  }
 }
 
 function drawSeats() {
@@ -66,34 +60,56 @@ function renderStatus(text, isCurrent) {
   getElement("seats").classList.toggle("stale", !isCurrent);
 }
 
-function handleEvent(event) {
-  if (event.type === "error") throw new Error(event.error.message);
-  if (event.type === "snapshot") applySnapshot(event);
-  if (event.type === "delta") applyDelta(event);
+function renderSelectedSeat() {
+  const range = map.ranges.find(
+    ({ first_seat, seat_count }) => selectedSeat >= first_seat && selectedSeat < first_seat + seat_count,
+  );
+  if (!range) return updateChildren("seat-detail", []);
+  const state = STATES[map.states[range.startIndex + selectedSeat - range.first_seat]];
+  updateChildren("seat-detail", [`Seat ${selectedSeat}: ${state}, face price ${formatNumber(range.terms.face_price)}`]);
+}
+
+/** @param {object[]} pages The first one has each seat's state, and the others only counts. */
+function renderPages(pages) {
+  const [first] = pages;
   getElement("seats").hidden = false;
-  if (event.type !== "heartbeat") drawSeats();
-  const createKey = (state) => createElement("span", `key ${state}`, `${formatNumber(map.counts[state])} ${state}`);
+  if (!first.tag || first.tag !== map.tag) {
+    applySnapshot(first);
+    drawSeats();
+  }
+  renderSelectedSeat();
+  const countSeats = (state) => pages.reduce((sum, { counts }) => sum + counts[state], 0);
+  const createKey = (state) => createElement("span", `key ${state}`, `${formatNumber(countSeats(state))} ${state}`);
   updateChildren("seat-counts", STATES.map(createKey));
   const notes = [
-    `Height ${formatNumber(event.height)} of shard ${event.shard}, ${formatNumber(event.age_ms)} ms old`,
-    ...(map.is_cancelled ? ["the event is cancelled"] : []),
-    ...(map.page_count > 1 ? [`only the first ${formatNumber(map.states.length)} seats are shown`] : []),
+    `Height ${formatNumber(first.height)} of shard ${first.shard}, ${formatNumber(first.age_ms)} ms old`,
+    ...(first.is_cancelled ? ["the event is cancelled"] : []),
+    ...(pages.length > 1 ? [`only the first ${formatNumber(map.states.length)} seats are drawn`] : []),
   ];
   renderStatus(notes.join("; "), true);
 }
 
-/** `EventSource` cannot send the token. @param {string} name @param {AbortSignal} signal */
-async function readStream(name, signal) {
-  const response = await fetchApi(`v1/events/${name}/availability/stream`, signal);
-  if (!response.ok) throw new Error((await response.json()).error.message);
-  const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
-  for (let text = ""; ;) {
-    const timer = setTimeout(() => reader.cancel(), SILENCE_TIMEOUT_MS);
-    const { value, done } = await reader.read().finally(() => clearTimeout(timer));
-    if (done) throw new Error("the gateway sends no updates");
-    const events = (text + value).split("\n\n");
-    text = events.pop();
-    for (const event of events) handleEvent(JSON.parse(event.slice("data: ".length)));
+/** @param {string} name @param {number} page @param {AbortSignal} signal */
+async function fetchPage(name, page, signal) {
+  const path = `v1/events/${name}/availability${page > 0 ? "/counts" : ""}?page=${page}&max_age_ms=${POLL_INTERVAL_MS}`;
+  const response = await fetchApi(path, AbortSignal.any([signal, AbortSignal.timeout(FETCH_TIMEOUT_MS)]));
+  const body = await response.json();
+  if (!response.ok) throw new Error(body.error.message);
+  return { ...body, tag: response.headers.get("etag") };
+}
+
+/** @param {string} name @param {AbortSignal} signal */
+async function refreshSeats(name, signal) {
+  const lateTimer = setTimeout(() => renderStatus("Not live: the gateway sends no updates", false), LATE_TIMEOUT_MS);
+  try {
+    const pages = [await fetchPage(name, 0, signal)];
+    while (pages.length < pages[0].page_count) pages.push(await fetchPage(name, pages.length, signal));
+    signal.throwIfAborted();
+    renderPages(pages);
+  } catch (error) {
+    if (!signal.aborted) renderStatus(`Not live: ${error.message}`, false);
+  } finally {
+    clearTimeout(lateTimer);
   }
 }
 
@@ -103,24 +119,22 @@ async function followEvent() {
   const [{ signal }, name] = [controller, location.hash.match(/^#event=([0-9a-fA-F]{32}\/\d+)$/)?.[1]];
   getElement("seats").hidden = true;
   getElement("event-input").value = name ?? "";
-  updateChildren("seat-detail", []);
+  [map.tag, selectedSeat] = [];
   renderStatus(name ? "Connecting…" : "", true);
   while (name && !document.hidden && !signal.aborted) {
-    await readStream(name, signal).catch(
-      (error) => signal.aborted || renderStatus(`Not live: ${error.message}`, false),
-    );
-    await new Promise((resolve) => setTimeout(resolve, RETRY_DELAY_MS));
+    await refreshSeats(name, signal);
+    await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MS));
   }
 }
 
 /** @param {PointerEvent} event */
-function describeSeat({ offsetX, offsetY }) {
+function selectSeat({ offsetX, offsetY }) {
   const [column, row] = [offsetX, offsetY].map((pixels) => Math.floor(pixels / grid.cellPixels));
   const index = row * grid.columnCount + column;
   const range = map.ranges.findLast((range) => range.startIndex <= index);
   if (!range || column >= grid.columnCount || index >= map.states.length) return;
-  const [seat, price] = [range.first_seat + index - range.startIndex, formatNumber(range.terms.face_price)];
-  updateChildren("seat-detail", [`Seat ${seat}: ${STATES[map.states[index]]}, face price ${price}`]);
+  selectedSeat = range.first_seat + index - range.startIndex;
+  renderSelectedSeat();
 }
 
 export function startSeatMap() {
@@ -128,7 +142,7 @@ export function startSeatMap() {
     event.preventDefault();
     location.hash = `event=${getElement("event-input").value.trim()}`;
   });
-  for (const type of ["pointermove", "pointerdown"]) canvas.addEventListener(type, describeSeat);
+  for (const type of ["pointermove", "pointerdown"]) canvas.addEventListener(type, selectSeat);
   window.addEventListener("resize", drawSeats);
   window.addEventListener("hashchange", followEvent);
   document.addEventListener("visibilitychange", followEvent);

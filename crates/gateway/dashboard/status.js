@@ -41,7 +41,7 @@ function describeMissingQuorum({ validators }, index) {
     return `Shard ${index} has ${readyCount} ready validators, but has not answered a read yet.`;
   const unready = answering.length >= quorum ? `, of which ${readyCount} are ready` : "";
   const count = `${answering.length} of ${validators.length} validators answer${unready}`;
-  const effect = `Requests on its accounts wait${index === 0 ? ", and no bucket can move" : ""}.`;
+  const effect = `Requests on its accounts time out or are refused${index === 0 ? ", and no bucket can move" : ""}.`;
   return `Shard ${index} has no quorum: ${count}, and it needs ${quorum}. ${effect}`;
 }
 
@@ -62,12 +62,20 @@ export function listProblems({ shards, conservation, connection_error }) {
 /** @param {object} traffic */
 export const countAnswers = ({ results }) => results.reduce((sum, { count }) => sum + count, 0);
 
-/** @param {object} overview */
-export function listOverloads({ traffic }) {
-  if (!traffic.is_overloaded) return [];
+/** Returns a sentence on the requests that this gateway has refused or delayed, if any. @param {object} overview */
+export function listDelays({ traffic }) {
+  const refusals = traffic.results.filter(({ result }) => result === "refused");
+  if (refusals.length === 0 && traffic.slow_count === 0) return [];
   const total = `${formatCount(countAnswers(traffic), "request")} in the last ${formatDuration(traffic.duration_ms)}`;
-  const [refusedCount, slowCount] = [formatNumber(traffic.overloaded_count), formatNumber(traffic.slow_count)];
-  return [`Of ${total}, this gateway refused ${refusedCount} as overloaded, and answered ${slowCount} slowly.`];
+  const causes = refusals.map(({ cause, count }) => `${formatNumber(count)} ${cause}`).join(", ");
+  const refused = `${formatNumber(countAnswers({ results: refusals }))}${causes && ` (${causes})`}`;
+  return [`Of ${total}, this gateway refused ${refused}, and answered ${formatNumber(traffic.slow_count)} slowly.`];
+}
+
+/** Returns a sentence if the archive of a shard lacks blocks of unknown age. @param {object} overview */
+export function listChecks({ shards }) {
+  const names = nameShards(shards, (shard) => shard.archived_height !== null && !shard.is_archive_lag_exact);
+  return names ? [`The gateway is checking how far the archive of ${names} is behind.`] : [];
 }
 
 /** Returns what needs an operator although requests settle. @param {object} overview */

@@ -15,10 +15,10 @@ use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto::Builder;
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
-use socket2::SockRef;
+use socket2::{Domain, SockRef, Socket, Type};
 use std::convert::Infallible;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_rustls::TlsAcceptor;
 
@@ -29,7 +29,7 @@ use crate::eviction::EvictionPool;
 use crate::guard::{Guard, guard_call};
 
 /// The kernel lowers it to `net.core.somaxconn`.
-const LISTEN_BACKLOG: u32 = 65_535;
+const LISTEN_BACKLOG: i32 = 65_535;
 /// The buffer of one connection, and so the longest head of a call.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// The calls of one HTTP/2 connection. Its caller holds further ones back.
@@ -59,13 +59,15 @@ impl Default for ConnectionLimits {
     }
 }
 
-/// Binds the first address of `host:port` that works. It must run inside the runtime.
-pub fn bind_listener(address: &str) -> io::Result<TcpListener> {
+/// Binds the first address of `host:port` that works.
+pub fn bind_listener(address: &str) -> io::Result<std::net::TcpListener> {
     let bind = |address: SocketAddr| {
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        socket.listen(LISTEN_BACKLOG)
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM, None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_nonblocking(true)?;
+        socket.bind(&address.into())?;
+        socket.listen(LISTEN_BACKLOG)?;
+        Ok(socket.into())
     };
     let no_address = Err(io::ErrorKind::AddrNotAvailable.into());
     address.to_socket_addrs()?.fold(no_address, |result, address| result.or_else(|_| bind(address)))

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use std::pin::pin;
 use std::sync::atomic::Ordering;
@@ -27,10 +28,11 @@ use crate::call_slots::{CallKind, CallSlot, CallSlots};
 use crate::caller::{ActiveCall, Caller};
 use crate::connections::ConnectionLimits;
 use crate::dashboard::is_dashboard_file;
-use crate::error::{ApiError, Code};
+use crate::error::{ApiError, Code, ErrorCode};
 use crate::readiness::is_probe_path;
 use crate::routes::MAX_BATCH_SIZE;
 use crate::subject::{HasSubject, Subject};
+use crate::traffic::Traffic;
 
 /// Fits a full batch of the largest requests in hexadecimal, each with 16 bytes of JSON syntax and whitespace.
 const MAX_BODY_BYTES: usize =
@@ -56,6 +58,7 @@ pub struct Guard {
     network_id: Digest,
     access: AccessPolicy,
     counts: Arc<CallCounts>,
+    traffic: Arc<Traffic>,
     routes: TowerToHyperService<Router>,
     admitted_bytes: Arc<CallSlots>,
     /// For HTTP/1, where each call holds a connection.
@@ -122,6 +125,7 @@ impl Guard {
         network_id: Digest,
         access: AccessPolicy,
         counts: Arc<CallCounts>,
+        traffic: Arc<Traffic>,
         limits: ConnectionLimits,
         router: Router,
     ) -> Self {
@@ -129,6 +133,7 @@ impl Guard {
             network_id,
             access,
             counts,
+            traffic,
             routes: TowerToHyperService::new(router),
             admitted_bytes: CallSlots::new(MAX_ADMITTED_BYTES),
             // An eighth of the connections stays idle, so that a new one can send its head before the next one replaces it.
@@ -270,8 +275,14 @@ fn forward_objects(
 pub async fn guard_call(guard: Arc<Guard>, caller: Arc<Caller>, request: Request) -> Response {
     let subject = Subject::for_api_call(guard.network_id, request.uri());
     let is_head_call = request.method() == Method::HEAD;
-    let (response, permit) =
-        guard.run_call(&caller, request).await.unwrap_or_else(|error| (error.into_response(), None));
+    let is_submission = request.method() == Method::POST;
+    let (response, permit) = guard.run_call(&caller, request).await.unwrap_or_else(|error| {
+        // No route records this answer. A batch counts once, since its body may be unread.
+        if is_submission && error.get_code() == ErrorCode::Gateway(Code::Overloaded) {
+            guard.traffic.record_answer(Some(&error), Duration::ZERO, None);
+        }
+        (error.into_response(), None)
+    });
     let (mut head, body) = response.into_parts();
     if subject.is_some() {
         guard.counts.record_response(head.status);

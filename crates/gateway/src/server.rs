@@ -1,5 +1,6 @@
 //! Starts and stops the HTTP server.
 
+use std::net::TcpListener;
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -30,6 +31,7 @@ const RESERVED_DESCRIPTOR_COUNT: usize = 128;
 /// How long calls in progress may take after a stop.
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(2);
 
+#[derive(Clone)]
 pub struct GatewayConfig {
     pub role: Role,
     /// `host:port`. Port 0 selects a free one.
@@ -67,6 +69,8 @@ impl Default for GatewayConfig {
 /// A running server. Dropping it stops the server.
 pub struct Gateway {
     url: String,
+    /// A successor accepts from it too.
+    listener: TcpListener,
     /// Dropping it ends the accept loop.
     stop_sender: Option<oneshot::Sender<()>>,
     thread: Option<JoinHandle<()>>,
@@ -82,6 +86,25 @@ fn count_spare_descriptors(network: &Network) -> usize {
 impl Gateway {
     /// Calls `connect_client` [`CLIENT_COUNT`] times, and once more for monitoring.
     pub fn start(
+        connect_client: impl Fn() -> anyhow::Result<Client>,
+        config: GatewayConfig,
+    ) -> anyhow::Result<Self> {
+        let listener = bind_listener(&config.listen_address)
+            .with_context(|| format!("cannot listen on {}", config.listen_address))?;
+        Self::serve_listener(listener, connect_client, config)
+    }
+
+    /// Starts another server on the same socket, so that dropping this one refuses no connection.
+    pub fn start_successor(
+        &self,
+        connect_client: impl Fn() -> anyhow::Result<Client>,
+        config: GatewayConfig,
+    ) -> anyhow::Result<Self> {
+        Self::serve_listener(self.listener.try_clone()?, connect_client, config)
+    }
+
+    fn serve_listener(
+        listener: TcpListener,
         connect_client: impl Fn() -> anyhow::Result<Client>,
         config: GatewayConfig,
     ) -> anyhow::Result<Self> {
@@ -102,9 +125,8 @@ impl Gateway {
             .on_thread_unpark(prepare_worker)
             .enable_all()
             .build()?;
-        let listener = runtime
-            .block_on(async { bind_listener(&listen_address) })
-            .with_context(|| format!("cannot listen on {listen_address}"))?;
+        let acceptor =
+            runtime.block_on(async { tokio::net::TcpListener::from_std(listener.try_clone()?) })?;
         let address = listener.local_addr()?;
         ensure!(
             address.ip().to_canonical().is_loopback()
@@ -125,6 +147,7 @@ impl Gateway {
             network.id,
             AccessPolicy { allowed_hosts, authentication, has_tls },
             services.call_counts.clone(),
+            services.monitor.traffic.clone(),
             limits,
             build_router(services, monitor_routes),
         );
@@ -133,7 +156,7 @@ impl Gateway {
             runtime.block_on(async {
                 let shutdown = GracefulShutdown::new();
                 tokio::select! {
-                    () = accept_connections(listener, guard, tls_acceptor, limits, &shutdown) => {}
+                    () = accept_connections(acceptor, guard, tls_acceptor, limits, &shutdown) => {}
                     _ = stop_receiver => {}
                 }
                 drop(tokio::time::timeout(DRAIN_TIMEOUT, shutdown.shutdown()).await);
@@ -142,7 +165,7 @@ impl Gateway {
             runtime.shutdown_background();
         });
         let url = format!("{}://{address}", if has_tls { "https" } else { "http" });
-        Ok(Self { url, stop_sender: Some(stop_sender), thread: Some(thread) })
+        Ok(Self { url, listener, stop_sender: Some(stop_sender), thread: Some(thread) })
     }
 
     pub fn get_url(&self) -> String {

@@ -9,6 +9,8 @@ import { convertError, type ErrorJson, type Transport } from "./transport.js";
 const STATES = ["available", "held", "sold", "withdrawn"] as const;
 /** A connection ends after this time, so a silent one lasts no longer. */
 const CONNECTION_TIMEOUT_MS = 15_000;
+/** Between the reads that replace a stream. It is also their `max_age_ms`. */
+const POLL_INTERVAL_MS = 500;
 
 export type SeatState = (typeof STATES)[number];
 export type SeatCounts = Record<SeatState, number>;
@@ -140,11 +142,21 @@ async function* followConnection(
   }
 }
 
+/** `path` is that of the event's availability. It polls while a stream would take a connection that other calls need. */
 export async function* followAvailability(
   transport: Transport,
-  target: string,
+  path: string,
+  page: number,
   timeoutMs: number,
 ): AsyncGenerator<Availability> {
+  while (!transport.canHoldStream()) {
+    const query = { page, max_age_ms: POLL_INTERVAL_MS };
+    const availability = convertAvailability(await transport.getJson<AvailabilityJson>(path, timeoutMs, query));
+    const nextPollAt = performance.now() + POLL_INTERVAL_MS;
+    yield availability;
+    await sleep(Math.max(nextPollAt - performance.now(), 0));
+  }
+  const target = `${path}/stream?page=${page}`;
   for (let timer = new RetryTimer(timeoutMs); ;) {
     try {
       const connectionTimeoutMs = Math.min(CONNECTION_TIMEOUT_MS, timer.getRemainingMs());

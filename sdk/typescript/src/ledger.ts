@@ -440,8 +440,8 @@ export class Ledger {
   /** Yields the newest seats after each change, and about once a second without one. It ends only with an error. */
   followAvailability(event: EventId, options: { page?: number } = {}): AsyncGenerator<Availability> {
     requireKnownKeys(options, ["page"], "option");
-    const path = buildPath(["events", event.issuer, event.number, "availability", "stream"]);
-    return followAvailability(this.#transport, `${path}?page=${Number(options.page ?? 0)}`, this.#timeoutMs);
+    const path = buildPath(["events", event.issuer, event.number, "availability"]);
+    return followAvailability(this.#transport, path, Number(options.page ?? 0), this.#timeoutMs);
   }
 
   listSeats(event: EventId, options: PageOptions = {}): AsyncGenerator<SeatStatus> {

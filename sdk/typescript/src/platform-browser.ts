@@ -36,3 +36,11 @@ export const readTextFile: Platform["readTextFile"] = (path) => {
 export const getDefaultToken: Platform["getDefaultToken"] = () => "";
 
 export const createUtilizationMeter: Platform["createUtilizationMeter"] = () => () => 0;
+
+/** All tabs share six HTTP/1.1 connections to an origin, so it needs an earlier response over HTTP/2 or HTTP/3. */
+export const canHoldStream: Platform["canHoldStream"] = (url) => {
+  const prefix = `${new URL(url).origin}/`;
+  const entries: { name: string; nextHopProtocol?: string }[] = performance.getEntries();
+  const newest = entries.filter(({ name, nextHopProtocol }) => nextHopProtocol && name.startsWith(prefix)).at(-1);
+  return /^h[23]/.test(newest?.nextHopProtocol ?? "");
+};

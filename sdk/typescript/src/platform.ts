@@ -73,3 +73,8 @@ export function createUtilizationMeter(): () => number {
     return utilization || 0;
   };
 }
+
+/** Returns whether an endless response from `url` delays no other call. Node.js opens a connection per call. */
+export function canHoldStream(_url: string): boolean {
+  return true;
+}

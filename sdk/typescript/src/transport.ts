@@ -4,6 +4,7 @@ import type { Endpoint } from "./endpoint.js";
 import { LedgerError } from "./errors.js";
 import type { GatewayClock, LedgerLead } from "./id-clock.js";
 import type { Digest } from "./operations.js";
+import { canHoldStream } from "./platform.js";
 import type { RestoreDocument } from "./restores.js";
 import { computeResponseTimeoutMs, RetryTimer, sleep, TRANSIENT_CODES } from "./retry.js";
 
@@ -123,6 +124,10 @@ export class Transport {
   constructor(endpoint: Endpoint, networkId: Digest) {
     this.#endpoint = endpoint;
     this.#networkId = networkId;
+  }
+
+  canHoldStream(): boolean {
+    return canHoldStream(this.#endpoint.url);
   }
 
   /** Yields the whole body, or each line of a stream. */

@@ -42,7 +42,7 @@ pub struct HeightHistory {
 }
 
 /// Returns the time since `ledger_time_ms` by this machine's clock, unless that clock is earlier.
-fn measure_wall_age(ledger_time_ms: u64) -> Option<Duration> {
+pub fn measure_wall_age(ledger_time_ms: u64) -> Option<Duration> {
     SystemTime::UNIX_EPOCH.elapsed().ok()?.checked_sub(Duration::from_millis(ledger_time_ms))
 }
 

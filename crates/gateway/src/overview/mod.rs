@@ -23,7 +23,7 @@ use std::time::Duration;
 use futures_util::future::join_all;
 use mojave_client::{Client, ClientError};
 use mojave_indexer::ShardProgress;
-use mojave_types::{Answer, BlockHeader, CONTROL_SHARD, Query, ShardId, ValidatorId};
+use mojave_types::{Answer, BlockHeader, CONTROL_SHARD, ProtocolVersion, Query, ShardId, ValidatorId};
 use serde::Serialize;
 use tokio::runtime::Handle;
 use tokio::sync::SetOnce;
@@ -110,6 +110,7 @@ impl Monitor {
         monitor.lock_history().topology.record_ownership(&genesis_ownership);
         for shard in client.network().live_shards() {
             runtime.spawn(monitor.clone().fetch_ownership(shard));
+            runtime.spawn(monitor.clone().fetch_unarchived_headers(shard));
             let monitor = monitor.clone();
             runtime.spawn(async move {
                 monitor.outages[shard.index()].follow_shard(&monitor.sampler, shard).await
@@ -179,6 +180,12 @@ impl Monitor {
         self.lock_history().topology.clone()
     }
 
+    /// See [`Topology::find_supported_protocol`]. It waits for the gateway's first sample.
+    pub async fn find_supported_protocol(&self, shard: ShardId) -> Option<ProtocolVersion> {
+        self.first_sample.wait().await;
+        self.lock_history().topology.find_supported_protocol(shard)
+    }
+
     /// Returns `None` for a shard that was added after the start. Clients follow it at once, before the process restarts.
     fn find_outage(&self, shard: ShardId) -> Option<&ShardOutage> {
         self.outages.get(shard.index())
@@ -207,6 +214,24 @@ impl Monitor {
             if let Ok(Answer::Ownership(ownership)) = result.map(|read| read.answer) {
                 self.lock_history().topology.record_ownership(&ownership);
                 self.wait_for_outage(CONTROL_SHARD).await;
+            }
+            tokio::time::sleep(SAMPLE_INTERVAL).await;
+        }
+    }
+
+    /// Reads the oldest block that the archive of `shard` lacks, whenever it precedes the samples.
+    async fn fetch_unarchived_headers(self: Arc<Self>, shard: ShardId) {
+        self.first_sample.wait().await;
+        loop {
+            let sample = self.sampler.take_sample().await;
+            let sample = &sample.shards[shard.index()];
+            if let Some((archived, newest)) = sample.find_archived_height().zip(sample.header.as_ref())
+                && archived < newest.height
+                && !self.lock_history().timelines[shard.index()].is_archive_lag_exact(archived)
+                && let Ok(blocks) = self.client.get_blocks(shard, archived + 1).await
+            {
+                self.lock_history().timelines[shard.index()].unarchived_header =
+                    blocks.into_iter().next().map(|block| block.certificate.header);
             }
             tokio::time::sleep(SAMPLE_INTERVAL).await;
         }

@@ -55,7 +55,7 @@ pub struct ShardOverview {
     archived_height: Option<u64>,
     /// The age of the oldest block that this gateway knows of and the archive lacks.
     archive_lag_ms: Option<u64>,
-    /// False if that block precedes what this gateway has seen, so that it may be older.
+    /// False until this gateway has read that block, which may be older.
     is_archive_lag_exact: bool,
     /// How many more validators may fail: f, less those that are not healthy.
     spare_fault_count: usize,
@@ -111,8 +111,7 @@ impl ShardOverview {
             archived_height: archived_height.map(|height| height.0),
             archive_lag_ms: archived_height
                 .map(|height| convert_duration(timeline.measure_archive_lag(height))),
-            is_archive_lag_exact: archived_height
-                .is_some_and(|height| timeline.heights.has_seen_at_most(height)),
+            is_archive_lag_exact: archived_height.is_some_and(|height| timeline.is_archive_lag_exact(height)),
             spare_fault_count: count_spare_faults(size, sample, &count_false_replies),
             entries_per_s: sample.compute_entries_per_s(),
             rate_history: timeline.build_trend(),

@@ -3,10 +3,10 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use mojave_types::Height;
+use mojave_types::{BlockHeader, Height};
 use tokio::time::Instant;
 
-use super::heights::HeightHistory;
+use super::heights::{HeightHistory, measure_wall_age};
 use super::sample::{ShardSample, find_median};
 
 /// Ten minutes of samples.
@@ -23,6 +23,8 @@ pub struct ShardTimeline {
     waiting_since: Option<Instant>,
     /// The archived height, and since when it has stood still below the certified one.
     archive_stall: Option<(Height, Instant)>,
+    /// A block that precedes `heights`, and was the oldest that the archive lacked when it was fetched.
+    pub unarchived_header: Option<BlockHeader>,
 }
 
 impl ShardTimeline {
@@ -44,9 +46,17 @@ impl ShardTimeline {
     /// Returns a lower bound of the age of the block after `archived`.
     pub fn measure_archive_lag(&self, archived: Height) -> Duration {
         let stall = self.archive_stall.filter(|(height, _)| *height == archived);
+        let header = self.unarchived_header.as_ref().filter(|header| header.height > archived);
         self.heights
             .measure_age_above(archived)
             .max(stall.map(|(_, since)| since.elapsed()).unwrap_or_default())
+            .max(header.and_then(|header| measure_wall_age(header.ledger_time_ms)).unwrap_or_default())
+    }
+
+    /// Returns whether [`Self::measure_archive_lag`] knows the age of the block after `archived`.
+    pub fn is_archive_lag_exact(&self, archived: Height) -> bool {
+        self.heights.has_seen_at_most(archived)
+            || self.unarchived_header.as_ref().is_some_and(|header| header.height.0 - 1 == archived.0)
     }
 
     pub fn record_header(&mut self, sample: &ShardSample) {
