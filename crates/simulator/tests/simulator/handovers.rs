@@ -1,5 +1,6 @@
 //! Members are replaced under load, with others silent, with crashes at each step, and across moves and restores.
 
+use mojave_consensus::Message;
 use mojave_simulator::{Counter, Fault, Scenario, World};
 use mojave_types::{Height, Micros, ShardEvent, ShardId, ValidatorId};
 use mojave_validator::PeerMessage;
@@ -242,4 +243,47 @@ fn restore_at_any_time_of_a_handover_continues_with_the_committee_of_its_cut() -
     let results: Vec<_> = (0..24).into_par_iter().map(run_step).collect::<Result<_, _>>()?;
     assert!(results.contains(&Some(false)) && results.contains(&Some(true)), "{results:?}");
     Ok(())
+}
+
+/// No peer has received what the member has signed in the new committee, so only its own fence prevents a second signature.
+/// With its empty disk, it starts in the former committee. `crash_job_count` adds a crash around its switch to the new one.
+fn wipe_member_after_its_first_new_votes(seed: u64, crash_job_count: Option<u32>) -> TestResult {
+    let mut script = Script::start(Scenario { seed, ..Scenario::create_quiet(1, 4) })?;
+    script.transfer(0, 1, 1)?;
+    script.start_replacement(&[get_validator_id(0, 0)]);
+    script.run_until("the handover", |world| find_last_height(world, 0).is_some())?;
+    script.set_filter(|from, _, message| {
+        let is_signed = matches!(message, PeerMessage::Consensus(Message::Proposal(_) | Message::Votes(_)));
+        from.index.0 != 2 || !is_signed
+    });
+    script.transfer(0, 1, 1)?;
+    script.run_for(SECOND)?;
+    script.inject_fault(Fault::Wipe(2))?;
+    script.run_for(SECOND)?;
+    script.set_filter(|_, _, _| true);
+    script.inject_fault(Fault::Start(2))?;
+    if let Some(job_count) = crash_job_count {
+        script.inject_fault(Fault::CrashAfterJobs(2, job_count))?;
+    }
+    complete_replacement(&mut script)?;
+    script.run_until("the member's return", |world| world.is_ready(2))?;
+    // The quorum now needs it.
+    script.inject_fault(Fault::SetStopped(3, true))?;
+    script.transfer(0, 1, 1)?;
+    script.finish()
+}
+
+#[test]
+fn wiped_member_keeps_its_recovery_fence_across_a_handover() -> TestResult {
+    (0..8).into_par_iter().try_for_each(|seed| {
+        wipe_member_after_its_first_new_votes(seed, None).map_err(|error| format!("seed {seed}: {error}"))
+    })
+}
+
+#[test]
+fn wiped_member_keeps_its_recovery_fence_if_it_crashes_at_the_switch_of_committees() -> TestResult {
+    (0..48).into_par_iter().try_for_each(|step| {
+        wipe_member_after_its_first_new_votes(step.into(), Some(1 + step % 12))
+            .map_err(|error| format!("step {step}: {error}"))
+    })
 }
