@@ -4,6 +4,7 @@ mod activation;
 mod archive_errors;
 mod by_execution;
 mod data_directories;
+mod failing_store;
 mod finality;
 mod foreign_objects;
 mod generations;
