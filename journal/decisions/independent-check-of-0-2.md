@@ -19,7 +19,7 @@ controls, references, the draw and order rates. But the check had no proposal, p
 
 | Promise | Check |
 |---|---|
-| Saved never reverts; one order per shard | `check_saved_never_reverts`, `check_restores` |
+| Saved never reverts; one order per shard | `check_saved_never_reverts`, `check_recovery_point` |
 | One owner; money and tickets are conserved, also across added and retired shards | `check_conservation`, and `mojave audit` after each fault |
 | Nothing is dropped or applied twice, across moves, resends, overload and expiry | `check_single_outcome`, `check_payout_slots`, `check_payout_files` |
 | Commits continue with f faults, partitions and handovers | Each fault waits for new certificates from every shard that has a quorum |

@@ -8,6 +8,7 @@ from dataclasses import replace
 import mojave_ledger as mojave
 
 from history import (
+    HEADER_BYTES,
     History,
     Read,
     ReadValue,
@@ -20,9 +21,9 @@ from history import (
 )
 from index_checks import check_balance_lists, check_holdings, check_periods
 from model import AccountState, Version, replay_history
+from restore_checks import check_declared_losses, check_lost_proofs, check_recovery_point, check_requests_in_transit
 
 # The layout of a block header, with which a proof starts (docs/wire-format.md).
-HEADER_BYTES = 262
 PARENT_HASH = slice(10, 42)
 # The age of an id is the sum of two clocks' readings, between which a thread may be descheduled.
 CLOCK_ERROR_MS = 30_000
@@ -64,13 +65,6 @@ def check_saved_never_reverts(history: History) -> None:
         if parent := headers.get((shard, height - 1)):
             parent_hash = hashlib.sha256(b"mojave/header:" + parent).digest()
             require_equal(header[PARENT_HASH], parent_hash, f"the parent of block {height} of shard {shard}")
-
-
-def check_restores(history: History) -> None:
-    """A restore loses nothing that f+1 disks or the archive had."""
-    for restore in history.restores:
-        lost = [answer.outcome for answer in restore.lost_answers if answer.finished_at < restore.durable_until]
-        require_equal(lost[:1], [], "durable outcomes that a restore has lost")
 
 
 def check_execution(history: History) -> None:
@@ -295,7 +289,10 @@ def check_linearizability(history: History) -> None:
 CHECKS = (
     check_single_outcome,
     check_saved_never_reverts,
-    check_restores,
+    check_recovery_point,
+    check_declared_losses,
+    check_requests_in_transit,
+    check_lost_proofs,
     check_execution,
     check_conservation,
     check_purchases,

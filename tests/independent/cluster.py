@@ -6,6 +6,7 @@ import itertools
 import json
 import os
 import random
+import re
 import signal
 import socket
 import subprocess
@@ -80,15 +81,17 @@ class Cluster:
         # Each validator's host directory, which a replacement changes.
         self.host_directories = dict.fromkeys(self.list_validators(), directory)
         self._executable = executable
+        self._is_index_newer_than_retirement = False
         self._environment = {**os.environ, "MOJAVE_NETWORK": str(directory), "NO_COLOR": "1"}
         for variable in ("MOJAVE_DATABASE", "MOJAVE_ARCHIVE"):
             self._environment.pop(variable, None)
         self._http = httpx.Client(trust_env=False)
+        services = HTTP_SERVERS + ARCHIVERS
         # One search for the whole run, since a later one could find the port of a killed validator.
-        ports = find_free_ports(PORTS_PER_VALIDATOR * (SHARD_COUNT + 1) * committee_size + len(HTTP_SERVERS))
+        ports = find_free_ports(PORTS_PER_VALIDATOR * (SHARD_COUNT + 1) * committee_size + len(services))
         self._unused_ports = iter(ports)
         self._network_name = f"promises-{ports[0]}"
-        names = HTTP_SERVERS + [name for shard in range(SHARD_COUNT + 1) for name in self.list_committee(shard)]
+        names = services + [name for shard in range(SHARD_COUNT + 1) for name in self.list_committee(shard)]
         self._http_ports = dict(zip(names, self.allocate_ports(len(names)), strict=True))
         (directory / "logs").mkdir()
         # The first fault activates protocols 3 to 6.
@@ -152,14 +155,15 @@ class Cluster:
 
     def _list_arguments(self, name: str) -> list[str]:
         archive_option = ["--archive", str(self.archive_directory)]
-        if name in ARCHIVERS:
-            return ["archiver", *archive_option, "--credential", f"{name}.key", "--supervised"]
         if name == PLANNER:
             return ["planner", "--genesis", "genesis.json", "--key", "keys/planner.key", "--supervised"]
         address = f"127.0.0.1:{self._http_ports[name]}"
+        if name in ARCHIVERS:
+            options = ["--credential", f"{name}.key", "--metrics-listen", address, "--supervised"]
+            return ["archiver", *archive_option, *options]
         if name == SECOND_INDEXER:
             return ["indexer", "--listen", address, "--database", f"{name}.sqlite", *archive_option]
-        if name == "indexer" and len(self.shards) <= max(self.shards):
+        if name == "indexer" and self._is_index_newer_than_retirement:
             # A new index gets the blocks of a retired shard only from the archive.
             return [name, "--listen", address, *archive_option]
         if name in SERVERS:
@@ -236,6 +240,19 @@ class Cluster:
         lines = self._http.get(self.get_url(name) + "/metrics", timeout=HANG_TIMEOUT_S).text.splitlines()
         (line,) = (line for line in lines if line.startswith((f"{metric} ", f"{metric}{{")))
         return float(line.rpartition(" ")[2])
+
+    def read_shard_metric(self, name: str, metric: str) -> dict[int, float]:
+        """Returns the values by shard, or none if the process does not listen yet."""
+        with contextlib.suppress(httpx.TransportError):
+            text = self._http.get(self.get_url(name) + "/metrics", timeout=HANG_TIMEOUT_S).text
+            samples = re.findall(rf'^{metric}{{shard="(\d+)"}} (\S+)$', text, re.M)
+            return {int(shard): float(value) for shard, value in samples}
+        return {}
+
+    def delete_index(self) -> None:
+        for path in self.directory.glob("index.sqlite*"):
+            path.unlink()
+        self._is_index_newer_than_retirement = len(self.shards) <= max(self.shards)
 
     def wait_until_zero(self, name: str, metric: str) -> None:
         self.wait_until_ready([name])

@@ -28,6 +28,12 @@ def schedule(pytestconfig: pytest.Config) -> Schedule:
 
 
 @pytest.fixture(scope="session")
+def require_rare_cases(schedule: Schedule) -> None:
+    if schedule.is_short:
+        pytest.skip("this schedule is too short for every kind of request and rejection")
+
+
+@pytest.fixture(scope="session")
 def cluster(request: pytest.FixtureRequest, schedule: Schedule) -> Iterator[Cluster]:
     directory = Path(tempfile.mkdtemp(prefix="mojave-promises-"))
     print(f"\nprocess logs and the history are in {directory}")
@@ -57,6 +63,7 @@ def history(cluster: Cluster, schedule: Schedule) -> History:
             )
             recorder.record_archived_objects()
             recorder.verify_sampled_proofs()
+            recorder.verify_lost_proofs()
             recorder.verify_retired_proof()
             cluster.require_running()
         finally:

@@ -1,5 +1,6 @@
 """What clients sent and received during one run. Times are in seconds of the monotonic clock."""
 
+import math
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -7,6 +8,8 @@ import mojave_ledger as mojave
 
 # Under load, records are sealed 10 to 22 s after the time of their id.
 SEALED_AGE_MS = 30_000
+# In a block header, with which a proof starts (docs/wire-format.md).
+HEADER_BYTES = 262
 
 RequestKey = tuple[str, str]
 """The sender and the request id."""
@@ -108,11 +111,37 @@ class FeeChange:
 
 
 @dataclass(frozen=True, slots=True)
+class ShardCut:
+    """What a restore's plan has reported for one shard. `height` is the last kept block."""
+
+    height: int
+    known_height: int
+    is_blocked: bool
+    may_have_later_blocks: bool
+    fork_heights: range
+    unlisted_heights: list[range]
+
+
+@dataclass
 class Restore:
-    """`lost_answers` are from blocks after the cut. None may have been received before `durable_until`."""
+    """No answer that was received before `durable_until` may be lost. Dictionaries are indexed by shard."""
 
     durable_until: float
-    lost_answers: list[Answer]
+    # As the archivers reported them before the failure.
+    recovery_heights: dict[int, int] = field(default_factory=dict)
+    # When committees started from old disks.
+    forked_at: float = math.inf
+    # Whether any validator's disk was left.
+    has_disks: bool = True
+    cuts: dict[int, ShardCut] = field(default_factory=dict)
+    # The shard, the height and the request of each line in the list of discarded hops.
+    discarded_hops: set[tuple[int, int, RequestKey]] = field(default_factory=set)
+    keys_in_transit: set[RequestKey] = field(default_factory=set)
+    # Those from blocks after the cut, or of a second chain.
+    lost_answers: list[Answer] = field(default_factory=list)
+
+    def keeps_height(self, shard: int, height: int) -> bool:
+        return shard in self.cuts and height <= self.cuts[shard].height
 
 
 @dataclass(eq=False)
@@ -131,6 +160,8 @@ class History:
     period_reads: list[PeriodRead] = field(default_factory=list)
     fee_changes: list[FeeChange] = field(default_factory=list)
     restores: list[Restore] = field(default_factory=list)
+    # The error code of each verification of a lost block's proof, or None if it passed.
+    lost_proof_codes: list[str | None] = field(default_factory=list)
     # Whether the channels' limit was ever so low that an order may be returned as `route_congested`.
     may_have_congestion: bool = False
     # The name and the start of each fault.
@@ -164,13 +195,22 @@ class History:
     reference_claims: dict[tuple[str, str, int], str | None] = field(default_factory=dict)
     # A sample, with proofs that the SDK has completed for an offline verification.
     verified_outcomes: list[mojave.Outcome] = field(default_factory=list)
-    # None if no shard has retired.
-    gateway_verifies_retired_proof: bool | None = None
     # The SHA-256 hashes of all contents that each object of the archive was seen with.
     object_hashes: dict[str, set[str]] = field(default_factory=dict)
 
     def list_outcomes(self) -> list[mojave.Outcome]:
         return [answer.outcome for answer in self.answers if answer.outcome]
+
+    def find_covered_time(self, heights: dict[int, int]) -> float:
+        """Returns a time before which no shard had certified a block above `heights`.
+
+        A block is certified after its requests were signed. So no earlier block depends on one above `heights`.
+        """
+        times = dict.fromkeys(heights, 0.0)
+        for outcome in self.list_outcomes():
+            if outcome.shard in heights and outcome.height <= heights[outcome.shard] + 1:
+                times[outcome.shard] = max(times[outcome.shard], self.submissions[outcome.digest].created_at)
+        return min(times.values())
 
     def group_feed_by_request(self) -> dict[RequestKey, list[mojave.Entry]]:
         """Leaves out royalties, fees and the hops of legs, which a final outcome does not wait for."""

@@ -1,8 +1,7 @@
-"""What operators do to a network under load: proposals, handovers, added and retired shards, and restores."""
+"""What operators do to a network under load: proposals, handovers, and added and retired shards."""
 
 import contextlib
 import json
-import math
 import re
 import shutil
 import subprocess
@@ -10,11 +9,11 @@ import time
 from collections.abc import Iterable
 from typing import Any
 
-from cluster import ARCHIVERS, HANG_TIMEOUT_S, PLANNER, SERVERS, SHARD_COUNT, Cluster
-from faults import FaultInjector
+from cluster import HANG_TIMEOUT_S, PLANNER, SHARD_COUNT, Cluster
 from history import FeeChange, ViolationError
 from recorder import Recorder
 from relay import LOOPBACK
+from restore_actions import RestoreOperator
 
 TIMEOUT_OPTION = ("--timeout", str(HANG_TIMEOUT_S))
 # They are so far apart that each gives another fee for every price of the workload.
@@ -24,7 +23,7 @@ MIN_CHANNEL_BACKLOG_BYTES = 4096
 DRAINED_SHARD = 1
 
 
-class Operator(FaultInjector):
+class Operator(RestoreOperator):
     def __init__(self, cluster: Cluster, recorder: Recorder, seed: int) -> None:
         super().__init__(cluster, recorder, seed)
         self._proposal_count = 0
@@ -173,59 +172,9 @@ class Operator(FaultInjector):
             return str(DRAINED_SHARD) in self._read_json("proposal", "show")["retired_shards"]
 
         cluster.wait_until(has_retired, f"the retirement of shard {DRAINED_SHARD}")
-        cluster.require_command("archive", "verify", "--wait", str(HANG_TIMEOUT_S), *TIMEOUT_OPTION)
+        self.verify_archive()
         self._recorder.wait_for_index()
         cluster.kill_processes(cluster.list_committee(DRAINED_SHARD))
         cluster.shards.remove(DRAINED_SHARD)
         cluster.require_command("proposal", "install", *TIMEOUT_OPTION)
-        self._wait_for_progress()
-
-    def rehearse_restore(self) -> None:
-        """The command fails unless the archived checkpoints and commits reproduce every archived block."""
-        self._cluster.require_command("restore", "--dry-run", "--directory", ".")
-
-    def restore_from_survivors(self) -> None:
-        """Only f+1 disks per committee remain, and the archive is behind. Nothing may be lost."""
-        cluster = self._cluster
-        for name in cluster.list_validators():
-            cluster.wait_until_ready([name])
-        cluster.kill_processes(ARCHIVERS)
-        self._wait_for_progress()
-        first = self._pick_minorities()
-        self._restore_network(first + self._pick_minorities(excluded=first), durable_until=math.inf)
-
-    def restore_from_archive(self) -> None:
-        """Every disk is lost. A rehearsal has reproduced all blocks up to `durable_until`, so those must be kept."""
-        cluster, durable_until = self._cluster, time.monotonic()
-        cluster.require_command("archive", "verify", "--wait", str(HANG_TIMEOUT_S), *TIMEOUT_OPTION)
-        # That command reads only the blocks, and a restore needs the inputs of their execution.
-        self.rehearse_restore()
-        cluster.kill_processes(ARCHIVERS)
-        self._wait_for_progress()
-        self._restore_network(cluster.list_validators(), durable_until)
-
-    def _restore_network(self, erased: list[str], durable_until: float) -> None:
-        cluster, validators = self._cluster, self._cluster.list_validators()
-        cluster.kill_processes(validators)
-        with self._recorder.suspend_clients():
-            cluster.kill_processes(SERVERS)
-            for name in erased:
-                shutil.rmtree(cluster.get_data_directory(name))
-            # `mojave restore` runs the plan and all hosts if one directory has every validator.
-            for name in validators:
-                if cluster.host_directories[name] != cluster.directory:
-                    destination = cluster.directory / "validators" / name
-                    shutil.rmtree(destination, ignore_errors=True)
-                    cluster.get_data_directory(name).parent.rename(destination)
-                    cluster.host_directories[name] = cluster.directory
-            options = ["--credential=keys/operator.key", "--json"]
-            if durable_until < math.inf:
-                options.append("--max-discarded-blocks=1000000")
-                # The index has blocks that are lost.
-                for path in cluster.directory.glob("index.sqlite*"):
-                    path.unlink()
-            report = json.loads(cluster.require_command("restore", "--directory", ".", *options))
-            cluster.start_processes(ARCHIVERS + validators + SERVERS)
-            cluster.wait_until_ready(validators + SERVERS)
-            self._recorder.record_restore({item["shard"]: item["height"] for item in report["shards"]}, durable_until)
         self._wait_for_progress()

@@ -53,6 +53,7 @@ class PayoutFileClient:
 
     def repeat_commands(self, since: float) -> None:
         """Repeats those that succeeded after `since`, as docs/restore.md asks of an operator."""
-        for arguments, finished_at in list(self._finished_commands):
+        for index, (arguments, finished_at) in enumerate(list(self._finished_commands)):
             if finished_at > since:
                 self._run_until_success(arguments)
+                self._finished_commands[index] = arguments, time.monotonic()

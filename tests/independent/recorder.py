@@ -16,6 +16,7 @@ import mojave_ledger as mojave
 
 from cluster import HANG_TIMEOUT_S, IDLE_BALANCE, LARGE_BUCKET_ACCOUNT, SECOND_INDEXER, SERVERS, Cluster, poll_until
 from history import (
+    HEADER_BYTES,
     Answer,
     History,
     Lookup,
@@ -24,7 +25,6 @@ from history import (
     Restore,
     SeatStates,
     Submission,
-    ViolationError,
     is_failed_hop,
     require_equal,
 )
@@ -321,19 +321,41 @@ class Recorder:
                 stack.enter_context(lock)
             yield
 
-    def record_restore(self, heights: dict[int, int], durable_until: float) -> None:
-        """Pins the new genesis.json, and resends what the cut at `heights` has lost. Clients must be suspended."""
-        history = self.history
+    def count_new_outcomes(self, shard: int, since: float) -> int:
+        """Returns how many requests that were signed after `since` have an outcome from `shard`."""
+        with self._lock:
+            outcomes = [outcome for outcome in self.history.list_outcomes() if outcome.shard == shard]
+        return len({item.digest for item in outcomes if self.history.submissions[item.digest].created_at > since})
+
+    def _get_verification_code(self, outcome: mojave.Outcome) -> str | None:
+        try:
+            self._indexer.verify_proof(outcome.proof)
+        except mojave.LedgerError as error:
+            return error.code
+        return None
+
+    def record_restore(self, restore: Restore) -> None:
+        """Pins the new genesis.json, and resends what `restore` has lost. Clients must be suspended."""
+        history, durable_until, lost_answers = self.history, restore.durable_until, restore.lost_answers
         kept_answers: list[Answer] = []
-        lost_answers: list[Answer] = []
+        codes_by_header: dict[bytes, str | None] = {}
         self.close()
         self._connect_clients()
+
+        def is_kept(outcome: mojave.Outcome, finished_at: float) -> bool:
+            """A height does not tell two chains apart. The checks find a wrong verdict, in either direction."""
+            has_kept_height, header = restore.keeps_height(outcome.shard, outcome.height), outcome.proof[:HEADER_BYTES]
+            if has_kept_height and finished_at > restore.forked_at and header not in codes_by_header:
+                codes_by_header[header] = self._get_verification_code(outcome)
+            return has_kept_height and codes_by_header.get(header) is None
+
         for answer in history.answers:
-            is_lost = answer.outcome and answer.outcome.height > heights[answer.outcome.shard]
+            is_lost = answer.outcome and not is_kept(answer.outcome, answer.finished_at)
             (lost_answers if is_lost else kept_answers).append(answer)
         history.answers = kept_answers
-        history.restores.append(Restore(durable_until, lost_answers))
-        self.heights = Counter(heights)
+        history.restores.append(restore)
+        self.verify_lost_proofs()
+        self.heights = Counter({shard: cut.height for shard, cut in restore.cuts.items()})
         if durable_until == math.inf:
             return
         # Reads have no height, so any of that time may have shown a lost block.
@@ -349,26 +371,27 @@ class Recorder:
         self._indexer.get_past_balance(self.history.fee_account, get_time_ms())
 
     def verify_sampled_proofs(self) -> None:
-        """Proofs of kept blocks must verify, with a path if they precede a restore. Those of lost blocks must not."""
-        outcomes = [outcome for outcome in self.history.list_outcomes() if outcome.shard in self._cluster.shards]
+        """Proofs of kept blocks must verify, with a path if they precede a restore."""
+        outcomes = self.history.list_outcomes()
         for outcome in outcomes[:: len(outcomes) // PROOF_SAMPLE_COUNT]:
             verified = self._indexer.verify_proof(outcome.proof)
             require_equal(replace(verified, proof=outcome.proof), outcome, "the outcome of a proof")
             self.history.verified_outcomes.append(verified)
-        for outcome in (a.outcome for restore in self.history.restores for a in restore.lost_answers if a.outcome):
-            with contextlib.suppress(mojave.LedgerError):
-                raise ViolationError(f"the proof of the lost {self._indexer.verify_proof(outcome.proof)} verifies")
+
+    def verify_lost_proofs(self) -> None:
+        """Records the verdict on one proof of each block that any restore has lost."""
+        outcomes = (a.outcome for restore in self.history.restores for a in restore.lost_answers if a.outcome)
+        by_header = {outcome.proof[:HEADER_BYTES]: outcome for outcome in outcomes}
+        self.history.lost_proof_codes += map(self._get_verification_code, by_header.values())
 
     def verify_retired_proof(self) -> None:
-        """The command must find the path in the archive. Whether a gateway finds it is only recorded."""
+        """The command must find the path in the archive, and a gateway through the shards that still run."""
         cluster = self._cluster
         if outcome := next((item for item in self.history.list_outcomes() if item.shard not in cluster.shards), None):
             (cluster.directory / "retired.hex").write_text(outcome.proof.hex())
             cluster.require_command("verify", "retired.hex", "--archive", str(cluster.archive_directory))
-            self.history.gateway_verifies_retired_proof = False
-            with ignore_read_errors():
-                self._ledgers[0].verify_proof(outcome.proof)
-                self.history.gateway_verifies_retired_proof = True
+            with mojave.Ledger(cluster.get_url("gateway"), self._network, HANG_TIMEOUT_S) as ledger:
+                ledger.verify_proof(outcome.proof)
 
     def raise_client_errors(self) -> None:
         for future in self._futures:

@@ -16,6 +16,7 @@ from recorder import Recorder
 class Schedule:
     record_retention_ms: int
     faults: list[Callable[[Operator], None]]
+    is_short: bool = False
 
     def inject_faults(self, cluster: Cluster, recorder: Recorder, seed: int) -> None:
         operator = Operator(cluster, recorder, seed)
@@ -78,12 +79,46 @@ SCHEDULES = {
             Operator.restore_old_disks,
             Operator.retire_shard,
             Operator.kill_everything,
-            Operator.restore_from_archive,
+            Operator.restore_from_verified_archive,
             Operator.change_fee,
             Operator.replace_members,
             Operator.empty_disks,
             Operator.pause_validators,
+            Operator.rehearse_restore,
         ],
+    ),
+    "restores": Schedule(
+        24 * 3_600_000,
+        [
+            Operator.activate_protocol,
+            Operator.start_backup,
+            Operator.restore_from_archive,
+            Operator.restore_from_survivors,
+            Operator.restore_after_old_disks,
+        ],
+        is_short=True,
+    ),
+    # Each proposal and handover is archived before the next loss, since no client of the workload would repeat it.
+    "all-restores": Schedule(
+        24 * 3_600_000,
+        [
+            Operator.activate_protocol,
+            Operator.start_backup,
+            Operator.kill_random_subsets,
+            Operator.restore_from_archive,
+            Operator.restore_from_one_disk,
+            Operator.restore_after_old_disks_of_one_shard,
+            Operator.change_fee,
+            Operator.replace_members,
+            Operator.restore_from_verified_archive,
+            Operator.restore_after_old_disks,
+            Operator.restore_from_survivors,
+            Operator.empty_disks,
+            Operator.kill_everything,
+            Operator.restore_from_archive,
+            Operator.rehearse_restore,
+        ],
+        is_short=True,
     ),
 }
 

@@ -10,6 +10,7 @@ import pytest
 
 import checks
 import index_checks
+import restore_checks
 from history import History, Lookup, Read, Restore, SeatStates, ViolationError, get_key
 
 
@@ -202,7 +203,9 @@ def charge_a_fee_without_a_proposal(history: History) -> None:
 
 
 def lose_a_durable_block(history: History) -> None:
-    history.restores.append(Restore(math.inf, [replace(history.answers[-1], outcome=find_last_outcome(history))]))
+    history.restores.append(
+        Restore(math.inf, lost_answers=[replace(history.answers[-1], outcome=find_last_outcome(history))])
+    )
 
 
 def refuse_a_recent_id_as_expired(history: History) -> None:
@@ -277,7 +280,7 @@ def read_stale_availability(history: History) -> None:
         (omit_a_hop_from_a_lookup, checks.check_references),
         (charge_the_former_fee, checks.check_execution),
         (charge_a_fee_without_a_proposal, checks.check_execution),
-        (lose_a_durable_block, checks.check_restores),
+        (lose_a_durable_block, restore_checks.check_recovery_point),
         (refuse_a_recent_id_as_expired, checks.check_single_outcome),
         (end_a_period_early, index_checks.check_periods),
         (omit_a_balance_from_a_list, index_checks.check_balance_lists),
@@ -289,6 +292,7 @@ def read_stale_availability(history: History) -> None:
         (read_a_future_balance, checks.check_linearizability),
     ],
 )
+@pytest.mark.usefixtures("require_rare_cases")
 def test_check_detects_corruption(
     history: History, corrupt_history: Callable[[History], None], check: Callable[[History], None]
 ) -> None:

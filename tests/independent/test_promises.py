@@ -29,22 +29,20 @@ def test_proofs_verify_offline_and_altered_ones_do_not(history: History, cluster
         assert network.verify_proof(outcome.proof) == outcome
         path.write_text(outcome.proof.hex())
         cluster.require_command("verify", str(path))
-        altered = bytearray(outcome.proof)
-        # The command replaces a wrong path, which follows a proof from before a restore, with the archive's.
-        altered[index * len(split_proof(outcome.proof)[1]) // len(outcomes)] ^= 1
-        path.write_text(altered.hex())
-        assert cluster.run_command("verify", str(path)).returncode == 1
-        with pytest.raises(mojave.LedgerError):
-            network.verify_proof(bytes(altered))
+        # The path, which follows a proof from before a restore, is short, so it gets a flipped bit of its own.
+        path_offset = len(split_proof(outcome.proof)[1])
+        for part in filter(None, (range(path_offset), range(path_offset, len(outcome.proof)))):
+            altered, offset = bytearray(outcome.proof), part[index * len(part) // len(outcomes)]
+            altered[offset] ^= 1
+            with pytest.raises(mojave.LedgerError):
+                network.verify_proof(bytes(altered))
+            path.write_text(altered.hex())
+            # Given the archive, the command would replace a wrong path.
+            options = [] if offset < path_offset else ["--archive", str(cluster.directory / "no-archive")]
+            assert cluster.run_command("verify", str(path), *options).returncode == 1
 
 
-@pytest.mark.xfail(strict=True, reason="a gateway asks only the retired shard's validators for the path")
-def test_gateway_verifies_a_proof_of_a_retired_shard_from_before_a_restore(history: History) -> None:
-    if history.gateway_verifies_retired_proof is None:
-        pytest.skip("no shard has retired in this schedule")
-    assert history.gateway_verifies_retired_proof
-
-
+@pytest.mark.usefixtures("require_rare_cases")
 def test_history_has_the_hard_cases(history: History) -> None:
     counts = Counter(entry.kind for entry in history.feed)
     counts.update(answer.error_code for answer in history.answers if answer.error_code)
@@ -71,9 +69,12 @@ def test_history_has_the_hard_cases(history: History) -> None:
     expected |= {"period", "availability"}
     if history.restores:
         expected |= {"lost_answer"}
+    if "overload_shards" in dict(history.faults):
+        expected |= {"overloaded"}
     assert expected - set(+counts) == set()
 
 
+@pytest.mark.usefixtures("require_rare_cases")
 def test_history_has_sealed_ids(history: History, cluster: Cluster) -> None:
     hops = history.group_feed_by_request()
     counts = Counter(archived_volume=len(list(cluster.archive_directory.rglob("manifest-2"))))

@@ -1,0 +1,27 @@
+# Restores in the independent check
+
+## Problem
+
+The [independent check](independent-check-of-0-2.md) had two restores, and neither ran in CI. The one without disks first waited for a rehearsal, so it could not see a backup that was behind its own reports.
+It compared only heights, which cannot tell two chains apart, and it read none of the plan's lists. It took any error, even a timeout, for the refusal of a lost proof.
+
+## Design
+
+| Question | Choice | Alternative |
+|---|---|---|
+| What must a restore from the archive keep? | What an archiver has reported just before the failure. Each shard must reach its recovery height, unless the plan says that it depends on a lost block. | The documented 3 or 8 s would assert a speed. The run prints that time. |
+| What stops a plan from blaming a dependency for everything? | A time before which every block of every shard was within the recovery heights. A block is certified after its requests were signed, so the record gives that time exactly. No answer from before it may be lost. | The reported lag gives a time too, but its age is unknown. It counts only with a margin of 30 s. |
+| Which answers are of a second chain? | The gateway's verdict on one proof per block, for answers after the start from old disks. A wrong "kept" contradicts the final feed or the chain of headers, and a wrong "lost" is not declared. | Heights, or the time alone: an old disk can certify the same block again. |
+| When is a loss declared? | The request is in the list, its block is named as one that no source has, or the block is beyond all known ones and the plan cannot rule that out. | |
+| How much consent? | None at first, and then exactly the number that the refusal has named | A large number never tests the refusal. |
+| A run of its own? | Yes. A lossy restore replaces the index, so the default run would lose the feed that it has read during its faults. | Three more steps at its end |
+
+Between two restores, the check waits until the archive has a block of the new generation, since the manual does not bind the next plan before that. It then runs a fault under load, and destroys the disks without another wait.
+
+## Planted errors
+
+`test_restores.py` has 11, and the checks find each: three losses of durable blocks, two undeclared losses, an unlisted request in transit, an accepted lost proof, a lost outcome that stays, a resend that executes twice, and created money and tickets.
+
+## Wrong guesses
+
+- The check first required a plan to count every block of a second chain. With no disk left, no source has them, and the plan says only that it cannot rule out later blocks. That is what the manual promises, so the check now accepts it if every disk is lost.
