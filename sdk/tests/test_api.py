@@ -1,13 +1,15 @@
 """The HTTP API against a network with lying validators."""
 
+import contextlib
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import httpx
 import pytest
-from support import TEST_TIMEOUT_S, Localnet, wait_until
+from support import TEST_TIMEOUT_S, Localnet, start_localnet, wait_until
 
 import mojave_ledger as mojave
 
@@ -109,24 +111,39 @@ def test_statement_of_a_seller_has_the_reason_of_each_failure(localnet: Localnet
     ]
 
 
-def test_buyer_learns_the_seats_before_their_delivery(localnet: Localnet) -> None:
-    ledger, [seller, *buyers] = localnet.ledger, localnet.open_wallets(33, 100)
-
-    def sell_event(number):
-        """Returns whether some buyer was answered before the delivery. About half are on the other shard."""
-        seats = mojave.SeatRange(1, 31, mojave.TicketTerms(1, 0, 1))
-        localnet.settle_operations(seller, [mojave.IssueTickets(number, seats)])
-        purchase = mojave.Purchase(seller.account, mojave.EventId(seller.account, number), mojave.AnySeats(1), 1)
+def test_buyer_learns_the_seats_before_their_delivery(tmp_path: Path) -> None:
+    """The buyers' shard loses its quorum after it has saved the orders, so no final outcome can arrive first."""
+    with start_localnet(tmp_path / "network", "--shards", 2, "--no-indexer") as localnet, ThreadPoolExecutor() as pool:
+        ledger, wallets = localnet.ledger, localnet.open_wallets(48, 100)
+        # Bucket b starts on shard b modulo 2.
+        buyers, [seller, *_] = ([w for w in wallets if ledger.get_account(w.account).bucket % 2 == s] for s in (0, 1))
+        seats = mojave.SeatRange(1, len(buyers), mojave.TicketTerms(1, 0, 1))
+        localnet.settle_operations(seller, [mojave.IssueTickets(1, seats)])
+        purchase = mojave.Purchase(seller.account, mojave.EventId(seller.account, 1), mojave.AnySeats(1), 1)
         orders = [ledger.sign(buyer, purchase) for buyer in buyers]
-        results = ledger.submit_batch(orders, wait_for="allocated")
-        assert [result.code for result in results if not isinstance(result, mojave.Outcome)] == ["seat_unavailable"]
+        with contextlib.ExitStack() as buyers_pause:
+            with localnet.pause_validators("1-0", "1-1"):
+                call = pool.submit(ledger.submit_batch, orders, wait_for="allocated")
+                wait_until(lambda: all(ledger.get_account(buyer.account).balance == 99 for buyer in buyers))
+                # Every validator that signs this block has certified the orders, and can relay them.
+                localnet.settle_operations(buyers[0], [mojave.Transfer(buyers[1].account, 1)])
+                buyers_pause.enter_context(localnet.pause_validators("0-0", "0-1"))
+            results = call.result()
+        assert [getattr(result, "status", result) for result in results] == ["saved"] * len(buyers)
         for result, final in zip(results, ledger.submit_batch(orders), strict=True):
-            if isinstance(result, mojave.Outcome):
-                assert (final.status, len(final.seats), final.seats) == ("settled", 1, result.seats)
-        return any(isinstance(result, mojave.Outcome) and result.status == "saved" for result in results)
+            assert (final.status, len(final.seats), final.seats) == ("settled", 1, result.seats)
 
-    # A gateway answers with the final outcome if that reaches it first, as it can for all orders of one block.
-    assert any(map(sell_event, range(1, 21)))
+
+def test_allocation_has_the_final_seats_or_the_rejection(localnet: Localnet) -> None:
+    ledger, [seller, *buyers] = localnet.ledger, localnet.open_wallets(33, 100)
+    event = mojave.EventId(seller.account, 1)
+    localnet.settle_operations(seller, [mojave.IssueTickets(1, mojave.SeatRange(1, 31, mojave.TicketTerms(1, 0, 1)))])
+    orders = [ledger.sign(buyer, mojave.Purchase(seller.account, event, mojave.AnySeats(1), 1)) for buyer in buyers]
+    results = ledger.submit_batch(orders, wait_for="allocated")
+    assert [result.code for result in results if not isinstance(result, mojave.Outcome)] == ["seat_unavailable"]
+    for result, final in zip(results, ledger.submit_batch(orders), strict=True):
+        if isinstance(result, mojave.Outcome):
+            assert (final.status, len(final.seats), final.seats) == ("settled", 1, result.seats)
 
 
 def test_batch_read_equals_single_reads(localnet: Localnet) -> None:

@@ -314,7 +314,7 @@ mod tests {
         model.run_surge(STRICT_DURATION, 500);
         model.delay = 4 * BASE_LATENCY;
         model.run_surge(10 * STRICT_DURATION, 500);
-        assert!(model.fill_limit(false) > 2 * MIN_WINDOW_SIZE);
+        assert!(model.fill_limit(false) > 2 * INITIAL_SIZE_FACTOR * MIN_WINDOW_SIZE);
     }
 
     /// The base latency is that of the hot shard's own senders, whose slack is the least one.
