@@ -1,7 +1,9 @@
 //! One-way delays that are far longer than every timer.
 
 use mojave_simulator::{Counter, INITIAL_BALANCE, Scenario, get_account_id};
-use mojave_types::{Answer, ClientMessage, Micros, Query, ServerMessage, ShardId};
+use mojave_types::{
+    Answer, CartLeg, ClientMessage, Micros, Operation, Query, ServerMessage, ShardId, Status,
+};
 
 use crate::support::{MILLISECOND, SECOND, Script, TestResult, get_validator_id};
 
@@ -62,4 +64,16 @@ fn distant_client_reads_a_hot_account_and_settles_a_transfer_on_busy_shards() ->
     println!("the read took {read_s} s, and the transfer {transfer_s} s");
     assert!(script.get_time() < start + BUSY_TIME, "the calls ended only after the load");
     Ok(())
+}
+
+#[test]
+#[should_panic(expected = "LegTimedOut")]
+fn cart_across_shards_settles_although_two_hops_outlast_its_timeout() {
+    let mut script = Script::start(Scenario { base_delay: DELAY, ..Scenario::create_quiet(2, 4) }).unwrap();
+    script.run_for(4 * DELAY).unwrap();
+    let legs = vec![CartLeg::Payment { to: get_account_id(1), amount: 7 }];
+    let cart = script.sign(0, Operation::Cart { legs });
+    script.submit(cart.clone());
+    script.run_for(60 * DELAY).unwrap();
+    assert_eq!(script.wait_for_outcome(cart.request.key).unwrap().status(), Status::Settled);
 }
