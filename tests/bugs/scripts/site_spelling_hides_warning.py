@@ -8,8 +8,6 @@ import subprocess
 from support.localnet import Deployment, run_scenario
 from support.script import IS_CONTROL, MOJAVE
 
-EXPECTED_FAILURE = r"exit code 0, standard error"
-
 
 def run_case(deployment: Deployment) -> tuple[bool, str]:
     sites = ["north", "north" if IS_CONTROL else "North ", "east", "west"]

@@ -1,6 +1,6 @@
 //! The hosts file, which all operators share.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
@@ -68,6 +68,11 @@ fn get_default_weight() -> u32 {
     1
 }
 
+fn normalize_site(site: &str) -> Vec<String> {
+    let words = site.split(|character: char| !character.is_alphanumeric());
+    words.filter(|word| !word.is_empty()).map(str::to_lowercase).collect()
+}
+
 impl Host {
     pub fn get_name(&self) -> &str {
         self.name.as_deref().unwrap_or(&self.address)
@@ -127,8 +132,14 @@ impl HostsFile {
             host_count >= size,
             "validators_per_shard is {size}, but there are {host_count} hosts; no host may run two of one committee"
         );
-        let mut names = BTreeSet::new();
+        let (mut names, mut sites) = (BTreeSet::new(), BTreeMap::new());
         for host in &file.hosts {
+            let first_spelling = *sites.entry(normalize_site(&host.site)).or_insert(&host.site);
+            ensure!(
+                *first_spelling == host.site,
+                "the sites {first_spelling:?} and {:?} differ only in case, spaces or punctuation; use one spelling, or distinct names",
+                host.site
+            );
             host.validate()?;
             ensure!(names.insert(host.get_name()), "host {} is listed twice", host.get_name());
         }
