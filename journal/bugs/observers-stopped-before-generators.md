@@ -9,5 +9,3 @@ retrying then got outcomes from later blocks. No quiet time is enough for that, 
 minutes to every run. A part that never reports is waited for until 4 minutes after the last phase.
 
 **Test.** `cluster_bench::observers_wait_for_a_part_that_ends_after_the_network_was_quiet` suspends one generator for 15 s.
-
-**Not addressed.** The same report said that the generator seems not to follow an added shard.

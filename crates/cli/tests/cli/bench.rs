@@ -231,6 +231,19 @@ fn bots_are_checked_and_left_out_of_the_counts() {
 }
 
 #[test]
+fn requests_through_gateways_follow_an_added_shard() {
+    let directory = tempfile::tempdir().unwrap();
+    write_workload(directory.path(), 15, &[]);
+    replace_in_workload(directory.path(), "enabled = false", "enabled = true");
+    append_to_workload(
+        directory.path(),
+        "[gateways]\ncount = 1\n[[reconfigurations]]\nat_s = 1\nkind = 'add_shard'",
+    );
+    let report = run_bench(directory.path(), "workload.toml");
+    assert_eq!(report["requests"]["client_invalid_replies"], 0, "{}", report["requests"]);
+}
+
+#[test]
 fn requests_through_gateways_outlive_the_loss_of_one() {
     let directory = tempfile::tempdir().unwrap();
     write_workload(directory.path(), 5, &[]);

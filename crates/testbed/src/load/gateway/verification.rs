@@ -64,6 +64,8 @@ impl ResponseVerifier {
     fn verify_certificate(&mut self, certificate: &Certificate) -> Option<()> {
         let hash = certificate.header.compute_hash();
         if !self.verified_hashes.iter().any(|hashes| hashes.contains(&hash)) {
+            // The launcher's client shares the network, and learns of each added shard.
+            self.network = self.network.find_grown_network().unwrap_or_else(|| self.network.clone());
             certificate.verify(&self.network, &mut rand::rng()).ok()?;
             if self.verified_hashes[0].len() == CACHED_HEADER_COUNT {
                 self.verified_hashes[1] = std::mem::take(&mut self.verified_hashes[0]);
