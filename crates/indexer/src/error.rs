@@ -19,7 +19,7 @@ const EIO: i32 = 5;
 pub enum IndexError {
     #[error("database error: {0}")]
     Database(String),
-    /// `source` tells a full or failed disk from other errors.
+    /// `source` tells a full or failed disk, a locked file and a timeout from other errors.
     #[error("database error: {message}")]
     Io { message: String, source: io::Error },
     #[error("the caller no longer waits for the query")]
@@ -70,6 +70,10 @@ pub enum IndexError {
 }
 
 impl IndexError {
+    pub(crate) fn has_io_kind(&self, kind: io::ErrorKind) -> bool {
+        matches!(self, Self::Io { source, .. } if source.kind() == kind)
+    }
+
     pub(crate) fn from_io(path: &Path, source: io::Error) -> Self {
         Self::Io { message: format!("cannot access {}", path.display()), source }
     }
@@ -80,6 +84,7 @@ impl From<rusqlite::Error> for IndexError {
         let message = error.to_string();
         match error.sqlite_error_code() {
             Some(ErrorCode::DiskFull) => Self::Io { message, source: io::ErrorKind::StorageFull.into() },
+            Some(ErrorCode::DatabaseBusy) => Self::Io { message, source: io::ErrorKind::ResourceBusy.into() },
             Some(ErrorCode::SystemIoFailure) => {
                 Self::Io { message, source: io::Error::from_raw_os_error(EIO) }
             }
@@ -97,6 +102,7 @@ impl From<tokio_postgres::Error> for IndexError {
             Some(&SqlState::DUPLICATE_TABLE) => Self::Database(format!(
                 "{message}; create a schema for the index, and add options=-csearch_path%3DSCHEMA to the URL"
             )),
+            Some(&SqlState::QUERY_CANCELED) => Self::Io { message, source: io::ErrorKind::TimedOut.into() },
             Some(&SqlState::IO_ERROR) => Self::Io { message, source: io::Error::from_raw_os_error(EIO) },
             _ => Self::Database(message),
         }

@@ -2,13 +2,16 @@
 
 use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
 
 use mojave_client::{Client, ClientError};
 use mojave_crypto::Digest;
-use mojave_types::{Answer, BlockHeader, CertifiedBlock, Height, Query, ShardId};
+use mojave_types::{Answer, BlockHeader, CONTROL_SHARD, CertifiedBlock, Height, Query, ShardId};
 
 use crate::sequencer::PreparedBlock;
 use crate::{Gap, IndexError};
+
+const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 /// Provides verified blocks.
 pub trait BlockSource: Send + Sync + 'static {
@@ -129,7 +132,7 @@ impl ShardFetcher {
         loop {
             let result = match self.is_complete() {
                 true => {
-                    std::thread::sleep(std::time::Duration::from_secs(1));
+                    std::thread::sleep(RETRY_DELAY);
                     Ok(Vec::new())
                 }
                 false => self.source.fetch_blocks(shard, height),
@@ -143,6 +146,12 @@ impl ShardFetcher {
                 Err(ClientError::Timeout { .. }) => Vec::new(),
                 Err(ClientError::Unreachable { .. }) => {
                     tracing::warn!(%shard, %height, "no validator has answered; retrying");
+                    Vec::new()
+                }
+                // Any other shard may have missed the proposal that has given the credential's issuer its role.
+                Err(error @ ClientError::CredentialRefused(_)) if shard != CONTROL_SHARD => {
+                    tracing::warn!(%shard, %height, "{error}; retrying");
+                    std::thread::sleep(RETRY_DELAY);
                     Vec::new()
                 }
                 Err(ClientError::BlocksUnavailable { .. }) if height == tip.height => {

@@ -6,7 +6,7 @@ use std::sync::mpsc::{Receiver, Sender, channel, sync_channel};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use mojave_types::{CertifiedBlock, ShardId};
+use mojave_types::{CertifiedBlock, Network, ShardId};
 
 use crate::fetcher::{BlockSource, Page, ShardFetcher};
 use crate::sequencer::Sequencer;
@@ -21,18 +21,30 @@ const COMMIT_INTERVAL: Duration = Duration::from_millis(100);
 const LEDGER_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a stop waits for the current commit. One that is abandoned is applied wholly or not at all.
 const STOP_TIMEOUT: Duration = Duration::from_secs(2);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+
+/// A source of blocks, and the network whose shards it has.
+type NetworkSource = (Arc<dyn BlockSource>, Network);
 
 /// A running indexer. Dropping it stops it.
 pub struct Indexer {
     should_stop: Arc<AtomicBool>,
+    source_sender: Sender<NetworkSource>,
     thread: Option<JoinHandle<Result<(), IndexError>>>,
 }
 
 impl Indexer {
     pub fn start(source: Arc<dyn BlockSource>, writer: IndexWriter) -> Self {
-        let should_stop = Arc::new(AtomicBool::new(false));
+        let (should_stop, (source_sender, source_receiver)) = (Arc::new(AtomicBool::new(false)), channel());
         let flag = should_stop.clone();
-        Self { should_stop, thread: Some(std::thread::spawn(move || follow_logs(source, writer, &flag))) }
+        let thread = std::thread::spawn(move || run_indexer(source, writer, &flag, &source_receiver));
+        Self { should_stop, source_sender, thread: Some(thread) }
+    }
+
+    /// Continues with the shards of `network`, which `source` has.
+    pub fn replace_source(&self, source: Arc<dyn BlockSource>, network: &Network) {
+        // `require_running` reports a thread that has ended.
+        _ = self.source_sender.send((source, network.clone()));
     }
 
     /// Returns the error that stopped the indexer, once.
@@ -70,12 +82,39 @@ fn start_fetcher(fetcher: ShardFetcher, error_sender: Sender<IndexError>) -> Rec
     page_receiver
 }
 
-/// Indexes until `should_stop` is set or an error occurs. A fetcher ends when its current fetch returns.
-fn follow_logs(
-    source: Arc<dyn BlockSource>,
+/// Indexes until `should_stop` is set, or an error occurs that cannot pass by itself.
+fn run_indexer(
+    mut source: Arc<dyn BlockSource>,
     mut writer: IndexWriter,
     should_stop: &AtomicBool,
+    source_receiver: &Receiver<NetworkSource>,
 ) -> Result<(), IndexError> {
+    let mut result = follow_logs(&source, &mut writer, should_stop, source_receiver);
+    loop {
+        match result {
+            Ok(None) => return Ok(()),
+            Ok(Some(next)) => (source, writer.network) = next,
+            Err(error) if writer.prepare_retry(&error) => {
+                tracing::warn!("{error}; retrying");
+                std::thread::sleep(RETRY_DELAY);
+            }
+            Err(error) => return Err(error),
+        }
+        if should_stop.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        result =
+            writer.reload().and_then(|()| follow_logs(&source, &mut writer, should_stop, source_receiver));
+    }
+}
+
+/// Returns the next source, or `None` once `should_stop` is set. A fetcher ends when its current fetch returns.
+fn follow_logs(
+    source: &Arc<dyn BlockSource>,
+    writer: &mut IndexWriter,
+    should_stop: &AtomicBool,
+    source_receiver: &Receiver<NetworkSource>,
+) -> Result<Option<NetworkSource>, IndexError> {
     let mut sequencer = writer.restore_sequencer()?;
     let (error_sender, error_receiver) = channel();
     let page_receivers: Vec<_> = ((0..).map(ShardId).zip(writer.list_chain_tips()))
@@ -84,6 +123,9 @@ fn follow_logs(
         })
         .collect();
     while !should_stop.load(Ordering::Relaxed) {
+        if let Ok(next) = source_receiver.try_recv() {
+            return Ok(Some(next));
+        }
         if let Ok(error) = error_receiver.try_recv() {
             if let IndexError::BrokenChain { shard, height } = error {
                 writer.record_lost_block(shard, height)?;
@@ -106,7 +148,7 @@ fn follow_logs(
             std::thread::sleep(COMMIT_INTERVAL.saturating_sub(started_at.elapsed()));
         }
     }
-    Ok(())
+    Ok(None)
 }
 
 /// Moves the blocks that are ready to `blocks`, and returns their size in entries.

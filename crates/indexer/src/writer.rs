@@ -1,5 +1,6 @@
 //! Commits blocks: their entries, their postings and the new progress, all or nothing.
 
+use std::io::ErrorKind;
 use std::num::NonZeroU64;
 use std::time::Duration;
 
@@ -23,10 +24,18 @@ const SCAN_PAGE_SIZE: u64 = 50_000;
 /// Above this many open requests, a migration drops those that may have ended in a gap.
 const MAX_MIGRATED_REQUEST_COUNT: u64 = 1 << 18;
 const WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_WRITE_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// The one process that appends to a database.
 pub struct IndexWriter {
+    location: DatabaseLocation,
+    /// Another run may have indexed shards that it lacks.
+    pub(crate) network: Network,
     connection: Connection,
+    /// It doubles after each expiry, so that a statement ends on any link.
+    timeout: Duration,
+    /// Whether the connection has committed blocks.
+    has_committed: bool,
     revision: u64,
     progress: Progress,
     books: Books,
@@ -43,7 +52,51 @@ impl IndexWriter {
         let books = connection.read_snapshot(|connection| Books::load(connection, network))?;
         let maintenance = connection.read_snapshot(|connection| Maintenance::load(connection, &progress))?;
         let partition_entry_count = DEFAULT_PARTITION_ENTRY_COUNT;
-        Ok(Self { connection, revision, progress, books, maintenance, partition_entry_count, _lock: lock })
+        let (location, network, timeout) = (location.clone(), network.clone(), WRITE_TIMEOUT);
+        Ok(Self {
+            location,
+            network,
+            connection,
+            timeout,
+            has_committed: false,
+            revision,
+            progress,
+            books,
+            maintenance,
+            partition_entry_count,
+            _lock: lock,
+        })
+    }
+
+    /// Returns whether [`Self::reload`] may succeed later. A full or failed disk needs the operator.
+    pub(crate) fn prepare_retry(&mut self, error: &IndexError) -> bool {
+        if error.has_io_kind(ErrorKind::TimedOut) {
+            self.timeout = MAX_WRITE_TIMEOUT.min(2 * self.timeout);
+            return true;
+        }
+        error.has_io_kind(ErrorKind::ResourceBusy)
+            || (self.connection.is_postgres() && matches!(error, IndexError::Database(_)))
+    }
+
+    /// Continues from what the database has, after an error or with another `self.network`. It creates no table, since a
+    /// `pg_restore` may be running.
+    pub(crate) fn reload(&mut self) -> Result<(), IndexError> {
+        let (connection, network) = (&mut self.connection, &self.network);
+        self.has_committed = false;
+        connection.reconnect(&self.location, self.timeout)?;
+        let (revision, progress) = connection.write_atomically(|connection| {
+            // It waits for a commit of the former connection, whose outcome is unknown.
+            connection.execute_statement("UPDATE progress SET revision = revision WHERE id = 0", &[])?;
+            Progress::load(connection, network)
+        })?;
+        if revision > self.revision + 1 {
+            return Err(IndexError::ConcurrentWriter);
+        }
+        self.books = connection.read_snapshot(|connection| Books::load(connection, network))?;
+        let retention = self.maintenance.retention;
+        self.maintenance = connection.read_snapshot(|connection| Maintenance::load(connection, &progress))?;
+        (self.revision, self.progress, self.maintenance.retention) = (revision, progress, retention);
+        Ok(())
     }
 
     /// Deletes the entries that are older than `retention`. By default, all are kept.
@@ -74,6 +127,10 @@ impl IndexWriter {
                 maintenance.run_step(connection, progress, &sequencer.requests)
             })?;
         }
+        if !self.maintenance.is_busy() && self.has_committed {
+            self.timeout = WRITE_TIMEOUT;
+            self.connection.set_timeout(WRITE_TIMEOUT);
+        }
         Ok(self.maintenance.is_busy())
     }
 
@@ -94,10 +151,10 @@ impl IndexWriter {
         Ok(Sequencer::new(self.progress.cut.clone(), requests))
     }
 
-    /// Returns the newest indexed block of each shard.
+    /// Returns the newest indexed block of each shard that `self.network` has.
     pub(crate) fn list_chain_tips(&self) -> impl Iterator<Item = ChainTip> {
         let (cut, hashes) = (&self.progress.cut, &self.progress.chain.header_hashes);
-        (0..).map(ShardId).zip(&cut.shards).zip(hashes).map(|((shard, tip), hash)| ChainTip {
+        self.network.shards().zip(&cut.shards).zip(hashes).map(|((shard, tip), hash)| ChainTip {
             height: tip.height,
             ledger_time_ms: tip.ledger_time_ms,
             hash: *hash,
@@ -109,7 +166,7 @@ impl IndexWriter {
         self.connection.require_same_file()
     }
 
-    /// After an error the writer must be opened again.
+    /// After an error the writer must be reloaded.
     fn commit_change(
         &mut self,
         change: impl FnOnce(
@@ -125,7 +182,7 @@ impl IndexWriter {
             self.progress.save(connection)
         })?;
         self.revision += 1;
-        Ok(())
+        self.connection.limit_log_size()
     }
 
     /// Appends `blocks`, which are all that `sequencer` has returned since the last commit.
@@ -176,7 +233,9 @@ impl IndexWriter {
                 remaining = rest;
             }
             progress.postings.insert_postings(connection, postings)
-        })
+        })?;
+        self.has_committed = true;
+        Ok(())
     }
 
     /// Makes every reader refuse the database, until the ledger continues the chain of `shard` after all.

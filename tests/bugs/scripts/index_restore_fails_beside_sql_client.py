@@ -11,8 +11,6 @@ import mojave_ledger as mojave
 from support.localnet import Deployment, fetch_json, run_scenario
 from support.script import IS_CONTROL, get_time_ms, wait_or_raise
 
-EXPECTED_FAILURE = r"restore exited with \[74, 74, 74\]"
-
 
 def run_test(deployment: Deployment) -> tuple[bool, str]:
     deployment.start_network("--no-indexer")

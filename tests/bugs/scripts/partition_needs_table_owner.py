@@ -6,8 +6,6 @@ It must refuse to start, or continue. The control runs it as the owner.
 from support.localnet import PARTITION_ENTRY_COUNT, Deployment, fetch_json, run_scenario
 from support.script import IS_CONTROL, wait_or_raise
 
-EXPECTED_FAILURE = r"must be owner of table entries"
-
 
 def run_case(deployment: Deployment) -> tuple[bool, str]:
     deployment.start_network("--no-indexer", shard_count=1)

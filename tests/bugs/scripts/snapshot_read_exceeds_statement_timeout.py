@@ -14,12 +14,8 @@ import mojave_ledger as mojave
 from support.localnet import Deployment, fetch_json, run_scenario
 from support.script import IS_CONTROL, SETUP_TIMEOUT_S, get_time_ms, wait_or_raise
 
-EXPECTED_FAILURE = r"exit code is 1: .*did not answer"
-
-
 BYTES_PER_S = 200_000
 PAYMENT_COUNT = 40_000
-OBSERVATION_S = 200
 
 
 def forward_bytes(source: socket.socket, destination: socket.socket) -> None:
@@ -69,12 +65,18 @@ def run_test(deployment: Deployment) -> tuple[bool, str]:
     options = () if IS_CONTROL else ("--retention-days", 8 * span_ms / 86_400_000)
     slow_url = f"postgresql://mojave@127.0.0.1:{start_slow_proxy(postgres.port)}/postgres"
     indexer = deployment.start_service("indexer", "slow", "--database", slow_url, *options)
-    deadline = time.monotonic() + OBSERVATION_S
-    while indexer.poll() is None and time.monotonic() < deadline:
+    deadline = time.monotonic() + 2 * SETUP_TIMEOUT_S
+
+    def is_complete() -> bool:
+        sql = f"SELECT 1 FROM balance_snapshots WHERE end_sequence >= {2 * PAYMENT_COUNT}"
+        return IS_CONTROL or bool(postgres.run_query(sql))
+
+    while indexer.poll() is None and not is_complete() and time.monotonic() < deadline:
         deployment.settle_operations(deployment.treasury, [mojave.Transfer(wallets[0].account, 1)])
         time.sleep(1)
     return (
-        indexer.poll() is not None,
+        indexer.poll() is not None or not is_complete(),
+        f"a snapshot is complete: {is_complete()}; "
         f"the indexer's exit code is {indexer.poll()}: {indexer.log_path.read_text().splitlines()[-1]}",
     )
 

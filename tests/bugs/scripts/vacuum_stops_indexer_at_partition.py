@@ -9,8 +9,6 @@ import threading
 from support.localnet import PARTITION_ENTRY_COUNT, Deployment, run_scenario
 from support.script import IS_CONTROL, wait_or_raise
 
-EXPECTED_FAILURE = r"the indexer has the exit code 1"
-
 
 def run_case(deployment: Deployment) -> tuple[bool, str]:
     deployment.start_network("--no-indexer", shard_count=1)

@@ -7,7 +7,7 @@ use foldhash::HashMap;
 use mojave_types::{AccountId, Amount, BUCKET_COUNT, BucketId, RequestKey, decode};
 
 use crate::IndexError;
-use crate::database::{Connection, Parameter};
+use crate::database::{Connection, Parameter, run_in_chunks};
 use crate::entries::require_count;
 
 /// The columns of an entry that concern money.
@@ -21,7 +21,16 @@ pub struct Movement {
 
 /// Reads the entries of `range`, all of which must exist.
 pub fn read_movements(connection: &mut Connection, range: Range<u64>) -> Result<Vec<Movement>, IndexError> {
-    let movements = connection.query_rows(
+    let (mut movements, entry_count) = (Vec::new(), (range.end - range.start) as usize);
+    run_in_chunks(entry_count, |chunk| {
+        let sequences = range.start + chunk.start as u64..range.start + chunk.end as u64;
+        query_movements(connection, sequences).map(|rows| movements.extend(rows))
+    })?;
+    require_count(movements.len(), entry_count).map(|()| movements)
+}
+
+fn query_movements(connection: &mut Connection, range: Range<u64>) -> Result<Vec<Movement>, IndexError> {
+    connection.query_rows(
         "SELECT ledger_time_ms, account, sender, request_id, balance_change, balance FROM entries \
          WHERE sequence >= $1 AND sequence < $2 ORDER BY sequence",
         &[Parameter::from_unsigned(range.start), Parameter::from_unsigned(range.end)],
@@ -34,8 +43,7 @@ pub fn read_movements(connection: &mut Connection, range: Range<u64>) -> Result<
                 balance: row.get_unsigned(5)?,
             })
         },
-    )?;
-    require_count(movements.len(), (range.end - range.start) as usize).map(|()| movements)
+    )
 }
 
 pub struct BalanceChanges {

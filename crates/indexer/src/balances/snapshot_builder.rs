@@ -1,11 +1,13 @@
 //! Builds the next snapshot in short steps, between the writer's commits.
 
+use std::time::Instant;
+
 use mojave_types::{BUCKET_COUNT, BucketId};
 
 use super::changes::{BalanceChanges, read_movements};
 use super::snapshots::Snapshot;
 use crate::IndexError;
-use crate::database::Connection;
+use crate::database::{ChunkSize, Connection};
 use crate::progress::Progress;
 
 /// A snapshot follows this many entries for each account of the last, so its cost per entry is constant.
@@ -20,6 +22,8 @@ pub(crate) struct SnapshotBuilder {
     max_sequence: u64,
     end_time_ms: u64,
     next_bucket: usize,
+    /// On a slow link, a step reads fewer entries, so that commits follow in time.
+    read_size: ChunkSize,
 }
 
 impl SnapshotBuilder {
@@ -49,10 +53,11 @@ impl SnapshotBuilder {
             max_sequence: max_sequence.min(entry_count),
             end_time_ms,
             next_bucket: 0,
+            read_size: ChunkSize::default(),
         }))
     }
 
-    /// Reads about `row_count` entries or writes as many balances. Returns the snapshot once it is complete.
+    /// Reads up to `row_count` entries or writes about as many balances. Returns the snapshot once it is complete.
     pub fn run_step(
         &mut self,
         connection: &mut Connection,
@@ -60,8 +65,11 @@ impl SnapshotBuilder {
     ) -> Result<Option<Snapshot>, IndexError> {
         let next = &mut self.next;
         if next.end_sequence < self.max_sequence {
-            let end = self.max_sequence.min(next.end_sequence + row_count);
-            for movement in read_movements(connection, next.end_sequence..end)? {
+            let end = self.max_sequence.min(next.end_sequence + row_count.min(self.read_size.0 as u64));
+            let started_at = Instant::now();
+            let movements = read_movements(connection, next.end_sequence..end)?;
+            self.read_size.adapt(movements.len(), started_at.elapsed());
+            for movement in movements {
                 if movement.ledger_time_ms >= self.end_time_ms {
                     self.max_sequence = next.end_sequence;
                     break;

@@ -17,7 +17,7 @@ use std::sync::Weak;
 use std::time::Duration;
 
 pub use self::backup::{create_backup, restore_backup};
-pub(crate) use self::chunks::run_in_chunks;
+pub(crate) use self::chunks::{ChunkSize, run_in_chunks};
 pub use self::location::DatabaseLocation;
 pub(crate) use self::pool::ConnectionPool;
 use self::postgres::PostgresConnection;
@@ -73,6 +73,30 @@ impl Connection {
         Ok(Self { backend, caller: None })
     }
 
+    /// Replaces a connection that has failed. SQLite keeps its own, and with it its settings and its file.
+    pub fn reconnect(&mut self, location: &DatabaseLocation, timeout: Duration) -> Result<(), IndexError> {
+        match &self.backend {
+            Backend::Sqlite(connection, _) if connection.is_autocommit() => Ok(()),
+            Backend::Sqlite(..) => self.run_script("ROLLBACK"),
+            Backend::Postgres(_) => {
+                Self::open_existing(location, timeout).map(|connection| *self = connection)
+            }
+        }
+    }
+
+    /// Sets the limit of each wait for PostgreSQL.
+    pub fn set_timeout(&mut self, timeout: Duration) {
+        if let Backend::Postgres(connection) = &mut self.backend {
+            connection.set_timeout(timeout);
+        }
+    }
+
+    /// A writer calls it between its transactions.
+    pub fn limit_log_size(&mut self) -> Result<(), IndexError> {
+        let Backend::Sqlite(connection, file) = &mut self.backend else { return Ok(()) };
+        file.limit_log_size(connection)
+    }
+
     pub fn require_same_file(&self) -> Result<(), IndexError> {
         if let Backend::Sqlite(_, file) = &self.backend { file.require_same_file() } else { Ok(()) }
     }
@@ -81,13 +105,27 @@ impl Connection {
         matches!(self.backend, Backend::Postgres(_))
     }
 
-    /// Drops a PostgreSQL table and returns true, unless another transaction uses it. A wait would stop the indexer.
+    /// Drops a PostgreSQL table and returns true, unless another transaction uses it or another role owns it. A wait would
+    /// stop the indexer.
     pub fn try_drop_table(&mut self, table: &str) -> Result<bool, IndexError> {
         self.run_script(&format!(
             "DO $$ BEGIN LOCK TABLE {table} NOWAIT; DROP TABLE {table}; \
-             EXCEPTION WHEN lock_not_available OR dependent_objects_still_exist THEN END $$"
+             EXCEPTION WHEN lock_not_available OR dependent_objects_still_exist OR insufficient_privilege THEN END $$"
         ))?;
         Ok(!self.has_table(table)?)
+    }
+
+    /// Creates the PostgreSQL table `child` with the constraint `check` and returns true, unless another transaction keeps
+    /// `parent` from changing, or the role lacks a privilege.
+    pub fn try_create_child(&mut self, parent: &str, child: &str, check: &str) -> Result<bool, IndexError> {
+        // `INHERITS` in `CREATE TABLE` would log a notice for each column.
+        self.run_script(&format!(
+            "DO $$ BEGIN LOCK TABLE ONLY {parent} IN SHARE UPDATE EXCLUSIVE MODE NOWAIT; \
+             CREATE TABLE {child} (LIKE {parent} INCLUDING INDEXES, CHECK ({check})); \
+             ALTER TABLE {child} INHERIT {parent}; \
+             EXCEPTION WHEN lock_not_available OR insufficient_privilege THEN END $$"
+        ))?;
+        self.has_table(child)
     }
 
     pub fn select_dialect(&self, sqlite: &'static str, postgres: &'static str) -> &'static str {

@@ -27,8 +27,8 @@ async fn wait_for_server<T>(
     operation: impl Future<Output = Result<T, tokio_postgres::Error>>,
 ) -> Result<T, IndexError> {
     let result = tokio::time::timeout(timeout, operation).await;
-    Ok(result
-        .map_err(|_| IndexError::Database(format!("PostgreSQL did not answer within {timeout:?}")))??)
+    let message = || format!("PostgreSQL did not answer within {timeout:?}");
+    Ok(result.map_err(|elapsed| IndexError::Io { message: message(), source: elapsed.into() })??)
 }
 
 impl PostgresConnection {
@@ -41,6 +41,10 @@ impl PostgresConnection {
         let (client, socket_task) = runtime.block_on(wait_for_server(timeout, connect))?;
         runtime.spawn(socket_task);
         Ok(Self { client, runtime: Some(runtime), location: Box::new(location.clone()), timeout })
+    }
+
+    pub fn set_timeout(&mut self, timeout: Duration) {
+        self.timeout = self.location.extend_timeout(timeout);
     }
 
     fn block_on<T>(&self, future: impl Future<Output = T>) -> T {
