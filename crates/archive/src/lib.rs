@@ -30,7 +30,7 @@ mod verification;
 mod volumes;
 
 pub use archive::Archive;
-pub use archiver::{ArchiverExit, run_archiver};
+pub use archiver::{ArchiverExit, is_permanent_error, run_archiver};
 pub use inputs::ArchivedInputs;
 pub use location::ArchiveLocation;
 pub use snapshots::{Snapshot, SnapshotReader, SnapshotWriter};

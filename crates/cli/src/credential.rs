@@ -43,30 +43,40 @@ impl CredentialArguments {
             .or_else(|| Some(directory.join("credential.key")).filter(|path| path.exists()))
     }
 
-    /// Like [`Self::load_credential`], for a command that is not a service.
+    /// Like [`Self::read_credential`], for a command that is not a service.
     pub fn load_command_credential(
         &self,
         network: &Network,
         directory: &Path,
     ) -> Result<Option<ClientCredential>> {
-        match network.genesis.is_test_network {
-            true => self.load_credential(network, directory),
-            false => self.with_operator_fallback(directory).load_credential(network, directory),
-        }
+        self.for_command(network, directory).read_credential(network, directory)
     }
 
-    /// Fails at once if every validator would refuse the result as missing or invalid.
-    pub fn load_credential(&self, network: &Network, directory: &Path) -> Result<Option<ClientCredential>> {
-        let path =
-            if network.genesis.is_test_network { self.credential.clone() } else { self.find_path(directory) };
-        let Some(path) = path else {
+    pub fn for_command(&self, network: &Network, directory: &Path) -> Self {
+        if network.genesis.is_test_network { self.clone() } else { self.with_operator_fallback(directory) }
+    }
+
+    fn select_path(&self, network: &Network, directory: &Path) -> Option<PathBuf> {
+        if network.genesis.is_test_network { self.credential.clone() } else { self.find_path(directory) }
+    }
+
+    /// Fails only if the credential is missing or unreadable. Its issuer may be a key that `network` does not know yet.
+    pub fn read_credential(&self, network: &Network, directory: &Path) -> Result<Option<ClientCredential>> {
+        let Some(path) = self.select_path(network, directory) else {
             AuthenticatedClient::authenticate(network, None, None)?;
             return Ok(None);
         };
-        let credential = load_credential(&path)?;
-        let key = credential.secret_key.public_key();
-        AuthenticatedClient::authenticate(network, Some(key), credential.signed.as_ref())
-            .with_context(|| format!("cannot connect with {}", path.display()))?;
-        Ok(Some(credential))
+        Ok(Some(load_credential(&path)?))
+    }
+
+    /// Like [`Self::read_credential`], but also fails if the credential is invalid under the known governance.
+    pub fn load_credential(&self, network: &Network, directory: &Path) -> Result<Option<ClientCredential>> {
+        let credential = self.read_credential(network, directory)?;
+        if let Some((credential, path)) = credential.as_ref().zip(self.select_path(network, directory)) {
+            let key = credential.secret_key.public_key();
+            AuthenticatedClient::authenticate(network, Some(key), credential.signed.as_ref())
+                .with_context(|| format!("cannot connect with {}", path.display()))?;
+        }
+        Ok(credential)
     }
 }

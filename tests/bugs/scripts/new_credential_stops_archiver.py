@@ -1,5 +1,5 @@
 """The operator key is replaced while shard 1 has no quorum, and the services get credentials of the new key.
-The archiver and the indexer must keep serving shard 0.
+The archiver and the indexer must keep serving shard 0, and continue with shard 1 when it returns.
 
 Control: shard 1 stops only after it has applied the proposal.
 """
@@ -7,10 +7,8 @@ Control: shard 1 stops only after it has applied the proposal.
 import os
 import time
 
-from support.real_network import Network
+from support.real_network import Network, fetch_json
 from support.script import IS_CONTROL, print_step, run_script, wait_until
-
-EXPECTED_FAILURE = r"the archiver and the indexer are \[1, 1\]"
 
 
 def main() -> tuple[bool, str]:
@@ -38,10 +36,25 @@ def main() -> tuple[bool, str]:
             )
         network.start_archiver()
         network.start_server("indexer", 8641, "--database", "index.sqlite")
-        wait_until(lambda: all(network.processes[name].poll() is not None for name in ("archiver", "indexer8641")), 120)
-        exit_codes = [network.processes[name].poll() for name in ("archiver", "indexer8641")]
-        print_step([network.read_log(name).splitlines()[-1:] for name in ("archiver", "indexer8641")])
-        return exit_codes == [None, None], f"the exit codes of the archiver and the indexer are {exit_codes}"
+        names = ("archiver", "indexer8641")
+
+        def list_exit_codes() -> list[int | None]:
+            return [network.processes[name].poll() for name in names]
+
+        def is_refused(name: str) -> bool:
+            return "was not issued by the operator" in network.read_log(name)
+
+        has_refusals = IS_CONTROL or wait_until(lambda: all(map(is_refused, names)))
+        for host in network.list_hosts(1)[:2]:
+            network.start_host(host)
+        are_ready = wait_until(
+            lambda: any(list_exit_codes()) or all(fetch_json(port, "/ready")[0] == 200 for port in (8700, 8641))
+        )
+        print_step([network.read_log(name).splitlines()[-1:] for name in names])
+        return (
+            has_refusals and are_ready and list_exit_codes() == [None, None],
+            f"refused: {has_refusals}, ready: {are_ready}, exit codes of {names}: {list_exit_codes()}",
+        )
 
 
 run_script(main)

@@ -9,7 +9,7 @@ use anyhow::{Result, anyhow, bail, ensure};
 use mojave_client::{CallId, ClientConfig, ClientError, ClientEvent, Driver, LinkEmulation};
 use mojave_crypto::Digest;
 use mojave_monitor::Task;
-use mojave_types::{BlockHeader, CertifiedBlock, Height, encode};
+use mojave_types::{BlockHeader, CONTROL_SHARD, CertifiedBlock, Height, encode};
 
 use super::retry_until_success;
 use super::shard::ShardContext;
@@ -156,6 +156,8 @@ impl BlockFollower {
             self.context.lock_unavailable_heights().extend(heights);
         }
         if let Some(cause) = self.driver.take_credential_refusal() {
+            // Any other shard may have missed the proposal that has given the credential's issuer its role.
+            ensure!(self.context.shard == CONTROL_SHARD, "the validators refuse the connection: {cause}");
             return Err(cause.into());
         }
         if let Some(generation) = self.driver.core.find_unknown_generation(self.context.shard) {

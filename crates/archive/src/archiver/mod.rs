@@ -66,11 +66,16 @@ const BACKLOG_INTERVAL: Duration = Duration::from_secs(2);
 const TASK_TIMEOUT: Duration = Duration::from_secs(30);
 const STOP_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Repeats `run_step` after any error but a refused credential or an outdated genesis.
+/// Returns whether `error` is a refused credential or an outdated genesis, which last until the operator replaces a file.
+pub fn is_permanent_error(error: &anyhow::Error) -> bool {
+    error.is::<CredentialError>() || error.is::<OutdatedGenesis>()
+}
+
+/// Repeats `run_step` after any error but a permanent one.
 fn retry_until_success(task: &Task, mut run_step: impl FnMut() -> Result<()>) -> Result<()> {
     loop {
         match run_step() {
-            Err(error) if !error.is::<CredentialError>() && !error.is::<OutdatedGenesis>() => {
+            Err(error) if !is_permanent_error(&error) => {
                 task.record_result(false);
                 tracing::warn!("{error:#}; retrying");
                 std::thread::sleep(RETRY_DELAY);

@@ -3,13 +3,14 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use mojave_archive::{Archive, ArchiveLocation, ArchiverExit, run_archiver};
+use mojave_archive::{Archive, ArchiveLocation, ArchiverExit, is_permanent_error, run_archiver};
 use mojave_client::ClientConfig;
 use mojave_client::{LinkEmulation, load_credential};
 use mojave_node::Interrupt;
 
 use super::planner::MonitorArguments;
 use crate::credential::CredentialArguments;
+use crate::governance::{START_RETRY_DELAY, ServiceNetwork, is_restarted_run};
 use crate::session::{load_network, locate_network};
 
 /// Copy certified blocks and sealed records to a directory or an S3 bucket
@@ -73,15 +74,22 @@ pub fn run(arguments: Arguments) -> Result<()> {
         reports_clock: false,
         ..ClientConfig::default()
     };
-    let service = crate::governance::ServiceNetwork::connect(network, config, arguments.emulate_link)?;
-    let archive = Archive::open(&location, service.network.clone())?
-        .with_expected_marker(mojave_node::read_inherited_state()?.is_some());
-    let exit = run_archiver(archive, credential, arguments.emulate_link, &status, || {
+    let service = ServiceNetwork::connect(network, Some(directory), config, arguments.emulate_link)?;
+    let is_restarted = is_restarted_run()?;
+    let archive = Archive::open(&location, service.network.clone())?.with_expected_marker(is_restarted);
+    let result = run_archiver(archive, credential, arguments.emulate_link, &status, || {
         interrupt.is_set() || service.has_other_shards()
-    })?;
-    match exit {
-        _ if interrupt.is_set() => Ok(()),
-        ArchiverExit::Stopped => service.restart_if_outdated(),
-        ArchiverExit::Restart { cause } => service.restart_process(cause),
+    });
+    match result {
+        result if interrupt.is_set() => result.map(drop),
+        Ok(ArchiverExit::Stopped) => service.restart_if_outdated(),
+        Ok(ArchiverExit::Restart { cause }) => service.restart_process(cause),
+        // Validators keep what it has not stored.
+        Err(error) if (is_restarted || service.has_other_shards()) && !is_permanent_error(&error) => {
+            tracing::warn!("{error:#}; retrying");
+            std::thread::sleep(START_RETRY_DELAY);
+            if interrupt.is_set() { Err(error) } else { service.restart_process("its store has failed") }
+        }
+        Err(error) => Err(error),
     }
 }

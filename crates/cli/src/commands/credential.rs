@@ -134,7 +134,11 @@ fn issue_credential(
         "--valid-for must be positive and at most 10 years, got {}",
         humantime::format_duration(lifetime)
     );
-    let network = options.load_network()?;
+    let mut options = options.clone();
+    options.select_credential(signer, true);
+    let options = &options;
+    let network =
+        options.load_sufficient_network(|network| load_operator_key(options, network, signer).is_ok())?;
     let operator_key = load_operator_key(options, &network, signer)?;
     let path = output.unwrap_or_else(|| format!("{name}{FILE_SUFFIX}").into());
     let secret_key = SecretKey::from_seed(&rand::random());
@@ -161,7 +165,9 @@ fn load_authentic_credential(path: &Path, network: &Network) -> Result<Credentia
 fn show_credential(options: &NetworkArguments, file: Option<PathBuf>) -> Result<()> {
     let path = (file.or_else(|| options.credential.find_path(options.get_directory())))
         .context("there is no default credential; pass FILE")?;
-    let credential = load_authentic_credential(&path, &*options.load_network()?)?;
+    let network =
+        options.load_sufficient_network(|network| load_authentic_credential(&path, network).is_ok())?;
+    let credential = load_authentic_credential(&path, &network)?;
     print_credential(options, &path, &credential)?;
     ensure!(credential.expires_at_ms > read_wall_clock() / 1000, CredentialError::Expired);
     Ok(())
@@ -237,7 +243,9 @@ fn revoke_credential(
     is_unchecked: bool,
     ends_rebalancing: bool,
 ) -> Result<()> {
-    let network = options.load_network()?;
+    options.select_credential(signer, true);
+    // The checks concern the present roles of the keys.
+    let network = options.load_sufficient_network(|_| false)?;
     load_operator_key(&options, &network, signer)?;
     let (key, expires_at_ms) = resolve_target(target, is_unchecked, &network)?;
     ensure!(
@@ -249,8 +257,7 @@ fn revoke_credential(
         "{key} is the planner's key, which `mojave proposal` replaces; nothing was revoked. `mojave plan pause` rejects its \
          plans until `plan resume`. To end automatic rebalancing until it is replaced, add --end-rebalancing"
     );
-    options.credential.set_default_path(options.get_names().get_key_path(signer));
-    let session = options.connect()?;
+    let session = options.connect_with_governance()?;
     let view = session.client.get_control_view().wait()?;
     let times_ms = (view.ledger_time_ms, read_wall_clock() / 1000);
     let action = build_revocation(&view.system_config, times_ms, key, expires_at_ms)?;

@@ -79,8 +79,10 @@ impl ServerArguments {
     }
 
     pub fn connect_network(&self) -> Result<ServiceNetwork> {
-        let network = load_network(&self.network)?;
-        ServiceNetwork::connect(network.clone(), self.build_client_config(&network)?, self.emulate_link)
+        let (network, directory) = (load_network(&self.network)?, locate_network(&self.network).0);
+        let credential = self.credential.read_credential(&network, directory)?;
+        let config = ClientConfig { credential, timeout: MAX_TIMEOUT_MS * 1000, ..ClientConfig::default() };
+        ServiceNetwork::connect(network, Some(directory), config, self.emulate_link)
     }
 
     /// Serves until Ctrl-C, until the shards change, or until `check_health` fails.

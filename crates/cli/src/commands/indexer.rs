@@ -10,8 +10,8 @@ use mojave_archive::{Archive, ArchiveLocation};
 use mojave_client::Client;
 use mojave_gateway::Role;
 use mojave_indexer::{
-    ArchivedSource, DEFAULT_PARTITION_ENTRY_COUNT, DatabaseLocation, IndexWriter, Indexer, create_backup,
-    restore_backup,
+    ArchivedSource, BlockSource, DEFAULT_PARTITION_ENTRY_COUNT, DatabaseLocation, IndexWriter, Indexer,
+    create_backup, restore_backup,
 };
 
 use super::gateway::ServerArguments;
@@ -105,10 +105,20 @@ pub fn start_indexer(
             "the index lacks blocks of retired shard {shard}; if its validators have stopped, pass --archive"
         ));
     }
-    Ok(match archive {
-        Some(archive) => Indexer::start(Arc::new(ArchivedSource::new(archive, client)), writer),
-        None => Indexer::start(Arc::new(client), writer),
-    })
+    Ok(Indexer::start(build_source(client, archive), writer))
+}
+
+/// Makes a running indexer continue with the shards of `client`.
+pub fn follow_shards(indexer: &Indexer, client: Client, archive: Option<Archive>) {
+    let network = client.network().clone();
+    indexer.replace_source(build_source(client, archive), &network);
+}
+
+fn build_source(client: Client, archive: Option<Archive>) -> Arc<dyn BlockSource> {
+    match archive {
+        Some(archive) => Arc::new(ArchivedSource::new(archive, client)),
+        None => Arc::new(client),
+    }
 }
 
 fn run_command(command: &Command) -> Result<()> {

@@ -12,7 +12,7 @@ use mojave_testbed::{Console, LaunchOptions, LocalNetwork, NetworkDirectory, Net
 use mojave_types::ValidatorId;
 
 use super::gateway::{load_authentication, open_index};
-use super::indexer::{DEFAULT_DATABASE_NAME, start_indexer};
+use super::indexer::{DEFAULT_DATABASE_NAME, follow_shards, start_indexer};
 use crate::standard_output::print_progress;
 use crate::terminal::Terminal;
 
@@ -150,14 +150,17 @@ pub fn run(arguments: Arguments) -> Result<()> {
     print_progress(format!("gateway   {}", gateway.get_url()));
     print_progress(format!("treasury  {}", network.genesis.fee_account));
     print_progress("Ready. Other commands find the network by --network or MOJAVE_NETWORK. Ctrl-C stops it.");
-    let service = crate::governance::ServiceNetwork::connect(network.clone(), Default::default(), None)?;
+    let service =
+        crate::governance::ServiceNetwork::connect(network.clone(), None, Default::default(), None)?;
     while !terminal.interrupt.is_set() {
         if service.network.get_known_governance().count_shard_changes()
             != local.get_network().governance.count_shard_changes()
         {
             local.install_governance()?;
-            drop((indexer, gateway));
-            indexer = database.as_ref().map(|database| start(&local, database)).transpose()?;
+            drop(gateway);
+            if let Some(indexer) = &indexer {
+                follow_shards(indexer, local.connect_client()?, Some(local.open_archive()?));
+            }
             gateway = start_local_gateway(&local, &listen_address, database.clone())?;
         }
         let restarted = local.restart_exited(terminal.get_console())?;

@@ -10,6 +10,7 @@ use mojave_monitor::ServiceStatus;
 use mojave_planner::{PlannerConfig, run_planner};
 use mojave_types::ClientCredential;
 
+use crate::governance::ServiceNetwork;
 use crate::standard_output::print_progress;
 
 /// Run the planner, which moves buckets away from hot shards
@@ -73,20 +74,21 @@ pub fn run(arguments: Arguments) -> Result<()> {
     );
     let network = mojave_node::load_network(&arguments.genesis)?;
     let secret_key = KeyFile::load(&arguments.key)?.secret_key;
-    ensure!(
-        secret_key.public_key() == network.settings.planner_key,
-        "--key holds {}, but planner_key in genesis is {}; after its replacement, run `mojave proposal install`",
-        secret_key.public_key(),
-        network.settings.planner_key
-    );
-    crate::logging::configure_logging().with_ansi(false).init();
     if arguments.supervised {
         exit_at_end_of_input();
     }
     let credential = Some(ClientCredential { secret_key: secret_key.clone(), signed: None });
     let client_config = ClientConfig { credential, reports_clock: false, ..ClientConfig::default() };
-    let client = Client::connect(network, client_config, arguments.emulate_link)?;
-    let _follower = mojave_client::GovernanceFollower::start(client.clone(), std::time::Duration::ZERO)?;
+    let directory = arguments.genesis.parent();
+    let service = ServiceNetwork::connect(network, directory, client_config.clone(), arguments.emulate_link)?;
+    ensure!(
+        secret_key.public_key() == service.network.settings.planner_key,
+        "--key holds {}, but planner_key in genesis is {}; after its replacement, run `mojave proposal install`",
+        secret_key.public_key(),
+        service.network.settings.planner_key
+    );
+    crate::logging::configure_logging().with_ansi(false).init();
+    let client = Client::connect(service.network.clone(), client_config, arguments.emulate_link)?;
     let config =
         PlannerConfig { trigger_ratio, target_ratio, min_hot_cost_per_s, ..PlannerConfig::default() };
     let status = arguments.monitor.start_monitor("planner")?;

@@ -181,7 +181,7 @@ fn activate_version(
 }
 
 pub fn run(Arguments { command, from, mut network }: Arguments) -> Result<()> {
-    network.credential.set_default_path(network.get_names().get_key_path(&from));
+    network.select_credential(&from, !matches!(command, Command::Show));
     let session = network.connect_with_governance()?;
     match command {
         Command::Show => show_versions(&session),

@@ -159,11 +159,18 @@ pub fn run(
     let account = session.names.resolve_account(&account)?;
     let index =
         IndexReader::open(location, session.client.network()).context("a statement comes from the index")?;
-    let read = session.client.read(Query::Account(account)).wait()?;
-    ensure!(read.answer != Answer::Account(None), "account {account} does not exist");
-    // An answer with an end waits for the watermark instead, and is final however far the index lags.
-    if range.until_ms.is_none() {
-        wait_for_block(&session.client, &index, read.shard, read.height)?;
+    // An answer with an end waits for the watermark instead, and is final however far the index lags. It needs the
+    // account's shard only to tell whether an account without money exists.
+    let has_held_money = || {
+        let page = index.list_account_entries(account, None, MAX_PAGE_SIZE.into());
+        page.is_ok_and(|page| page.entries.iter().any(|indexed| indexed.entry.balance > 0))
+    };
+    if range.until_ms.is_none() || !has_held_money() {
+        let read = session.client.read(Query::Account(account)).wait()?;
+        ensure!(read.answer != Answer::Account(None), "account {account} does not exist");
+        if range.until_ms.is_none() {
+            wait_for_block(&session.client, &index, read.shard, read.height)?;
+        }
     }
     let retained = index.get_status()?.retained;
     if range.since_ms.is_none() && retained.first_sequence > 0 {

@@ -41,36 +41,47 @@ fn fetch_handovers(arguments: &Arguments, network: &Arc<Network>) -> Result<()> 
             .load_handovers()
             .context("the archive is unreadable");
     }
-    let client = arguments.network.clone().connect()?.client;
+    let client = arguments.network.clone().connect_with_governance()?.client;
     // Each validator sends them before its reply. One that does not answer soon counts as down.
-    let calls = Vec::from_iter(network.live_validators().map(|id| client.get_validator_status(id)));
+    let calls = Vec::from_iter(client.network().live_validators().map(|id| client.get_validator_status(id)));
     ensure!(calls.into_iter().filter_map(|call| call.wait().ok()).count() > 0, "no validator answers");
     Ok(client
         .network()
         .iter_handovers(&[])
+        .filter(|handover| handover.certificate.header.shard.index() < network.shard_count())
         .try_for_each(|handover| network.add_handover(handover).map(drop))?)
 }
 
-fn fetch_header_path(arguments: &Arguments, header: &BlockHeader) -> Result<Option<HeaderPath>> {
+fn fetch_header_path(
+    arguments: &Arguments,
+    network: &Arc<Network>,
+    header: &BlockHeader,
+) -> Result<Option<HeaderPath>> {
     match find_archive(arguments)? {
         Some(location) => {
-            let archive =
-                Archive::open(&location, arguments.network.load_network()?)?.without_later_restores();
+            let archive = Archive::open(&location, network.clone())?.without_later_restores();
             Ok(archive.read_header_path(header.shard, header.height)?)
         }
         None => {
-            let client = arguments.network.clone().connect()?.client;
+            let client = arguments.network.clone().connect_with_governance()?.client;
             Ok(Some(client.get_header_path(header.shard, header.height).wait()?))
         }
     }
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
-    let network = arguments.network.load_network()?;
     let path = &arguments.file;
     let mut document =
         read_proof(path).with_context(|| format!("cannot read a proof from {}", path.display()))?;
     let proof = OutcomeProof { certificate: document.certificate.clone(), proven: document.proven.clone() };
+    let shard = proof.certificate.header.shard;
+    let has_shard = |network: &Network| shard.index() < network.shard_count();
+    let network = arguments.network.load_sufficient_network(has_shard)?;
+    ensure!(
+        has_shard(&network),
+        "cannot tell whether the proof is valid: it is NOT valid for the shards in genesis.json, and no validator has \
+         reported shard {shard}; check that shard 0 answers, or use a newer genesis.json"
+    );
     let verify =
         |path: &Option<HeaderPath>| proof.verify_with_path(&network, path.as_ref(), &mut rand::rng());
     let mut result = verify(&document.header_path);
@@ -88,8 +99,8 @@ pub fn run(arguments: Arguments) -> Result<()> {
             "cannot tell whether the proof is valid: the archive had a gap after block {height} of shard {shard} at the last restore, so \
              nothing shows whether that block was kept. A resend of the request gets a new proof"
         );
-        document.header_path =
-            fetch_header_path(&arguments, &proof.certificate.header).with_context(|| {
+        document.header_path = fetch_header_path(&arguments, &network, &proof.certificate.header)
+            .with_context(|| {
                 format!("cannot tell whether the proof is valid: {}", ProofError::MissingPath)
             })?;
         result = verify(&document.header_path);

@@ -18,6 +18,8 @@ use crate::standard_output::{FormatArguments, ignore_closed_pipe};
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 /// The round trip is unknown until the first answer, which takes three of them.
 const DEFAULT_CONNECT_TIMEOUT: Duration = Duration::from_secs(600);
+/// The same for a command that may run on a machine without a route to validators.
+const OFFLINE_TIMEOUT_S: u64 = 10;
 /// The wait for the ledger time, after which request ids follow the wall clock.
 pub const ID_CLOCK_TIMEOUT: Duration = Duration::from_secs(3);
 /// A second wait lasts this many round trips, if that is longer. A handshake and a read take 5, and a moved account needs both twice.
@@ -61,12 +63,34 @@ impl NetworkArguments {
         load_network(&self.network)
     }
 
+    /// For a command that also works offline. Returns the network of genesis.json if `is_sufficient` accepts it or no validator
+    /// answers, and otherwise the current one.
+    pub fn load_sufficient_network(&self, is_sufficient: impl Fn(&Network) -> bool) -> Result<Arc<Network>> {
+        let network = self.load_network()?;
+        if is_sufficient(&network) {
+            return Ok(network);
+        }
+        let options = Self { timeout: self.timeout.or(Some(OFFLINE_TIMEOUT_S)), ..self.clone() };
+        let Ok(session) = options.connect_with_governance() else { return Ok(network) };
+        let known = session.client.network();
+        Ok(Arc::new(Network::new(known.build_current_genesis().with_governance(&known.governance))?))
+    }
+
     pub fn get_directory(&self) -> &Path {
         locate_network(&self.network).0
     }
 
     pub fn get_names(&self) -> Names {
         Names::new(self.get_directory().join("keys"))
+    }
+
+    /// Connects with the key `signer` unless an option names a credential. A command that only reads prefers the directory's
+    /// credential, since a proposal may have replaced that key.
+    pub fn select_credential(&mut self, signer: &str, is_signing: bool) {
+        if let Some(path) = self.credential.find_path(self.get_directory()).filter(|_| !is_signing) {
+            self.credential.set_default_path(path);
+        }
+        self.credential.set_default_path(self.get_names().get_key_path(signer));
     }
 
     /// Prints `json` with `--json`, and `text` without.
@@ -102,7 +126,7 @@ impl NetworkArguments {
     /// alone if no shard answers.
     pub fn connect_with_governance(self) -> Result<Session> {
         let session = self.connect()?;
-        session.wait_for_governance();
+        wait_for_governance(&session.client);
         Ok(Session { client: session.client.with_known_governance(), ..session })
     }
 
@@ -118,14 +142,27 @@ impl NetworkArguments {
             backlog_drain_time: Micros::MAX,
             ..ClientConfig::default()
         };
-        let client = Client::connect(network, config, None)?;
-        reports::wait_for_first_answer(
-            &client,
-            self.get_explicit_timeout().unwrap_or(DEFAULT_CONNECT_TIMEOUT),
-        )
-        .with_context(|| format!("cannot connect to {}", self.network.display()))?;
+        let client = Client::connect(network.clone(), config, None)?;
+        let timeout = self.get_explicit_timeout().unwrap_or(DEFAULT_CONNECT_TIMEOUT);
+        if let Err(error) = reports::wait_for_first_answer(&client, timeout) {
+            // A credential that genesis.json does not accept is the likelier cause.
+            let directory = self.get_directory();
+            self.credential.for_command(&network, directory).load_credential(&network, directory)?;
+            return Err(error.context(format!("cannot connect to {}", self.network.display())));
+        }
         Ok(Session { client, names: self.get_names(), options: self })
     }
+}
+
+/// Makes `client` dial the addresses that validators have announced, and know the shards.
+fn wait_for_governance(client: &Client) {
+    let max_wait = Duration::from_micros(client.get_max_round_trip()) * ID_CLOCK_ROUND_TRIP_COUNT;
+    client.wait_for_governance(max_wait.max(ID_CLOCK_TIMEOUT));
+}
+
+/// Reads the governance at any round trip. It fails at once if all validators refuse the connection.
+pub fn wait_for_current_view(client: &Client) -> Result<()> {
+    reports::wait_for_first_answer(client, DEFAULT_CONNECT_TIMEOUT).map(|()| wait_for_governance(client))
 }
 
 pub struct Session {
@@ -135,12 +172,6 @@ pub struct Session {
 }
 
 impl Session {
-    /// Makes the client dial the addresses that validators have announced, and know the shards.
-    pub fn wait_for_governance(&self) {
-        let max_wait = Duration::from_micros(self.client.get_max_round_trip()) * ID_CLOCK_ROUND_TRIP_COUNT;
-        self.client.wait_for_governance(max_wait.max(ID_CLOCK_TIMEOUT));
-    }
-
     /// Makes the new request ids of `sender` follow the ledger time of its shard, in case that is ahead.
     pub fn synchronize_id_clock(&self, sender: AccountId) {
         let started_at = Instant::now();

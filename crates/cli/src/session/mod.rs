@@ -16,7 +16,9 @@ use mojave_network::read_wall_clock;
 use mojave_types::GovernanceView;
 
 pub use account_key::{AccountKey, ExternalKeyFile};
-pub use connection::{DEFAULT_TIMEOUT, NetworkArguments, Session, load_network, locate_network};
+pub use connection::{
+    DEFAULT_TIMEOUT, NetworkArguments, Session, load_network, locate_network, wait_for_current_view,
+};
 pub use names::Names;
 pub use outcome::{describe_entry, describe_status};
 pub use plans::submit_action;

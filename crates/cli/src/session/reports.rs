@@ -33,7 +33,12 @@ impl CommitteeReports {
                 < client.network().committee_size.quorum()
                 && replies.iter().any(|(_, reply)| matches!(reply, Err(ClientError::Timeout { .. })))
         };
+        let handover_counts = client.network().count_handovers();
         let mut replies = fetch_statuses(client);
+        // Validators send the handovers before their replies, so the first requests may have gone to former members.
+        if client.network().count_handovers() != handover_counts {
+            replies = fetch_statuses(client);
+        }
         while replies.iter().any(awaits_quorum)
             && started_at.elapsed() < Duration::from_micros(client.get_timeout()).min(max_wait)
         {

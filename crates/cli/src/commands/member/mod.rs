@@ -179,9 +179,15 @@ fn join_committees(
     candidacies: Vec<Candidacy>,
     host: HostArguments,
 ) -> Result<()> {
-    let (network, directory) = (options.load_network()?, HostDirectory(host.directory));
+    let network = options.load_sufficient_network(|network| {
+        candidacies.iter().all(|candidacy| network.get_validator(candidacy.validator).is_some())
+    })?;
+    let directory = HostDirectory(host.directory);
     for Candidacy { validator, .. } in &candidacies {
-        ensure!(network.get_validator(*validator).is_some(), "the network has no validator {validator}");
+        ensure!(
+            network.get_validator(*validator).is_some(),
+            "the network has no validator {validator}; if its shard was added, copy a current genesis.json"
+        );
     }
     let mut candidates = Vec::new();
     for candidacy in candidacies {

@@ -230,7 +230,7 @@ fn run_spread(session: &Session, signer: &str, buckets: &[BucketId], is_preview:
 }
 
 pub fn run(Arguments { command, from, mut network }: Arguments) -> Result<()> {
-    network.credential.set_default_path(network.get_names().get_key_path(&from));
+    network.select_credential(&from, !matches!(command, Command::Show | Command::Preview(_)));
     let session = network.connect_with_governance()?;
     let view = session.client.get_control_view().wait()?;
     let action = match command {

@@ -108,7 +108,12 @@ fn list_known_approvers(network: &Network, proposal: &Proposal) -> BTreeSet<Publ
 }
 
 fn approve_proposal(options: &NetworkArguments, path: PathBuf, key_names: &[String]) -> Result<()> {
-    let (network, mut signed) = (options.load_network()?, read_proposal(std::slice::from_ref(&path))?);
+    let mut signed = read_proposal(std::slice::from_ref(&path))?;
+    let keys: Vec<_> = key_names.iter().map(|name| load_secret_key(options, name)).collect::<Result<_>>()?;
+    let network = options.load_sufficient_network(|network| {
+        let approvers = list_known_approvers(network, &signed.proposal);
+        keys.iter().all(|key| approvers.contains(&key.public_key()))
+    })?;
     ensure!(
         signed.proposal.network_id == network.id,
         "the proposal is for network {}, but genesis.json is of {}",
@@ -117,8 +122,7 @@ fn approve_proposal(options: &NetworkArguments, path: PathBuf, key_names: &[Stri
     );
     let mut text = show::describe_proposal(&signed.proposal, &network.settings);
     let approvers = list_known_approvers(&network, &signed.proposal);
-    for name in key_names {
-        let secret_key = load_secret_key(options, name)?;
+    for (name, secret_key) in key_names.iter().zip(keys) {
         ensure!(
             approvers.contains(&secret_key.public_key()),
             "key {name} ({}) counts for none of the approvals that the proposal needs, which `mojave proposal show` lists. \
@@ -179,7 +183,7 @@ pub(super) fn submit_proposal(session: &Session, signed: &SignedProposal) -> Res
 
 /// The control shard may have a quorum only with a validator whose address genesis.json lacks.
 fn connect(options: NetworkArguments) -> Result<Session> {
-    options.connect().inspect(Session::wait_for_governance)
+    options.connect_with_governance()
 }
 
 fn announce_address(options: NetworkArguments, address: String, key_name: &str) -> Result<()> {
