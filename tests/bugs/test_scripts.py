@@ -2,6 +2,7 @@
 
 The script of an open bug sets `EXPECTED_FAILURE` to a regular expression, and must fail with a summary that has a
 match. A pass, another summary or an exception fails the test. A script without that constant must pass.
+A script that sets `PROTOCOL_5_FAILURE` runs a second time, under that protocol, and must then fail in the same way.
 """
 
 import ast
@@ -21,21 +22,22 @@ SCRIPT_TIMEOUT_S = 1200
 NAMESPACE_COMMAND = 'ip link set lo up && mount -t tmpfs tmpfs "$TMPDIR" && cd "$TMPDIR" && "$@"; exit $?'
 
 
-def read_expected_failure(script_path: Path) -> str | None:
+def read_expected_failure(script_path: Path, is_protocol_5: bool) -> str | None:
+    name = "PROTOCOL_5_FAILURE" if is_protocol_5 else "EXPECTED_FAILURE"
     for statement in ast.parse(script_path.read_text()).body:
-        if isinstance(statement, ast.Assign) and ast.unparse(statement.targets[0]) == "EXPECTED_FAILURE":
+        if isinstance(statement, ast.Assign) and ast.unparse(statement.targets[0]) == name:
             return str(ast.literal_eval(statement.value))
     return None
 
 
-def run_in_namespaces(script_path: Path, is_control: bool) -> tuple[int | None, str]:
+def run_in_namespaces(script_path: Path, options: list[str]) -> tuple[int | None, str]:
     """Returns the exit code, which is None after `SCRIPT_TIMEOUT_S`, and the output."""
     command = ["unshare", "--net", "--pid", "--mount-proc", "--kill-child"]
     if os.geteuid() != 0:
         # PostgreSQL refuses to run under --map-root-user.
         command += ["--map-current-user", "--keep-caps"]
     command += ["sh", "-c", NAMESPACE_COMMAND, "sh", sys.executable, "-B", "-u", str(script_path)]
-    command += [os.environ["MOJAVE_EXECUTABLE"], *(["--control"] if is_control else [])]
+    command += [os.environ["MOJAVE_EXECUTABLE"], *options]
     with tempfile.TemporaryDirectory(prefix="mojave-bug-") as directory:
         environment = {
             "PATH": os.environ["PATH"] + ":/usr/sbin:/sbin",
@@ -55,11 +57,18 @@ def run_in_namespaces(script_path: Path, is_control: bool) -> tuple[int | None, 
     return exit_code, output.decode(errors="replace")
 
 
-@pytest.mark.parametrize("script_path", sorted(DIRECTORY.glob("scripts/*.py")), ids=lambda path: path.stem)
-def test_script(script_path: Path, request: pytest.FixtureRequest) -> None:
+def list_cases() -> list[object]:
+    paths = sorted(DIRECTORY.glob("scripts/*.py"))
+    return [pytest.param(path, False, id=path.stem) for path in paths] + [
+        pytest.param(path, True, id=f"{path.stem}-protocol_5") for path in paths if read_expected_failure(path, True)
+    ]
+
+
+@pytest.mark.parametrize(("script_path", "is_protocol_5"), list_cases())
+def test_script(script_path: Path, is_protocol_5: bool, request: pytest.FixtureRequest) -> None:
     is_control = request.config.getoption("--control")
-    expected_failure = None if is_control else read_expected_failure(script_path)
-    exit_code, output = run_in_namespaces(script_path, is_control)
+    expected_failure = None if is_control else read_expected_failure(script_path, is_protocol_5)
+    exit_code, output = run_in_namespaces(script_path, ["--control"] * is_control + ["--protocol-5"] * is_protocol_5)
     print(output)
     verdict = next((line for line in output.splitlines() if line.startswith(("PASS: ", "FAIL: "))), "")
     if not verdict or "Traceback (most recent call last)" in output:

@@ -10,12 +10,14 @@ import time
 import mojave_ledger as mojave
 
 from support.accounts import describe_result
-from support.script import IS_CONTROL, require, run_script
+from support.script import IS_CONTROL, PROTOCOL_VERSION, require, run_script
 from support.validator_network import Network
+
+PROTOCOL_5_FAILURE = r"the corrected cart is hold_not_found"
 
 
 def main() -> tuple[bool, str]:
-    with Network(3) as network:
+    with Network(3, protocol_version=PROTOCOL_VERSION) as network:
         ledger = network.connect_ledger("gateway")
         [promoter], (shop, buyer) = network.open_accounts(1, shard=1), network.open_accounts(2, shard=0, balance=10**4)
         event = mojave.EventId(promoter.account, 1)

@@ -16,8 +16,9 @@ from support.host_network import (
     put_back_data_directories,
     settle_transfers,
 )
-from support.script import IS_CONTROL, SETUP_TIMEOUT_S, print_step, report_result, require
+from support.script import IS_CONTROL, PROTOCOL_VERSION, SETUP_TIMEOUT_S, print_step, report_result, require
 
+PROTOCOL_5_FAILURE = r"got \[100, 1900, 1000\]; is_detected is False"
 # Without load reports, each payment is the only segment of its chain.
 SETTINGS = "protocol_version=5\n[parameters]\nsnapshot_interval_ms=300\nload_report_interval_ms=86400000\n"
 
@@ -28,7 +29,8 @@ with Network(2, SETTINGS) as network:
     sender, first, second, local = network.open_accounts(gateway.client, [1, 2, 4, 6], 1000)
     # The recipients then begin to hash in the middle of their chains.
     settle_transfers(gateway.client, sender, local, 0, 1)
-    network.require_client_command("protocol", "activate", 6, "--timeout", SETUP_TIMEOUT_S)
+    if PROTOCOL_VERSION is None:
+        network.require_client_command("protocol", "activate", 6, "--timeout", SETUP_TIMEOUT_S)
     settle_transfers(gateway.client, sender, local, 0, 1)
     network.wait_for_archive()
     network.stop_hosts()

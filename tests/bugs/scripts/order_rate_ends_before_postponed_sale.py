@@ -12,14 +12,15 @@ import time
 
 import mojave_ledger as mojave
 
-from support.script import IS_CONTROL, SETUP_TIMEOUT_S, get_time_ms, run_script
+from support.script import IS_CONTROL, PROTOCOL_VERSION, SETUP_TIMEOUT_S, get_time_ms, run_script
 from support.validator_network import ENVIRONMENT, Network
 
+PROTOCOL_5_FAILURE = r"\d{3} of 400 orders reached the issuer"
 FAN_COUNT, ORDERS_PER_S, HOUR_S = 400, 2, 3600
 
 
 def main() -> tuple[bool, str]:
-    with Network(2) as network:
+    with Network(2, protocol_version=PROTOCOL_VERSION) as network:
         network.url, gateway = network.start_server("gateway")
         network.ledger = mojave.Ledger(network.url, network.genesis, SETUP_TIMEOUT_S)
         [promoter], fans = network.open_accounts(1, shard=0), network.open_accounts(FAN_COUNT, shard=1, balance=1000)

@@ -1,7 +1,8 @@
 """A script's arguments, waits and verdict.
 
-test_scripts.py starts each script as `SCRIPT PATH_OF_MOJAVE [--control]`, with its own ports, processes and temporary
-directory, so a script needs no clean-up. It exits with 0 after `PASS:`, with 1 after `FAIL:`, and otherwise with 2.
+test_scripts.py starts each script as `SCRIPT PATH_OF_MOJAVE [--control] [--protocol-5]`, with its own ports, processes
+and temporary directory, so a script needs no clean-up. It exits with 0 after `PASS:`, with 1 after `FAIL:`, and
+otherwise with 2.
 """
 
 import os
@@ -20,6 +21,8 @@ Popen = subprocess.Popen[bytes]
 
 MOJAVE = sys.argv[1]
 IS_CONTROL = "--control" in sys.argv[2:]
+# None stands for the newest version.
+PROTOCOL_VERSION = 5 if "--protocol-5" in sys.argv[2:] else None
 # For a condition that must become true. It is reached only by a failure, so it allows for a saturated machine.
 SETUP_TIMEOUT_S = 300
 STARTED_AT = time.monotonic()
