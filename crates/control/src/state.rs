@@ -362,7 +362,10 @@ impl ControlState {
         });
         let mut loads: Vec<_> = loads.collect();
         self.list_current_demands(ledger_time_ms).add_costs(&mut loads);
-        self.inflows.raise_costs(&mut loads, self.report_interval_ms, ledger_time_ms);
+        // No load is how a stopped shard shows, so only a shard with a current report has an inflow.
+        let is_reporting =
+            |bucket| !self.is_report_outdated(self.ownership.get_owner(bucket), ledger_time_ms);
+        self.inflows.raise_costs(&mut loads, is_reporting, self.report_interval_ms, ledger_time_ms);
         if !self.reports_demand() {
             let protocol = self.system.config.protocol_version.find_config();
             let min_base_cost = protocol.map_or(0, |protocol| protocol.min_forecast_base_cost);

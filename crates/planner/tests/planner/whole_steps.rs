@@ -124,3 +124,20 @@ fn saturating_step_on_every_bucket_of_a_shard_is_divided_by_one_plan() {
     let counts = run_saturating_step(&mut model, &buckets, 1.0);
     assert!(counts.iter().all(|count| *count <= 8), "{counts:?}");
 }
+
+#[test]
+fn stopped_shard_gets_no_bucket_although_others_send_to_it() {
+    let (mut model, stopped_shard) = (Model::with_zipf_wallets(4, 16_000.0), ShardId(3));
+    model.run(10_000);
+    model.down_shard = Some(stopped_shard);
+    for step in 0..60 {
+        if step == 40 {
+            model.add_promoter_cost(128, 30_000.0);
+        }
+        model.report_inflows(&[BucketId(stopped_shard.0)], 200);
+        model.run(250);
+    }
+    let destinations =
+        std::collections::BTreeSet::from_iter(model.started.iter().map(|route| route.destination));
+    assert_eq!(destinations, [ShardId(0), ShardId(2)].into());
+}
