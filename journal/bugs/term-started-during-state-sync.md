@@ -10,4 +10,5 @@ One such member counts as a faulty one. It takes a state sync beside two handove
 **Fix.** The validator keeps the chosen snapshot's position, and gives it to the consensus of that term, whichever of the two comes first. Waiting with the next term until the download ends would also be safe,
 but the download may need that term's members as peers.
 
-**Test.** `seeds::first_seeds_with_handovers_pass` failed without the fix. A seed names the same run only within one version of the code, so a later change of timing can lose the case; there is no directed test.
+**Test.** `handovers::member_that_joins_a_committee_during_a_state_sync_executes_no_commit_twice` in the simulator. Without the fix, 10 of its first 12 seeds had two headers at one height.
+Its first versions passed without the fix, because the member chose the last block of the first committee. The second committee must have a checkpoint of its own.

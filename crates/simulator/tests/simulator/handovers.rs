@@ -1,7 +1,11 @@
 //! Members are replaced under load, with others silent, with crashes at each step, and across moves and restores.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use mojave_consensus::Message;
 use mojave_simulator::{Counter, Fault, Scenario, World};
+use mojave_sync::Message as SyncMessage;
 use mojave_types::{Height, Micros, ShardEvent, ShardId, ValidatorId};
 use mojave_validator::PeerMessage;
 use rayon::prelude::*;
@@ -286,4 +290,51 @@ fn wiped_member_keeps_its_recovery_fence_if_it_crashes_at_the_switch_of_committe
         wipe_member_after_its_first_new_votes(step.into(), Some(1 + step % 12))
             .map_err(|error| format!("step {step}: {error}"))
     })
+}
+
+/// The member chooses a snapshot of the second committee while it runs the consensus of the first. It joins the second during
+/// the download, when it learns of the third.
+#[test]
+fn member_that_joins_a_committee_during_a_state_sync_executes_no_commit_twice() -> TestResult {
+    let run_seed = |seed: u64| {
+        let mut scenario = Scenario { seed, ..Scenario::create_quiet(1, 7) };
+        scenario.parameters.snapshot_interval_ms = 1000;
+        let mut script = Script::start(scenario)?;
+        script.transfer(0, 1, 1)?;
+        script.inject_fault(Fault::SetStopped(6, true))?;
+        replace_members_in_turn(&mut script, 1)?;
+        (0..1 + seed % 4).try_for_each(|_| script.transfer(0, 1, 1).map(drop))?;
+        // A search above the last block of the first committee makes the second take a checkpoint.
+        let above = find_last_height(&script, 0).ok_or("no handover")?;
+        for index in 1..5 {
+            let search = SyncMessage::GetOffer { search_id: 0, base: above, above, min_height: above };
+            script.inject_peer_message(
+                get_validator_id(0, 5),
+                get_validator_id(0, index),
+                &PeerMessage::Sync(search),
+                0,
+            );
+        }
+        script.run_for(3 * SECOND)?;
+        let has_chosen_snapshot = Rc::new(Cell::new(false));
+        let has_requested_chunk = has_chosen_snapshot.clone();
+        script.set_filter(move |from, _, message| {
+            let is_dropped =
+                from.index.0 == 6 && matches!(message, PeerMessage::Sync(SyncMessage::GetChunk { .. }));
+            has_requested_chunk.set(has_requested_chunk.get() || is_dropped);
+            !is_dropped
+        });
+        script.inject_fault(Fault::SetStopped(6, false))?;
+        script.run_until("the choice of a snapshot", |_| has_chosen_snapshot.get())?;
+        script.start_replacement(&[get_validator_id(0, 1)]);
+        script.run_until("the second handover", |world| find_last_height(world, 0) > Some(above))?;
+        script.run_for(seed * 100_000)?;
+        script.set_filter(|_, _, _| true);
+        complete_replacement(&mut script)?;
+        script.run_until("the member's return", |world| world.is_ready(6))?;
+        script.finish()
+    };
+    (0..8)
+        .into_par_iter()
+        .try_for_each(|seed| run_seed(seed).map_err(|error| format!("seed {seed}: {error}")))
 }
