@@ -85,6 +85,9 @@ impl World {
     }
 
     pub(crate) fn advance_addition(&mut self) {
+        if self.is_addition_complete() {
+            return;
+        }
         let (network, governance) = (self.cluster.network.clone(), self.replay_governance());
         let shard = ShardId(network.shard_count() as u16);
         if governance.find_addition(shard).is_some() {
@@ -124,7 +127,7 @@ impl World {
     }
 
     /// Running validators and the clients learn of the shard by themselves. Every second node has it in its next genesis.json.
-    fn start_added_shard(&mut self, shard: ShardId, governance: &Governance) {
+    pub(crate) fn start_added_shard(&mut self, shard: ShardId, governance: &Governance) {
         let cluster = &mut self.cluster;
         cluster.network = install_governance(&cluster.network, governance);
         for node in cluster.nodes.iter_mut().step_by(2) {

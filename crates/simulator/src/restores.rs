@@ -195,14 +195,24 @@ impl World {
     pub fn restore_network(&mut self) -> Result<(), String> {
         let Some(survivors) = self.choose_survivors() else { return Ok(()) };
         self.surviving_disks.extend(survivors);
+        self.restore_from_survivors()
+    }
+
+    fn restore_from_survivors(&mut self) -> Result<(), String> {
         let (lost, planner, describe_error) =
             (self.cluster.network.clone(), MemoryEnvironment::default(), |error| format!("restore: {error}"));
         let sources: Vec<_> = lost.shards().map(|shard| list_sources(&self.surviving_disks, shard)).collect();
         let (generations, rng) = (Generations::new(&lost), &mut self.cluster.rng);
-        let cuts = open_chains(&generations, sources, rng)
-            .and_then(|chains| plan_restore(&chains, &planner, rng))
-            .map_err(describe_error)?
-            .shards;
+        let plan =
+            open_chains(&generations, sources, rng).and_then(|chains| plan_restore(&chains, &planner, rng));
+        let cuts = match plan {
+            // The cut has an addition that nobody has installed. Like the real plan, this runs again with that shard.
+            Err(PlanError::UnknownShard(governance)) => {
+                self.start_added_shard(ShardId(lost.shard_count() as u16), &governance);
+                return self.restore_from_survivors();
+            }
+            plan => plan.map_err(describe_error)?.shards,
+        };
         let mut restore = Restore::default();
         for (cut, blocks) in
             cuts.iter().zip(planner.0.into_inner().expect("no thread has panicked").into_values())

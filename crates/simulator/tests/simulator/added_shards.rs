@@ -1,6 +1,6 @@
 //! Shards are added under load, to one shard and to an upgraded network, and across handovers and crashes.
 
-use mojave_simulator::{Scenario, World};
+use mojave_simulator::{Counter, Scenario, World};
 use rayon::prelude::*;
 
 use crate::support::{Script, TestResult, get_validator_id};
@@ -40,4 +40,22 @@ fn added_shard_follows_earlier_handovers_and_replaces_its_own_members() -> TestR
     script.run_until("the second replacement", World::is_replacement_complete)?;
     script.move_bucket(1, shard, 0)?;
     script.finish()
+}
+
+#[test]
+fn restore_at_any_time_of_an_addition_continues_with_the_shards_of_its_cut() -> TestResult {
+    let restore_at = |step: u64| {
+        let mut script = Script::start(Scenario { seed: step, ..Scenario::create_quiet(1, 4) })?;
+        script.transfer(0, 1, 1)?;
+        let shard = script.start_addition();
+        script.run_for(step * 40_000)?;
+        script.restore_network()?;
+        assert_eq!(script.get_count(Counter::Restores), 1);
+        script.run_until("the addition", World::is_addition_complete)?;
+        script.move_bucket(1, 0, shard.0)?;
+        script.finish()
+    };
+    (0..24)
+        .into_par_iter()
+        .try_for_each(|step| restore_at(step).map_err(|error| format!("step {step}: {error}")))
 }

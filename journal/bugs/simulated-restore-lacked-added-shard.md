@@ -1,0 +1,9 @@
+# The simulator's restore failed during the addition of a shard
+
+**Found by** seed 300561: "the ledger has added a shard that genesis.json lacks". It is a bug of the simulator alone.
+
+**Cause.** The survivors had executed an addition that the simulated operator had not yet installed. `mojave restore plan` then plans again with that shard, and the simulator did not.
+
+**Fix.** The simulator does the same.
+
+**Test.** `added_shards::restore_at_any_time_of_an_addition_continues_with_the_shards_of_its_cut` failed without the fix.
