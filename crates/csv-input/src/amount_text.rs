@@ -103,18 +103,22 @@ pub fn is_currency(text: &str) -> bool {
     let is_symbol = text.parse::<char>().is_ok_and(|symbol| {
         symbol.general_category() == GeneralCategory::CurrencySymbol && !"¢￠₥₰".contains(symbol)
     });
+    // The point of `CN¥.50` or `R.50` may be a decimal mark.
+    let stem =
+        text.strip_suffix('.').filter(|stem| !stem.ends_with(['$', '¥']) && !["R", "RM"].contains(stem));
     is_symbol
         || iso_currency::Currency::from_code(text).is_some()
-        || CURRENCY_ABBREVIATIONS.split(' ').any(|sign| sign == text.strip_suffix('.').unwrap_or(text))
+        || CURRENCY_ABBREVIATIONS.split(' ').any(|sign| sign == stem.unwrap_or(text))
 }
 
 /// Returns the currency sign before or after the number in `text`, which may be empty, and the rest.
 pub fn split_currency(text: &str) -> (&str, &str) {
     let is_in_sign = |character: char| !character.is_ascii_digit() && !"+-−(".contains(character);
     let prefix = &text[..text.len() - text.trim_start_matches(is_in_sign).len()];
-    // The last point of `$.50` or `Rs..50` is a decimal mark, and those of `Rs.50` and `S/.50` are not. `₹.50` may be either, so it has no sign.
+    // The last point of `$.50`, `EUR .50` or `Rs..50` is a decimal mark, and those of `Rs.50` and `S/.50` are not. `₹.50` may be either, so it has no sign.
     let prefix =
-        (prefix.strip_suffix('.').filter(|sign| sign.ends_with(['$', '£', '€', '.']))).unwrap_or(prefix);
+        (prefix.strip_suffix('.').filter(|sign| sign.ends_with(['$', '£', '€', '.', ' ', '\u{a0}'])))
+            .unwrap_or(prefix);
     let (number, suffix) = text.split_at(text.trim_end_matches(is_in_sign).len());
     [(prefix.trim(), &text[prefix.len()..]), (suffix.trim(), number)]
         .into_iter()

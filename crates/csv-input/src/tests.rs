@@ -445,13 +445,16 @@ fn currency_sign_that_all_amounts_share_is_read() {
         assert_eq!(parse_payouts(text.as_bytes()).expect(&text), expected);
         assert_eq!(parse_with_total(&text, &form.replace('#', "1209.10")).expect(&text), expected);
     }
-    for amount in ["$.50", "Rs..50", "S/..50"] {
+    for amount in ["$.50", "$ .50", "EUR .50", "Rs..50", "S/..50"] {
         assert_eq!(parse_payouts(format!("to,amount\na,{amount}").as_bytes()).unwrap()[0].1, 50, "{amount}");
     }
     for amount in ["€5", "5", "-$5", "$-5", "($5)", "$(5)", "$5-", "$5k", "$5 M", "$5 €", "$"] {
         assert_eq!(list_refused_lines(&format!("to,amount\na,$1\nb,{amount}"), 2), [3], "{amount}");
     }
-    for amount in ["₹.500", "50¢", "50p", "5 M€", "K$5", "5 MIO", "5 GBX", "5 CR", "5%"] {
+    for amount in [
+        "₹.500", "CN¥.50", "JP¥.50", "R.50", "RM.50", "50¢", "50p", "5 M€", "K$5", "5 MIO", "5 GBX", "5 CR",
+        "5%",
+    ] {
         assert_eq!(list_refused_lines(&format!("to,amount\na,{amount}"), 2), [2], "{amount}");
     }
 }
