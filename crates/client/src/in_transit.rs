@@ -180,15 +180,20 @@ impl Client {
         version: ProtocolVersion,
         timer: &impl PollTimer,
     ) -> Result<bool, ClientError> {
-        let (sender, counterparty) = (duplicate.key.account, duplicate.operation.get_counterparty());
+        let (sender, operation) = (duplicate.key.account, &duplicate.operation);
+        let legs = operation.get_legs().iter().map(|leg| leg.get_account());
+        let recipients = Vec::from_iter(operation.get_counterparty().into_iter().chain(legs));
         while let Some(id) = self.read_claim(duplicate, version).await? {
             match self.look_up(RequestKey { account: sender, id }).await {
                 Ok(Some(found)) if found.record.status == Status::Settled => return Ok(true),
                 Ok(Some(_)) => timer.sleep(POLL_INTERVAL).await?,
                 // The claim outlives the record, and so may a receipt for a stopped shard.
                 Ok(None) | Err(ClientError::Refused(Refusal::OutcomeUnknown)) => {
-                    self.drain_channels(&self.read_owners(sender, counterparty.as_slice()).await?, timer)
-                        .await?;
+                    let mut shards = self.read_owners(sender, &recipients).await?;
+                    if self.drain_channels(&shards, timer).await? != Epoch::default() {
+                        shards.extend(self.with_known_governance().network().live_shards());
+                        self.drain_channels(&shards, timer).await?;
+                    }
                     if self.read_claim(duplicate, version).await? == Some(id) {
                         return Ok(true);
                     }
