@@ -1,20 +1,18 @@
-"""A gateway that keeps its previous TLS certificate after a failed renewal exits when a shard is added.
+"""A gateway that keeps its previous TLS certificate after a failed renewal must serve every call while a shard
+is added.
 
 The renewal has replaced the key but not the certificate. `--control` leaves both files unchanged.
 """
 
-import contextlib
-import json
+import socket
 import ssl
 import subprocess
+import threading
+import time
 import urllib.request
-from typing import Any
 
 from support.host_network import Network
-from support.script import IS_CONTROL, SETUP_TIMEOUT_S, print_step, report_result, wait_until
-
-EXPECTED_FAILURE = r"exit code is 1,"
-
+from support.script import IS_CONTROL, SETUP_TIMEOUT_S, report_result, wait_until
 
 with Network(1) as network:
     certificate_path, key_path = f"{network.root}/tls.crt", f"{network.root}/tls.key"
@@ -43,19 +41,34 @@ with Network(1) as network:
         ],
     )
 
-    def fetch_network() -> Any:
-        with contextlib.suppress(OSError):
-            return json.load(opener.open("https://127.0.0.1:26900/v1/network", timeout=SETUP_TIMEOUT_S))
+    errors: list[OSError] = []
 
-    assert wait_until(fetch_network)
+    def fetch_metrics() -> str:
+        try:
+            return opener.open("https://127.0.0.1:26900/metrics", timeout=SETUP_TIMEOUT_S).read().decode()
+        except OSError as error:
+            errors.append(error)
+            return ""
+
+    def call_gateway() -> None:
+        while True:
+            fetch_metrics()
+            time.sleep(0.05)
+
+    assert wait_until(fetch_metrics)
     if not IS_CONTROL:
         subprocess.run(["openssl", "genrsa", "-out", key_path, "2048"], check=True, capture_output=True)
         assert wait_until(lambda: "keeping the previous TLS certificate" in network.read_log("gateway"))
+    errors.clear()
+    # A call in progress makes the previous server take its whole drain timeout.
+    long_call = context.wrap_socket(socket.create_connection(("127.0.0.1", 26900)), server_hostname="127.0.0.1")
+    long_call.sendall(b"POST /v1/requests HTTP/1.1\r\nHost: localhost\r\nContent-Length: 9\r\n\r\n")
+    threading.Thread(target=call_gateway, daemon=True).start()
     network.start_hosts(network.add_shard(1, 26100))
-    # The gateway replaces its process, and logs the same lines as at its first start.
-    assert wait_until(lambda: gateway.poll() is not None or network.read_log("gateway").count("26900") > 1)
-    print_step(network.read_log("gateway").strip().splitlines()[-1])
+    assert wait_until(lambda: gateway.poll() is not None or 'shard_has_quorum{shard="1"} 1' in fetch_metrics())
+    # The previous server may close a connection that it has just accepted, as it closes any idle one.
+    refusal_count = sum(isinstance(getattr(error, "reason", None), ConnectionRefusedError) for error in errors)
     report_result(
-        gateway.poll() is None and bool(wait_until(fetch_network)),
-        f"after the addition, the gateway's exit code is {gateway.poll()}, expected None",
+        gateway.poll() is None and refusal_count == 0,
+        f"the gateway refused {refusal_count} connections, and its exit code is {gateway.poll()}, expected 0 and None",
     )

@@ -1,6 +1,7 @@
 //! `mojave gateway`.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -85,25 +86,28 @@ impl ServerArguments {
         ServiceNetwork::connect(network, Some(directory), config, self.emulate_link)
     }
 
-    /// Serves until Ctrl-C, until the shards change, or until `check_health` fails.
+    /// Serves until Ctrl-C, or until `check_health` fails. That function gets the network with the current shards.
+    ///
+    /// When the shards change, a new server takes over the socket, the TLS certificate and the tokens, and reads no file.
     pub fn serve_api(
         self,
         role: Role,
-        service: &ServiceNetwork,
+        mut service: ServiceNetwork,
         listen_address: String,
         database: Option<DatabaseLocation>,
-        mut check_health: impl FnMut() -> Result<()>,
+        mut check_health: impl FnMut(&Arc<Network>) -> Result<()>,
     ) -> Result<()> {
         crate::logging::configure_logging().with_ansi(false).init();
         mojave_node::raise_file_limit();
-        let (network, interrupt) = (&service.network, Interrupt::install()?);
-        let index = database.map(|database| open_index(database, network)).transpose()?;
+        let (network, interrupt) = (&service.network.clone(), Interrupt::install()?);
+        let index = database.clone().map(|database| open_index(database, network)).transpose()?;
         let config = ClientConfig {
             max_in_flight: MAX_CALLS_IN_FLIGHT / CLIENT_COUNT,
             ..self.build_client_config(network)?
         };
-        let connect_client =
-            || anyhow::Ok(Client::connect(network.clone(), config.clone(), self.emulate_link)?);
+        let connect_client = |network: &Arc<Network>| {
+            anyhow::Ok(Client::connect(network.clone(), config.clone(), self.emulate_link)?)
+        };
         let token_file = self.token_file.map(TokenFile::open).transpose()?;
         let authentication = match load_authentication(token_file.as_ref())? {
             Authentication::LoopbackOnly if self.allow_anonymous => Authentication::Anonymous,
@@ -114,7 +118,7 @@ impl ServerArguments {
         };
         let tls_paths = self.tls_certificate.zip(self.tls_key);
         let tls_files = tls_paths.map(|(certificate, key)| TlsFiles::open(certificate, key)).transpose()?;
-        let gateway_config = GatewayConfig {
+        let mut gateway_config = GatewayConfig {
             role,
             listen_address,
             allowed_hosts: self.allowed_host,
@@ -125,12 +129,19 @@ impl ServerArguments {
             prepare_worker: crate::allocator::enable_thread_cache,
             ..GatewayConfig::default()
         };
-        let gateway = Gateway::start(connect_client, gateway_config)?;
+        let mut gateway = Gateway::start(|| connect_client(network), gateway_config.clone())?;
         let mut reload_tokens = token_file.map(TokenFile::into_reloader).transpose()?;
         let mut reload_certificate = tls_files.map(TlsFiles::into_reloader).transpose()?;
         print_progress(format!("id        {}\ngateway   {}", network.id, gateway.get_url()));
-        while !interrupt.is_set() && !service.has_other_shards() {
-            check_health()?;
+        while !interrupt.is_set() {
+            if let Some(network) = service.network.find_grown_network() {
+                service.network = network;
+                let network = &service.network;
+                gateway_config.index = database.clone().map(|database| IndexReader::new(database, network));
+                gateway = gateway.start_successor(|| connect_client(network), gateway_config.clone())?;
+                tracing::info!("serving the current shards, since the ledger has added or retired one");
+            }
+            check_health(&service.network)?;
             reload_tokens.iter_mut().for_each(|reload| reload());
             reload_certificate.iter_mut().for_each(|reload| reload());
             std::thread::sleep(WATCH_INTERVAL);
@@ -169,6 +180,5 @@ pub fn run(arguments: Arguments) -> Result<()> {
     // Parsed here, since clap would print an invalid URL together with its password.
     let database = arguments.database.as_deref().map(str::parse).transpose()?;
     let service = arguments.server.connect_network()?;
-    arguments.server.serve_api(Role::Gateway, &service, arguments.listen, database, || Ok(()))?;
-    service.restart_if_outdated()
+    arguments.server.serve_api(Role::Gateway, service, arguments.listen, database, |_| Ok(()))
 }

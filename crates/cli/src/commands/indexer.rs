@@ -13,6 +13,7 @@ use mojave_indexer::{
     ArchivedSource, BlockSource, DEFAULT_PARTITION_ENTRY_COUNT, DatabaseLocation, IndexWriter, Indexer,
     create_backup, restore_backup,
 };
+use mojave_types::Network;
 
 use super::gateway::ServerArguments;
 use crate::session::{load_network, locate_network};
@@ -144,18 +145,25 @@ pub fn run(arguments: Arguments) -> Result<()> {
     }
     let database = arguments.database.locate_database(&arguments.server.network)?;
     let service = arguments.server.connect_network()?;
-    let network = service.network.clone();
-    let client = Client::connect(network.clone(), arguments.server.build_client_config(&network)?, None)?;
-    let archive = arguments.archive.map(|location| Archive::open(&location, network.clone())).transpose()?;
+    let mut indexed_network = service.network.clone();
+    let config = arguments.server.build_client_config(&indexed_network)?;
+    let open_sources = |network: &Arc<Network>| {
+        let archive = arguments.archive.as_ref().map(|location| Archive::open(location, network.clone()));
+        anyhow::Ok((Client::connect(network.clone(), config.clone(), None)?, archive.transpose()?))
+    };
+    let (client, archive) = open_sources(&indexed_network)?;
     let mut indexer = start_indexer(client, archive, &database, |writer| {
         writer.set_retention(arguments.retention_days);
         writer.set_partition_entry_count(
             NonZeroU64::new(arguments.partition_entry_count).unwrap_or(NonZeroU64::MIN),
         );
     })?;
-    arguments.server.serve_api(Role::Indexer, &service, arguments.listen, Some(database), || {
+    arguments.server.serve_api(Role::Indexer, service, arguments.listen, Some(database), |network| {
+        if !Arc::ptr_eq(network, &indexed_network) {
+            let (client, archive) = open_sources(network)?;
+            follow_shards(&indexer, client, archive);
+            indexed_network = network.clone();
+        }
         Ok(indexer.require_running()?)
-    })?;
-    drop(indexer);
-    service.restart_if_outdated()
+    })
 }

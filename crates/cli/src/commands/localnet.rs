@@ -107,19 +107,26 @@ fn set_behavior(
     faulty.try_for_each(|id| local.send_fault_command(id, &command))
 }
 
+fn build_gateway_config(
+    local: &LocalNetwork,
+    listen_address: &str,
+    database: Option<DatabaseLocation>,
+) -> Result<GatewayConfig> {
+    let index = database.map(|database| open_index(database, local.get_network())).transpose()?;
+    Ok(GatewayConfig {
+        listen_address: listen_address.to_owned(),
+        authentication: load_authentication(None)?,
+        index,
+        ..GatewayConfig::default()
+    })
+}
+
 pub fn start_local_gateway(
     local: &LocalNetwork,
     listen_address: &str,
     database: Option<DatabaseLocation>,
 ) -> Result<Gateway> {
-    let index = database.map(|database| open_index(database, local.get_network())).transpose()?;
-    let config = GatewayConfig {
-        listen_address: listen_address.to_owned(),
-        authentication: load_authentication(None)?,
-        index,
-        ..GatewayConfig::default()
-    };
-    Gateway::start(|| local.connect_client(), config)
+    Gateway::start(|| local.connect_client(), build_gateway_config(local, listen_address, database)?)
 }
 
 pub fn run(arguments: Arguments) -> Result<()> {
@@ -142,7 +149,6 @@ pub fn run(arguments: Arguments) -> Result<()> {
     };
     let mut indexer = database.as_ref().map(|database| start(&local, database)).transpose()?;
     let mut gateway = start_local_gateway(&local, &arguments.listen, database.clone())?;
-    let listen_address = gateway.get_url().replace("http://", "");
     terminal.clear();
     print_progress(format!("network   {}", local.directory.get_root().display()));
     print_progress(format!("shards    {} of {} validators", network.shard_count(), network.committee_size.0));
@@ -157,11 +163,11 @@ pub fn run(arguments: Arguments) -> Result<()> {
             != local.get_network().governance.count_shard_changes()
         {
             local.install_governance()?;
-            drop(gateway);
             if let Some(indexer) = &indexer {
                 follow_shards(indexer, local.connect_client()?, Some(local.open_archive()?));
             }
-            gateway = start_local_gateway(&local, &listen_address, database.clone())?;
+            let config = build_gateway_config(&local, &arguments.listen, database.clone())?;
+            gateway = gateway.start_successor(|| local.connect_client(), config)?;
         }
         let restarted = local.restart_exited(terminal.get_console())?;
         set_behavior(&mut local, restarted, arguments.byzantine)?;
