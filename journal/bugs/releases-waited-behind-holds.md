@@ -25,9 +25,11 @@ One run each on 8 Xeon virtual CPUs, with crate-local LTO:
 
 **Result.** With the changes to moves, plans and clients, no hold was lost in any of 6 direct runs. Through a gateway, four runs of different settings lost 0, 1, 75 and 201; the last two had a stricter limit that was not adopted. These runs preceded the last fix of the table. With it, two direct runs and two through a gateway lost none.
 
-**Open.** A caller has at most 16,384 calls on one connection to a gateway. If waiting holds fill it, its confirmations wait in the caller, where no exemption helps. The benchmark's generator has one such queue per thread,
-and loses holds once the backlog exceeds it. A confirmation also waits in the channel to a saturated issuer, since channels keep their order.
+A caller has at most 16,384 calls on one connection to a gateway. When waiting holds filled it, its confirmations waited in the caller, where no exemption helps.
+So a connection with 14,336 calls in progress now gets `overloaded` for any request but the confirmation or release of a granted hold. We tested that rule with silent validators, and did not measure it in a sale.
+
+**Limit.** A confirmation still waits in the channel to a saturated issuer, since channels keep their order.
 
 **Cost.** A release needs a look-up of its grants at admission. A refusal of a confirmation may come one disk read later. No block changes.
 
-**Tests.** `a_release_of_granted_seats_is_exempt_once`, `granted_confirmation_and_release_pass_a_full_window_and_forged_ones_do_not` and `lost_hold_counts_in_the_stage_in_which_it_ended`.
+**Tests.** `a_release_of_granted_seats_is_exempt_once`, `granted_confirmation_and_release_pass_a_full_window_and_forged_ones_do_not`, `waiting_submissions_leave_streams_of_their_connection_free`, `crowded_connection_takes_only_the_confirmation_of_a_granted_hold` and `lost_hold_counts_in_the_stage_in_which_it_ended`.

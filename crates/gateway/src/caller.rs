@@ -10,6 +10,7 @@ use axum::http::{HeaderValue, Version};
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep};
 
+use crate::connections::ConnectionLimits;
 use crate::eviction::{EvictionPool, Lease};
 
 /// About the memory of an HTTP/2 stream without its head and bodies. The number of connections does not bound it.
@@ -19,6 +20,39 @@ const UNLEASED_STREAM_BYTES: usize = 512;
 /// A connection with more calls whose bodies are incomplete gets no further one while the buffers are half full.
 const MAX_RECEIVING_CALL_COUNT: usize = 512;
 
+/// The stream tables of all connections may have this many times the entries of those of the idle ones.
+const BUSY_STREAM_TABLE_FACTOR: usize = 4;
+
+/// The resources that all connections share.
+#[derive(Clone)]
+pub struct ConnectionPools {
+    buffers: Arc<EvictionPool>,
+    pub idle_connections: Arc<EvictionPool>,
+    /// h2 never shrinks a connection's table of streams, so each connection holds as many entries as it ever had streams.
+    stream_tables: Arc<EvictionPool>,
+    /// The same for idle connections. They include all those without a token, which thus cannot evict a busy one.
+    idle_stream_tables: Arc<EvictionPool>,
+}
+
+impl ConnectionPools {
+    pub fn new(limits: ConnectionLimits) -> Self {
+        Self {
+            buffers: EvictionPool::new(limits.max_buffered_bytes),
+            idle_connections: EvictionPool::new(0),
+            stream_tables: EvictionPool::new(limits.max_idle_stream_entries * BUSY_STREAM_TABLE_FACTOR),
+            idle_stream_tables: EvictionPool::new(limits.max_idle_stream_entries),
+        }
+    }
+}
+
+#[derive(Default)]
+struct StreamTable {
+    entry_count: usize,
+    lease: Option<Lease>,
+    /// Set while the connection is idle and has entries.
+    idle_lease: Option<Lease>,
+}
+
 struct Activity {
     call_count: usize,
     /// When the connection opened, a call ended or a part of a body arrived.
@@ -27,6 +61,8 @@ struct Activity {
     idle_lease: Option<Lease>,
     /// Of the streams without a lease of their own, since the connection could last be written.
     queue_lease: Option<Lease>,
+    queued_stream_count: usize,
+    stream_table: StreamTable,
 }
 
 pub struct Caller {
@@ -35,8 +71,7 @@ pub struct Caller {
     /// That of the first call.
     pub http_version: OnceLock<Version>,
     close_signal: Arc<Notify>,
-    buffers: Arc<EvictionPool>,
-    idle_connections: Arc<EvictionPool>,
+    pools: ConnectionPools,
     activity: Mutex<Activity>,
     /// Whether the last write of an HTTP/2 connection had to wait.
     is_write_blocked: AtomicBool,
@@ -44,15 +79,22 @@ pub struct Caller {
     unseen_call_count: AtomicIsize,
     /// Each call whose body is incomplete has a clone.
     receiving_token: Arc<()>,
+    /// Each unsent response has a clone.
+    sending_token: Arc<()>,
 }
 
 /// A complete call that the gateway works on. A connection without one is idle.
-pub struct ActiveCall(Arc<Caller>);
+pub struct ActiveCall {
+    caller: Arc<Caller>,
+    /// The calls of its connection when it started, including itself.
+    pub concurrent_count: usize,
+}
 
 struct LeasedBuffer {
     bytes: Bytes,
     caller: Arc<Caller>,
     _lease: Lease,
+    _token: Arc<()>,
 }
 
 impl Drop for LeasedBuffer {
@@ -69,19 +111,16 @@ impl AsRef<[u8]> for LeasedBuffer {
 }
 
 impl Caller {
-    pub fn new(
-        address: IpAddr,
-        stall_timeout: Duration,
-        buffers: Arc<EvictionPool>,
-        idle_connections: Arc<EvictionPool>,
-    ) -> Self {
+    pub fn new(address: IpAddr, stall_timeout: Duration, pools: ConnectionPools) -> Self {
         let close_signal = Arc::new(Notify::new());
-        let idle_lease = Some(idle_connections.create_lease(close_signal.clone()));
+        let idle_lease = Some(pools.idle_connections.create_lease(close_signal.clone()));
         let activity = Mutex::new(Activity {
             call_count: 0,
             progressed_at: Instant::now(),
             idle_lease,
             queue_lease: None,
+            queued_stream_count: 0,
+            stream_table: StreamTable::default(),
         });
         let http_version = OnceLock::new();
         Self {
@@ -89,12 +128,12 @@ impl Caller {
             stall_timeout,
             http_version,
             close_signal,
-            buffers,
-            idle_connections,
+            pools,
             activity,
             is_write_blocked: AtomicBool::new(false),
             unseen_call_count: AtomicIsize::new(0),
             receiving_token: Arc::default(),
+            sending_token: Arc::default(),
         }
     }
 
@@ -109,15 +148,15 @@ impl Caller {
     pub fn start_call(self: &Arc<Self>) -> ActiveCall {
         let mut activity = self.lock_activity();
         activity.call_count += 1;
-        activity.idle_lease = None;
-        ActiveCall(self.clone())
+        (activity.idle_lease, activity.stream_table.idle_lease) = (None, None);
+        ActiveCall { caller: self.clone(), concurrent_count: activity.call_count }
     }
 
     /// Returns what a call holds while it receives its body, unless it must be refused. An HTTP/2 caller sends all heads
     /// of a burst before their bodies. Full buffers would close its connection, and its resends would be the next burst.
     pub fn try_start_receiving(&self) -> Option<Arc<()>> {
         let has_few_calls = Arc::strong_count(&self.receiving_token) <= MAX_RECEIVING_CALL_COUNT;
-        (has_few_calls || !self.buffers.is_half_full()).then(|| self.receiving_token.clone())
+        (has_few_calls || !self.pools.buffers.is_half_full()).then(|| self.receiving_token.clone())
     }
 
     pub fn record_progress(&self) {
@@ -150,7 +189,7 @@ impl Caller {
 
     /// The lease is of `byte_count` bytes at first.
     pub fn create_buffer_lease(&self, byte_count: usize) -> Lease {
-        let lease = self.buffers.create_lease(self.close_signal.clone());
+        let lease = self.pools.buffers.create_lease(self.close_signal.clone());
         lease.add_amount(byte_count + if self.is_multiplexed() { STREAM_OVERHEAD_BYTES } else { 0 });
         lease
     }
@@ -158,7 +197,12 @@ impl Caller {
     /// Charges `bytes` until the result is dropped, which hyper does once it has written them.
     pub fn lease_response(self: &Arc<Self>, bytes: Bytes) -> Bytes {
         let _lease = self.create_buffer_lease(bytes.len());
-        Bytes::from_owner(LeasedBuffer { bytes, caller: self.clone(), _lease })
+        Bytes::from_owner(LeasedBuffer {
+            bytes,
+            caller: self.clone(),
+            _lease,
+            _token: self.sending_token.clone(),
+        })
     }
 
     /// Returns a copy of `value` that charges its HTTP/2 response until the head is written.
@@ -176,15 +220,47 @@ impl Caller {
     }
 
     pub fn add_unseen_calls(&self, call_count: isize) {
-        self.unseen_call_count.fetch_add(call_count, Ordering::Relaxed);
+        let unseen_count = self.unseen_call_count.fetch_add(call_count, Ordering::Relaxed) + call_count;
+        if call_count > 0 {
+            self.charge_stream_table(unseen_count.max(0) as usize);
+        }
+    }
+
+    /// Grows the table to the streams that the connection has now.
+    fn charge_stream_table(&self, unseen_count: usize) {
+        let activity = &mut *self.lock_activity();
+        let transferring_count =
+            [&self.receiving_token, &self.sending_token].map(|token| Arc::strong_count(token) - 1);
+        let stream_count = unseen_count
+            + activity.call_count
+            + activity.queued_stream_count
+            + transferring_count.iter().sum::<usize>();
+        let table = &mut activity.stream_table;
+        if stream_count > table.entry_count {
+            let create_lease = || self.pools.stream_tables.create_lease(self.close_signal.clone());
+            table.lease.get_or_insert_with(create_lease).add_amount(stream_count - table.entry_count);
+            table.entry_count = stream_count;
+            if activity.call_count == 0 {
+                self.charge_idle_stream_table(table);
+            }
+        }
+    }
+
+    fn charge_idle_stream_table(&self, table: &mut StreamTable) {
+        table.idle_lease = None;
+        if table.entry_count > 0 {
+            let lease = self.pools.idle_stream_tables.create_lease(self.close_signal.clone());
+            table.idle_lease.insert(lease).add_amount(table.entry_count);
+        }
     }
 
     fn charge_queued_streams(&self, stream_count: usize) {
         if stream_count > 0 && self.is_write_blocked.load(Ordering::Relaxed) {
             let mut activity = self.lock_activity();
+            activity.queued_stream_count += stream_count;
             let lease = activity
                 .queue_lease
-                .get_or_insert_with(|| self.buffers.create_lease(self.close_signal.clone()));
+                .get_or_insert_with(|| self.pools.buffers.create_lease(self.close_signal.clone()));
             lease.add_amount(stream_count * UNLEASED_STREAM_BYTES);
         }
     }
@@ -193,18 +269,21 @@ impl Caller {
     pub fn finish_poll(&self) {
         self.charge_queued_streams(self.unseen_call_count.swap(0, Ordering::Relaxed).max(0) as usize);
         if !self.is_write_blocked.load(Ordering::Relaxed) {
-            self.lock_activity().queue_lease = None;
+            let mut activity = self.lock_activity();
+            (activity.queue_lease, activity.queued_stream_count) = (None, 0);
         }
     }
 }
 
 impl Drop for ActiveCall {
     fn drop(&mut self) {
-        let mut activity = self.0.lock_activity();
+        let mut activity = self.caller.lock_activity();
         activity.call_count -= 1;
         if activity.call_count == 0 {
             activity.progressed_at = Instant::now();
-            activity.idle_lease = Some(self.0.idle_connections.create_lease(self.0.close_signal.clone()));
+            activity.idle_lease =
+                Some(self.caller.pools.idle_connections.create_lease(self.caller.close_signal.clone()));
+            self.caller.charge_idle_stream_table(&mut activity.stream_table);
         }
     }
 }

@@ -22,7 +22,7 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_rustls::TlsAcceptor;
 
-use crate::caller::Caller;
+use crate::caller::{Caller, ConnectionPools};
 use crate::coalesced_writes::CoalescedWrites;
 use crate::connection_task::{CallExecutor, run_connection};
 use crate::eviction::EvictionPool;
@@ -33,7 +33,7 @@ const LISTEN_BACKLOG: i32 = 65_535;
 /// The buffer of one connection, and so the longest head of a call.
 const MAX_BUFFER_BYTES: usize = 64 << 10;
 /// The calls of one HTTP/2 connection. Its caller holds further ones back.
-const MAX_STREAMS_PER_CONNECTION: u32 = 16_384;
+pub const MAX_STREAMS_PER_CONNECTION: u32 = 16_384;
 /// How often a new connection looks for an idle one to replace while all are in a call.
 const EVICTION_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -44,6 +44,8 @@ pub struct ConnectionLimits {
     pub max_multiplexed_calls: usize,
     /// The most bytes in bodies that are partly received or partly sent.
     pub max_buffered_bytes: usize,
+    /// The most entries, of about 1 KiB, in the stream tables of idle HTTP/2 connections.
+    pub max_idle_stream_entries: usize,
     /// How long a caller may take for a head, or make no progress with a body or a response.
     pub stall_timeout: Duration,
 }
@@ -54,6 +56,7 @@ impl Default for ConnectionLimits {
             max_connections: 8192,
             max_multiplexed_calls: 65_536,
             max_buffered_bytes: 128 << 20,
+            max_idle_stream_entries: 16 * MAX_STREAMS_PER_CONNECTION as usize,
             stall_timeout: Duration::from_secs(75),
         }
     }
@@ -144,19 +147,18 @@ pub async fn accept_connections(
     limits: ConnectionLimits,
     shutdown: &GracefulShutdown,
 ) {
-    let ConnectionLimits { max_connections, max_buffered_bytes, stall_timeout, .. } = limits;
+    let ConnectionLimits { max_connections, stall_timeout, .. } = limits;
     let server = Arc::new(HttpServer { tls_acceptor, guard: Arc::new(guard) });
     let slots = Arc::new(Semaphore::new(max_connections));
-    let (buffers, idle_connections) = (EvictionPool::new(max_buffered_bytes), EvictionPool::new(0));
+    let pools = ConnectionPools::new(limits);
     loop {
         // Unlike tokio's, this method waits and retries after an error.
         let (stream, peer) = axum::serve::Listener::accept(&mut listener).await;
-        let slot = acquire_slot(&slots, &idle_connections).await;
+        let slot = acquire_slot(&slots, &pools.idle_connections).await;
         drop(stream.set_nodelay(true));
         // The write timeout. It also covers a closed receive window, and frees the kernel's buffer.
         drop(SockRef::from(&stream).set_tcp_user_timeout(Some(stall_timeout)));
-        let caller =
-            Arc::new(Caller::new(peer.ip(), stall_timeout, buffers.clone(), idle_connections.clone()));
+        let caller = Arc::new(Caller::new(peer.ip(), stall_timeout, pools.clone()));
         let (server, watcher) = (server.clone(), shutdown.watcher());
         tokio::spawn(async move {
             tokio::select! {

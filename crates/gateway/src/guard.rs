@@ -26,7 +26,7 @@ use crate::access::{AccessPolicy, CallerId};
 use crate::call_counts::CallCounts;
 use crate::call_slots::{CallKind, CallSlot, CallSlots};
 use crate::caller::{ActiveCall, Caller};
-use crate::connections::ConnectionLimits;
+use crate::connections::{ConnectionLimits, MAX_STREAMS_PER_CONNECTION};
 use crate::dashboard::is_dashboard_file;
 use crate::error::{ApiError, Code, ErrorCode};
 use crate::readiness::is_probe_path;
@@ -53,6 +53,14 @@ pub const EVENT_STREAM_TYPE: &str = "text/event-stream";
 
 const CONTENT_SECURITY_POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; \
     connect-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+
+/// The streams of a connection beyond this number are for reads, confirmations and releases.
+const MAX_UNCROWDED_CALL_COUNT: usize = MAX_STREAMS_PER_CONNECTION as usize / 8 * 7;
+
+/// The extension of a call whose HTTP/2 connection has few free streams. Without one, the caller would hold back its next
+/// calls in their order, however urgent they are.
+#[derive(Clone, Copy)]
+pub struct CrowdedConnection;
 
 pub struct Guard {
     network_id: Digest,
@@ -197,6 +205,9 @@ impl Guard {
         head.extensions.insert(caller_id);
         let (kind, size) = (CallKind::classify_call(&head.method, &head.uri), head_size + bytes.len());
         let call = caller.start_call();
+        if call.concurrent_count > MAX_UNCROWDED_CALL_COUNT {
+            head.extensions.insert(CrowdedConnection);
+        }
         let response = self.routes.call(Request::from_parts(head, Body::from(bytes)));
         let mut response = pin!(response.map(|Ok(response)| response));
         let ready_response = match poll_immediate(&mut response).await {

@@ -163,18 +163,27 @@ impl Admission {
         self.lock_state().windows.values().map(|window| window.queue.len()).sum()
     }
 
-    /// Fails if the sender of `signed` has used up its share. It changes no rank or share, so it may precede the
-    /// verification of the signature.
+    /// Fails if the sender of `signed` has used up its share, or if its connection is crowded and it is no confirmation. It
+    /// changes no rank or share, so it may precede the verification of the signature.
     pub fn check_capacity(
         &self,
         caller: CallerId,
         signed: &SignedRequest,
         route: Route,
+        is_connection_crowded: bool,
     ) -> Result<(), ApiError> {
         let mut state = self.lock_state();
         let rank = state.ranks.get_rank(state.ranks.find_sender_key(caller, caller, signed));
-        if rank.is_light() || state.granted_holds.is_confirmation(&signed.request) {
+        if rank.is_light() && !is_connection_crowded || state.granted_holds.is_confirmation(&signed.request) {
             return Ok(());
+        }
+        if is_connection_crowded {
+            let message =
+                "this HTTP/2 connection has few free streams, which are kept for confirmations; resend it";
+            let delay = Duration::from_micros(state.connection_shares.record_refusal(self.read_clock()));
+            return Err(ApiError::new(Code::Overloaded, message)
+                .with_cause("connection_share")
+                .with_retry_delay(delay));
         }
         if !state.connection_shares.has_capacity((rank, caller, route)) {
             return Err(state.create_connection_share_error(self.read_clock()));

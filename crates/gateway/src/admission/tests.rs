@@ -255,8 +255,9 @@ fn only_the_longest_account_of_a_full_queue_is_refused_before_verification() {
     let _fan = request_permits(&admission, 0, 1, 2);
     drop(request_permits(&admission, 0, 0, 1 << 15));
     let mut bot = request_permits(&admission, 0, 0, FIRST_QUEUED_INDEX + MAX_QUEUED_COUNT + 8192);
-    let has_capacity =
-        |account| admission.check_capacity(build_caller(0), &build_request(account, TRANSFER), ROUTE).is_ok();
+    let has_capacity = |account| {
+        admission.check_capacity(build_caller(0), &build_request(account, TRANSFER), ROUTE, false).is_ok()
+    };
     assert_eq!([0, 1, 2].map(has_capacity), [false, true, true]);
     complete_requests(&mut bot, 1, Completion::Inconclusive);
     assert!(has_capacity(0));
@@ -359,6 +360,22 @@ fn each_granted_hold_lets_one_confirmation_pass_a_full_window() {
     let release = Operation::ReleaseSeats { event, seats: vec![1] };
     assert!(!request_permit(&admission, 0, 0, release).has_window());
     assert!(is_confirmation_queued());
+}
+
+#[test]
+fn crowded_connection_takes_only_the_confirmation_of_a_granted_hold() {
+    let (admission, event) = (create_admission(), EventId { issuer: SELLER, number: 1 });
+    let hold = Operation::HoldSeats { event, seats: SeatChoice::Any(1), max_total: 1 };
+    request_permit(&admission, 0, 0, hold.clone()).effect = Some(Effect::Executed(Status::Settled));
+    let confirmation =
+        Operation::Purchase { seller: SELLER, event, seats: SeatChoice::Held(vec![1]), max_total: 1 };
+    let is_admitted = |(account, operation)| {
+        admission.check_capacity(build_caller(0), &build_request(account, operation), ROUTE, true).is_ok()
+    };
+    assert_eq!(
+        [(0, confirmation.clone()), (1, confirmation), (1, hold)].map(is_admitted),
+        [true, false, false]
+    );
 }
 
 #[test]

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use axum::body::Body;
-use axum::http::{HeaderMap, HeaderValue, Version, header};
+use axum::http::{HeaderMap, HeaderValue, header};
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use futures_util::{Stream, StreamExt};
@@ -14,7 +14,7 @@ use tokio::time::{Instant, timeout_at};
 use utoipa::ToSchema;
 
 use super::parameters::TimeoutMs;
-use super::submission::{Resolution, WaitFor, submit_requests};
+use super::submission::{CallConnection, Resolution, WaitFor, submit_requests};
 use crate::access::CallerId;
 use crate::error::{ApiError, Code, ErrorCode, ErrorResponses};
 use crate::extract::JsonBody;
@@ -203,12 +203,12 @@ fn stream_results(resolutions: impl Stream<Item = (usize, Resolution)> + Send + 
 pub async fn submit_request(
     services: State,
     Extension(caller): Extension<CallerId>,
-    http_version: Version,
+    connection: CallConnection,
     JsonBody(submission): JsonBody<Submission>,
 ) -> Response {
     let Submission { request, wait_for, timeout_ms } = submission;
     let timeout = Duration::from_millis(timeout_ms.0);
-    let resolutions = submit_requests(&services, caller, http_version, vec![request], wait_for, timeout);
+    let resolutions = submit_requests(&services, caller, connection, vec![request], wait_for, timeout);
     let BatchResult { mut results, certificates, .. } = collect_results(resolutions).await;
     let body = SubmissionResult { result: results.swap_remove(0), certificates };
     match &body.result.error {
@@ -233,15 +233,14 @@ pub async fn submit_request(
 pub async fn submit_batch(
     services: State,
     Extension(caller): Extension<CallerId>,
-    http_version: Version,
+    connection: CallConnection,
     headers: HeaderMap,
     JsonBody(batch): JsonBody<BatchSubmission>,
 ) -> Result<Response, ApiError> {
     require_range(batch.requests.len() as u64, 1, MAX_BATCH_SIZE)
         .map_err(|error| ApiError::new(Code::InvalidParameter, format!("the length of requests {error}")))?;
     let timeout = Duration::from_millis(batch.timeout_ms.0);
-    let resolutions =
-        submit_requests(&services, caller, http_version, batch.requests, batch.wait_for, timeout);
+    let resolutions = submit_requests(&services, caller, connection, batch.requests, batch.wait_for, timeout);
     let accepted_types = headers.get(header::ACCEPT).and_then(|value| value.to_str().ok());
     if accepted_types.is_some_and(|types| types.contains(STREAM_TYPE)) {
         return Ok(stream_results(resolutions));

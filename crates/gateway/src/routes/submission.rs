@@ -1,10 +1,13 @@
 //! The signed requests of one call, from their admission to their results.
 
+use std::convert::Infallible;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::extract::FromRequestParts;
 use axum::http::Version;
+use axum::http::request::Parts;
 use futures_util::future::{MaybeDone, OptionFuture, Shared, maybe_done};
 use futures_util::stream::{BoxStream, FuturesUnordered};
 use futures_util::{FutureExt, Stream, StreamExt, stream};
@@ -20,6 +23,7 @@ use super::duplicates::{ConfirmationSlots, confirm_duplicate, is_duplicate};
 use crate::access::CallerId;
 use crate::admission::{Admission, Completion, Effect, Permit, ProgressKey, Route, RouteEnd, RouteSlot};
 use crate::error::{ApiError, Code};
+use crate::guard::CrowdedConnection;
 use crate::overview::{Monitor, Topology};
 use crate::services::Services;
 use crate::signatures::{SharedVerifier, verify_requests};
@@ -51,6 +55,21 @@ pub enum WaitFor {
     Allocated,
     #[default]
     Settled,
+}
+
+/// What admission needs to know of a call's connection.
+pub struct CallConnection {
+    is_multiplexed: bool,
+    is_crowded: bool,
+}
+
+impl<S: Sync> FromRequestParts<S> for CallConnection {
+    type Rejection = Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Infallible> {
+        let is_crowded = parts.extensions.get::<CrowdedConnection>().is_some();
+        Ok(Self { is_multiplexed: parts.version == Version::HTTP_2, is_crowded })
+    }
 }
 
 /// At least one field is present.
@@ -300,6 +319,7 @@ struct Batch {
     caller: CallerId,
     /// The number of requests that count as one connection.
     requests_per_connection: usize,
+    is_connection_crowded: bool,
     light_client: Client,
     busy_client: Client,
     topology: Topology,
@@ -359,7 +379,7 @@ impl Batch {
         signed.request.operation.check_form().map_err(|error| ApiError::new(Code::Malformed, error))?;
         let route = self.topology.find_route(&signed.request, |end| self.is_end_stopped(end));
         self.monitor.require_running_shard(route.0.owner)?;
-        self.admission.check_capacity(self.caller, &signed, route)?;
+        self.admission.check_capacity(self.caller, &signed, route, self.is_connection_crowded)?;
         Ok((signed, route))
     }
 
@@ -485,7 +505,7 @@ fn run_in_turns<F: Future>(calls: impl ExactSizeIterator<Item = F>) -> impl Stre
 pub fn submit_requests(
     services: &Services,
     caller: CallerId,
-    http_version: Version,
+    connection: CallConnection,
     requests: Vec<String>,
     wait_for: WaitFor,
     timeout: Duration,
@@ -499,7 +519,8 @@ pub fn submit_requests(
         verifier: services.verifier.clone(),
         caller,
         requests_per_connection: requests.len()
-            * if http_version == Version::HTTP_2 { STREAMS_PER_CONNECTION } else { 1 },
+            * if connection.is_multiplexed { STREAMS_PER_CONNECTION } else { 1 },
+        is_connection_crowded: connection.is_crowded,
         light_client,
         busy_client,
         topology,

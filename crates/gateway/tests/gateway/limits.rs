@@ -22,6 +22,7 @@ const CHUNKED_HEAD: &str = "POST /v1/requests HTTP/1.1\r\nhost: localhost\r\ncon
 
 /// Only the limit under test can close a connection.
 const LIMITS: ConnectionLimits = ConnectionLimits {
+    max_idle_stream_entries: 1 << 18,
     max_connections: 8192,
     max_multiplexed_calls: 8192,
     max_buffered_bytes: 1 << 20,

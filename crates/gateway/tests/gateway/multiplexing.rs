@@ -10,6 +10,7 @@ use futures_util::future::join_all;
 use h2::client::SendRequest;
 use mojave_client::ClientConfig;
 use mojave_gateway::{ConnectionLimits, GatewayConfig};
+use mojave_types::{AccountId, Operation};
 use serde_json::json;
 use socket2::{Domain, Socket, Type};
 use tokio::task::JoinHandle;
@@ -267,4 +268,51 @@ fn closed_connection_frees_the_slots_of_its_calls() {
         connection.await.unwrap();
     });
     wait_until(|| count_queued_requests(&fixture) == 0.0);
+}
+
+#[test]
+fn idle_connection_is_closed_for_the_stream_table_of_its_past_burst() {
+    let stall_timeout = Duration::from_secs(3600);
+    let fixture =
+        start_gateway(ConnectionLimits { max_idle_stream_entries: 900, stall_timeout, ..Default::default() });
+    run_with_connection(&fixture, async |sender, connection| {
+        // Calls in sequence share one entry.
+        for _ in 0..1000 {
+            assert_eq!(send_call(&sender, "http://localhost/health", None).await.0, 200);
+        }
+        let url =
+            format!("http://localhost/v1/accounts/{}?timeout_ms=600000", fixture.network.genesis.registrar);
+        let (head, mut calls) = (Request::get(url).body(()).unwrap(), Vec::new());
+        for _ in 0..10 {
+            for _ in 0..100 {
+                calls.push(sender.clone().ready().await.unwrap().send_request(head.clone(), true).unwrap());
+            }
+            assert_eq!(send_call(&sender, "http://localhost/health", None).await.0, 200);
+        }
+        drop(calls);
+        connection.await.unwrap();
+    });
+}
+
+#[test]
+fn waiting_submissions_leave_streams_of_their_connection_free() {
+    let fixture = start_gateway(ConnectionLimits::default());
+    run_with_connection(&fixture, async |sender, _| {
+        let head = Request::post("http://localhost/v1/requests").header("content-type", "application/json");
+        let (head, mut calls) = (head.body(()).unwrap(), Vec::new());
+        // A connection has 16,384 streams. Each sender is new, so no limit of a sender applies.
+        for _ in 0..170 {
+            for _ in 0..100 {
+                let request = fixture.sign_operation(AccountId(rand::random()), Operation::FreezeAccount);
+                let body = json!({"request": request, "timeout_ms": 600_000}).to_string();
+                let mut call =
+                    sender.clone().ready().await.unwrap().send_request(head.clone(), false).unwrap();
+                call.1.send_data(body.into(), true).unwrap();
+                calls.push(call);
+            }
+            assert_eq!(send_call(&sender, "http://localhost/health", None).await.0, 200);
+        }
+        let mut body = calls.pop().unwrap().0.await.unwrap().into_body();
+        assert!(String::from_utf8_lossy(&body.data().await.unwrap().unwrap()).contains("few free streams"));
+    });
 }
