@@ -16,4 +16,4 @@ f+1 validators of shard 0 that all lag behind a change of keys would still end i
 
 **Cost.** A service writes one file beside `genesis.json` after each change, and warns if it cannot. An indexer whose role has lost a privilege now logs and fails `/ready`, instead of exiting.
 
-**Tests.** `indexer_exits_after_added_shard`, `new_credential_stops_archiver` and `database_outage_stops_indexer` in `tests/bugs`, and `restart_survives_threads_that_spawn_threads`. The archiver's repeated restart has no test.
+**Tests.** `indexer_exits_after_added_shard`, `new_credential_stops_archiver`, `database_outage_stops_indexer`, `added_shard_stops_archiver_without_store` and `restarted_gateway_forgets_handovers` in `tests/bugs`, and `restart_survives_threads_that_spawn_threads`.

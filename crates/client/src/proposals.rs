@@ -41,6 +41,7 @@ struct FallbackReads {
     reads: Vec<Pending<ReadResult>>,
     /// The heights of the control shard that `reads` has had.
     heights: BTreeSet<Height>,
+    has_answer: bool,
 }
 
 impl FallbackReads {
@@ -52,6 +53,7 @@ impl FallbackReads {
             statuses: network.committee_size.members().iter().map(get_status).collect(),
             reads: other_shards.map(|shard| client.read_shard(shard, Query::GOVERNANCE)).collect(),
             heights: BTreeSet::new(),
+            has_answer: false,
         }
     }
 
@@ -67,6 +69,7 @@ impl FallbackReads {
         self.reads.retain_mut(|read| {
             let Some(result) = read.try_take() else { return true };
             result.iter().for_each(|read| client.adopt_governance(read));
+            self.has_answer |= result.is_ok();
             false
         });
     }
@@ -97,19 +100,28 @@ impl Client {
     ///
     /// While the control shard is silent, it takes the governance of the other shards, and that on which f+1 validators
     /// of the control shard agree. Those may be old, but the ledger has decided them.
-    pub fn wait_for_governance(&self, max_wait: Duration) {
+    ///
+    /// Returns whether any shard has answered, also if its release has no governance.
+    pub fn wait_for_governance(&self, max_wait: Duration) -> bool {
         let (started_at, mut newest_read) = (Instant::now(), self.read(Query::GOVERNANCE));
         let fallback_delay = MIN_FALLBACK_DELAY.max(Duration::from_micros(self.get_max_round_trip()) * 4);
         let mut fallback = None;
         while started_at.elapsed() < max_wait {
-            if let Some(result) = newest_read.try_take() {
-                return result.iter().for_each(|read| self.adopt_governance(read));
+            match newest_read.try_take() {
+                Some(Ok(read)) => {
+                    self.adopt_governance(&read);
+                    return true;
+                }
+                Some(Err(ClientError::Refused(Refusal::Malformed))) => return true,
+                Some(Err(_)) => break,
+                None => {}
             }
             if started_at.elapsed() >= fallback_delay {
                 fallback.get_or_insert_with(|| FallbackReads::start(self)).poll_replies(self);
             }
             std::thread::sleep(POLL_INTERVAL);
         }
+        fallback.is_some_and(|fallback| fallback.has_answer)
     }
 
     /// Returns the protocol that is active on the shard of `account`. It needs another shard only if the validators run a

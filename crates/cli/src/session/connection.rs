@@ -10,8 +10,9 @@ use mojave_client::{Client, ClientConfig};
 use mojave_types::{AccountId, Micros, Network};
 
 use super::names::Names;
-use super::reports;
+use super::reports::{self, CommitteeReports};
 use crate::credential::CredentialArguments;
+use crate::logging::print_notice;
 use crate::standard_output::{FormatArguments, ignore_closed_pipe};
 
 /// The timeout of a call without `--timeout`, at a round trip of up to 1 s.
@@ -20,6 +21,7 @@ pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const DEFAULT_CONNECT_TIMEOUT: Duration = Duration::from_secs(600);
 /// The same for a command that may run on a machine without a route to validators.
 const OFFLINE_TIMEOUT_S: u64 = 10;
+const GOVERNANCE_RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The wait for the ledger time, after which request ids follow the wall clock.
 pub const ID_CLOCK_TIMEOUT: Duration = Duration::from_secs(3);
 /// A second wait lasts this many round trips, if that is longer. A handshake and a read take 5, and a moved account needs both twice.
@@ -122,8 +124,8 @@ impl NetworkArguments {
         self.timeout.map(Duration::from_secs)
     }
 
-    /// Like [`Self::connect`], for a command that lists the shards or signs with a role key. It goes on with genesis.json
-    /// alone if no shard answers.
+    /// Like [`Self::connect`], for a command that lists the shards or signs with a role key. It warns, and goes on with
+    /// genesis.json alone, if no shard answers.
     pub fn connect_with_governance(self) -> Result<Session> {
         let session = self.connect()?;
         wait_for_governance(&session.client);
@@ -154,10 +156,27 @@ impl NetworkArguments {
     }
 }
 
-/// Makes `client` dial the addresses that validators have announced, and know the shards.
+/// Makes `client` dial the addresses that validators have announced, and know the shards. Up to its timeout, it gives up only
+/// if no quorum of any shard answers.
 fn wait_for_governance(client: &Client) {
-    let max_wait = Duration::from_micros(client.get_max_round_trip()) * ID_CLOCK_ROUND_TRIP_COUNT;
-    client.wait_for_governance(max_wait.max(ID_CLOCK_TIMEOUT));
+    let round_trip = Duration::from_micros(client.get_max_round_trip());
+    let (started_at, mut max_wait) =
+        (Instant::now(), ID_CLOCK_TIMEOUT.max(round_trip * ID_CLOCK_ROUND_TRIP_COUNT));
+    while !client.wait_for_governance(max_wait) {
+        let quorum = client.network().committee_size.quorum();
+        let has_quorum = || {
+            CommitteeReports::fetch_all(client)
+                .iter()
+                .any(|reports| reports.list_statuses().count() >= quorum)
+        };
+        if started_at.elapsed() >= Duration::from_micros(client.get_timeout()) || !has_quorum() {
+            return print_notice(
+                "warning: no shard has reported the current shards; genesis.json may lack some",
+            );
+        }
+        max_wait = max_wait.saturating_mul(2);
+        std::thread::sleep(GOVERNANCE_RETRY_DELAY);
+    }
 }
 
 /// Reads the governance at any round trip. It fails at once if all validators refuse the connection.
