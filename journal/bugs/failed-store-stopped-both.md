@@ -8,4 +8,4 @@ Deletions now list each store by itself, or the inputs from an outage would stay
 
 `backup_continues_in_one_store_while_the_other_fails` in `crates/cli/tests/cli/deployment/archive/restores/second_store.rs` tests it.
 
-Each switch costs a new checkpoint. After the return, both stores wait for the missed blocks. An archiver whose second store is misconfigured now runs and is not ready, where it exited before.
+Each switch costs a new checkpoint. After the return, both stores [waited for the missed blocks](hung-store-paused-backup.md). An archiver whose second store is misconfigured now runs and is not ready, where it exited before.

@@ -29,5 +29,5 @@ With a segment every 8 s, samples of the lag at light load reached 7.87 s, and t
 ## Limits
 
 - The archiver executes nothing. Only a rehearsal proves the height.
-- After a start, the height is that of the last restore until a checkpoint is stored. If that takes over a minute, the alert fires although the earlier inputs may be complete.
+- After a start, the height was that of the last restore until a checkpoint was stored. The archiver [now lists the earlier inputs](../bugs/restarted-archiver-reported-no-recovery-point.md).
 - The lag is per shard, and a restore also drops what depends on a lost block. The alert therefore fires for any shard.

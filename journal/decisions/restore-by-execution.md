@@ -66,8 +66,8 @@ the replay, and the 10-minute archive had deleted its first checkpoint, but no r
 
 ## Open
 
-- A drill that keeps production's keys and writes to its archive still makes the direct reads of `indexer --archive` fail. Ignoring that restore would let an indexer with an
-  outdated genesis read discarded blocks.
+- A drill that keeps production's keys and writes to its archive made the direct reads of `indexer --archive` fail. Ignoring that restore would let an indexer with an
+  outdated genesis read discarded blocks, so it [now asks the validators](../bugs/drill-confused-readers-of-archive.md).
 - Between the activation of protocol 5 and the first archived checkpoints, a loss of every disk leaves only the replay of entries, which knows no operation of protocol 5.
 - Plan and hosts each verify every signature of the replayed commits, although an archived commit has a certificate.
 - The simulator has no archiver, and no restore that loses blocks.

@@ -1,6 +1,7 @@
 //! The archive as its readers see it.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
@@ -14,6 +15,7 @@ use mojave_types::{AuthenticatedClient, BlockHeader, BlockId, CertifiedBlock, He
 
 use crate::location::ArchiveLocation;
 use crate::objects::{DamagedObject, Objects, ignore_damage};
+use crate::restores::OutdatedGenesis;
 use crate::segments::{Certificates, ListingCache, Segments};
 use crate::volumes::ArchivedVolume;
 
@@ -44,6 +46,7 @@ pub struct Archive {
     pub(crate) stored_handover_counts: Mutex<Vec<u32>>,
     /// See [`Self::with_expected_marker`].
     pub(crate) expects_marker: bool,
+    has_met_later_restore: AtomicBool,
     clock: Clock,
     log_limiter: Mutex<RateLimiter>,
 }
@@ -83,9 +86,15 @@ impl Archive {
             uncertified_blocks: BTreeMap::new(),
             stored_handover_counts: Mutex::default(),
             expects_marker: false,
+            has_met_later_restore: false.into(),
             clock: Clock::new(),
             log_limiter: Mutex::new(RateLimiter::new(MAX_LOG_LINES_PER_S, 1)),
         }
+    }
+
+    /// Returns another handle of the same stores, with its own caches.
+    pub fn duplicate_handle(&self) -> Self {
+        Self::new(self.location.clone(), self.objects.clone())
     }
 
     /// Repeats each operation that the store fails. It serves work that takes hours, and that an error ends.
@@ -107,6 +116,11 @@ impl Archive {
         self.objects.ignores_later_restores = true;
         self.pair_stores = self.pair_stores.into_iter().map(Self::without_later_restores).collect();
         self
+    }
+
+    /// Returns whether a read has failed because the archive has a restore that genesis lacks.
+    pub fn has_met_later_restore(&self) -> bool {
+        self.has_met_later_restore.load(Ordering::Relaxed)
     }
 
     /// Makes [`Self::read_verified_blocks`] and [`Self::find_last_height`] continue with the blocks that only f+1 validators
@@ -242,16 +256,6 @@ impl Archive {
         !self.pair_stores.is_empty()
     }
 
-    /// Probes each store. Returns the index and the error of one of two that fails, and an error if none works.
-    pub(crate) fn find_failed_store(&self) -> Result<Option<(usize, anyhow::Error)>> {
-        let [first, second] = &self.pair_stores[..] else { return self.probe_writing().map(|()| None) };
-        match (first.probe_capacity(), second.probe_capacity()) {
-            (Err(error), Err(_)) => Err(error),
-            (Err(error), Ok(())) => Ok(Some((0, error))),
-            (Ok(()), result) => Ok(result.err().map(|error| (1, error))),
-        }
-    }
-
     /// Returns each store of a pair by itself.
     pub(crate) fn into_stores(self) -> Vec<Self> {
         self.pair_stores
@@ -331,6 +335,7 @@ impl Archive {
 
     pub(crate) fn report_error<T>(&self, result: Result<T>) -> Result<T, ArchiveError> {
         result.map_err(|error| {
+            self.has_met_later_restore.fetch_or(error.is::<OutdatedGenesis>(), Ordering::Relaxed);
             let message = format!("archive {}: {error:#}", self.location);
             if self.log_limiter.lock().unwrap_or_else(PoisonError::into_inner).try_spend(1, self.clock.now())
             {

@@ -60,13 +60,34 @@ impl Archive {
         self.objects.load_handovers().map(drop)
     }
 
+    pub(crate) fn store_handover(&self, handover: &Handover) -> Result<()> {
+        let bytes = encode(handover);
+        self.objects.write(&get_name((get_id(handover), hash_bulk(&bytes))), bytes.into())
+    }
+
+    /// Returns the known handovers that are not listed, although a later block of their shard is archived.
+    pub(crate) fn list_lost_handovers(&self) -> Result<Vec<&Handover>> {
+        let mut lost_handovers = Vec::new();
+        let mut handovers = self.objects.network.iter_handovers(&[]).peekable();
+        let list_ids = || self.objects.list_objects(DIRECTORY, |name, _| parse_name(name).map(|(id, _)| id));
+        let ids = if handovers.peek().is_some() { list_ids()? } else { Vec::new() };
+        for handover in handovers.filter(|handover| !ids.contains(&get_id(handover))) {
+            let (_, shard, height) = get_id(handover);
+            if self.get_segments(shard).find_last_named_height()? > height
+                && !list_ids()?.contains(&get_id(handover))
+            {
+                lost_handovers.push(handover);
+            }
+        }
+        Ok(lost_handovers)
+    }
+
     /// Stores the known handovers that this process has not stored yet.
     pub(crate) fn record_handovers(&self) -> Result<()> {
         let mut stored_counts = self.stored_handover_counts.lock().unwrap_or_else(PoisonError::into_inner);
         let counts = self.objects.network.count_handovers();
         for handover in self.objects.network.iter_handovers(&stored_counts) {
-            let bytes = encode(handover);
-            self.objects.write(&get_name((get_id(handover), hash_bulk(&bytes))), bytes.into())?;
+            self.store_handover(handover)?;
         }
         *stored_counts = counts;
         Ok(())

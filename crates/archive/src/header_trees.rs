@@ -2,6 +2,7 @@
 //!
 //! The stored trees follow from the segments. With them, a restore and a path read a few hundred blocks instead of all.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -12,10 +13,16 @@ use mojave_types::{BlockHeader, ClientCredential, HeaderPath, HeaderTree, Height
 
 use crate::archive::Archive;
 use crate::confirmation::{decode_confirmed, encode_confirmed};
-use crate::objects::ignore_damage;
+use crate::objects::{OfflineObject, ignore_damage};
 
 /// A tree is stored at each height that precedes a multiple of this power of two.
 const INTERVAL_BLOCKS: u64 = 256;
+/// The heights of one directory.
+const GROUP_BLOCKS: u64 = 1_000_000;
+/// A path does without this many consecutive trees. Validators build paths for any client, so their reads need a bound.
+const MAX_REBUILT_TREE_COUNT: usize = 8;
+/// The archiver lists the newest directory and a random one this often, and stores the missing trees again.
+const REPAIR_INTERVAL: Duration = Duration::from_secs(300);
 const MAX_OBJECT_BYTES: u64 = 1 << 16;
 /// How long the archiver waits for the repair of a gap, before it starts a new tree after it.
 const GAP_TIMEOUT: Duration = Duration::from_secs(600);
@@ -25,10 +32,28 @@ fn iter_stored_heights(height: Height) -> impl Iterator<Item = Height> {
     (1..=height.0.saturating_add(1) / INTERVAL_BLOCKS).rev().map(|index| Height(index * INTERVAL_BLOCKS - 1))
 }
 
+fn get_group_directory(shard: ShardId, group: u64) -> String {
+    format!("headers/{}/{group:06}", shard.0)
+}
+
 impl Archive {
+    fn get_tree_name(&self, shard: ShardId, height: Height) -> String {
+        format!("{:012}-{}", height.0, self.objects.network.find_generation(shard, height))
+    }
+
     fn get_tree_directory(&self, shard: ShardId, height: Height) -> String {
-        let generation = self.objects.network.find_generation(shard, height);
-        format!("headers/{}/{:06}/{:012}-{generation}", shard.0, height.0 / 1_000_000, height.0)
+        format!(
+            "{}/{}",
+            get_group_directory(shard, height.0 / GROUP_BLOCKS),
+            self.get_tree_name(shard, height)
+        )
+    }
+
+    /// Returns the first height in the tree of the newest restore, or 0.
+    fn get_first_kept_height(&self, shard: ShardId) -> Height {
+        let restore = self.objects.network.genesis.restores.last();
+        let manifest = restore.and_then(|restore| restore.manifest.get(shard.index()));
+        manifest.map_or(Height(0), |manifest| manifest.kept_headers.first_height)
     }
 
     /// Archivers may have stored several, which start after different gaps. It prefers the start of the newest restore's tree,
@@ -41,12 +66,8 @@ impl Archive {
             let confirmed = bytes.and_then(|bytes| decode_confirmed(network, &directory, &bytes));
             trees.extend(confirmed.map(|confirmed| confirmed.value));
         }
-        let manifest =
-            network.genesis.restores.last().and_then(|restore| restore.manifest.get(shard.index()));
-        let first_kept_height = manifest.map(|manifest| manifest.kept_headers.first_height);
-        Ok(trees
-            .into_iter()
-            .max_by_key(|tree| (Some(tree.first_height) == first_kept_height, tree.first_height)))
+        let first_kept_height = self.get_first_kept_height(shard);
+        Ok(trees.into_iter().max_by_key(|tree| (tree.first_height == first_kept_height, tree.first_height)))
     }
 
     /// Returns the last stored tree up to `height`, or the empty one.
@@ -123,14 +144,23 @@ impl Archive {
         let Some(kept) = self.objects.network.find_kept_headers(shard, height) else { return Ok(None) };
         let (mut tree, mut headers) = (HeaderTree::default(), Vec::new().into_iter());
         let path = kept.build_path(height, |height| {
-            let stored_height =
-                iter_stored_heights(height).next().filter(|stored| *stored >= kept.first_height);
-            if let Some(stored_height) = stored_height.filter(|stored| *stored > tree.last.height) {
-                let stored = self.read_stored_tree(shard, stored_height)?;
-                tree = stored.with_context(|| {
-                    format!("the archiver has not stored the tree of block {stored_height} yet")
-                })?;
-                headers = Default::default();
+            let is_useful = |stored: &Height| *stored >= kept.first_height && *stored > tree.last.height;
+            let stored_heights = Vec::from_iter(
+                iter_stored_heights(height).take_while(is_useful).take(MAX_REBUILT_TREE_COUNT + 1),
+            );
+            let read_tree = |height: &Height| {
+                let result = self.read_stored_tree(shard, *height);
+                result
+                    .map(|stored| stored.filter(|stored| stored.first_height == kept.first_height))
+                    .transpose()
+            };
+            match stored_heights.iter().find_map(read_tree).transpose()? {
+                Some(stored) => (tree, headers) = (stored, Default::default()),
+                None => ensure!(
+                    stored_heights.len() <= MAX_REBUILT_TREE_COUNT,
+                    "the archiver has not stored the tree of block {} yet",
+                    stored_heights[0]
+                ),
             }
             while tree.last.height < height {
                 let next_height = kept.first_height.max(tree.last.height + 1);
@@ -160,27 +190,84 @@ pub(crate) struct HeaderTreeWriter {
     shard: ShardId,
     tree: Option<HeaderTree>,
     gap_found_at: Option<Instant>,
+    repair_at: Instant,
 }
 
 impl HeaderTreeWriter {
     pub fn new(archive: Arc<Archive>, credential: ClientCredential, shard: ShardId) -> Self {
-        Self { archive, credential, shard, tree: None, gap_found_at: None }
+        Self { archive, credential, shard, tree: None, gap_found_at: None, repair_at: Instant::now() }
+    }
+
+    /// Adds `header` to `tree`, and stores that if one is due at its height.
+    fn push_header(&self, tree: &mut HeaderTree, header: &BlockHeader) -> Result<()> {
+        tree.push(header);
+        if header.height.0 % INTERVAL_BLOCKS == INTERVAL_BLOCKS - 1 {
+            let (objects, directory) =
+                (&self.archive.objects, self.archive.get_tree_directory(self.shard, header.height));
+            let (digest, pieces) = encode_confirmed(&objects.network, &self.credential, &directory, &*tree);
+            objects.write(&format!("{directory}/{digest}"), pieces.into_iter().collect())?;
+        }
+        Ok(())
+    }
+
+    /// Stores the trees from `first_height` to `last_height` again, up to a block that is missing, damaged or offline.
+    fn rebuild_trees(&self, first_height: Height, last_height: Height) -> Result<()> {
+        let (archive, first_kept_height) = (&self.archive, self.archive.get_first_kept_height(self.shard));
+        let previous_height = first_height.saturating_sub(INTERVAL_BLOCKS);
+        let mut tree = match archive.read_stored_tree(self.shard, previous_height)? {
+            Some(tree) if tree.first_height >= first_kept_height => tree,
+            _ if previous_height < first_kept_height.max(Height(1)) => HeaderTree::default(),
+            _ => return Ok(()),
+        };
+        while tree.last.height < last_height {
+            let headers = match archive.read_headers(self.shard, first_kept_height.max(tree.last.height + 1))
+            {
+                Err(error) if error.is::<OfflineObject>() => Vec::new(),
+                result => result?,
+            };
+            if headers.is_empty() {
+                break;
+            }
+            headers.iter().try_for_each(|header| self.push_header(&mut tree, header))?;
+        }
+        Ok(())
+    }
+
+    /// Rebuilds the trees below `end_height` that the listing of `group` lacks.
+    fn repair_group(&self, group: u64, end_height: Height) -> Result<()> {
+        let (archive, shard) = (&self.archive, self.shard);
+        let names =
+            BTreeSet::from_iter(archive.objects.list_directory_names(&get_group_directory(shard, group))?);
+        let min_height = archive.get_first_kept_height(shard).max(Height(group * GROUP_BLOCKS));
+        let heights =
+            iter_stored_heights(end_height.min(Height((group + 1) * GROUP_BLOCKS)).saturating_sub(1));
+        let mut missing_heights = Vec::from_iter(
+            heights
+                .take_while(|height| *height >= min_height)
+                .filter(|height| !names.contains(&archive.get_tree_name(shard, *height))),
+        );
+        missing_heights.reverse();
+        let mut runs = missing_heights.chunk_by(|left, right| *left + INTERVAL_BLOCKS == *right);
+        runs.try_for_each(|run| self.rebuild_trees(run[0], run[run.len() - 1]))
     }
 
     /// Reads one segment, if a tree is due before `end_height`, which no archived block has reached. Returns whether it has.
     pub fn run_step(&mut self, end_height: Height) -> Result<bool> {
-        let (archive, credential, shard) = (&self.archive, &self.credential, self.shard);
+        let (archive, shard) = (&self.archive, self.shard);
         let mut tree = self.tree.clone().map_or_else(|| archive.find_stored_tree(shard, end_height), Ok)?;
         self.tree = Some(tree.clone());
         let next_height = tree.last.height + 1;
+        if self.repair_at <= Instant::now() && tree.last.height > Height(0) {
+            self.repair_at = Instant::now() + REPAIR_INTERVAL;
+            let last_group = tree.last.height.0 / GROUP_BLOCKS;
+            let groups = BTreeSet::from([rand::random_range(0..=last_group), last_group]);
+            groups.into_iter().try_for_each(|group| self.repair_group(group, next_height))?;
+        }
         if next_height.0 | (INTERVAL_BLOCKS - 1) >= end_height.0 {
             return Ok(false);
         }
         // Up to the cut of a restore, the trees must be prefixes of the one in its manifest, even if a gap was repaired since.
-        let network = &archive.objects.network;
-        let manifest =
-            network.genesis.restores.last().and_then(|restore| restore.manifest.get(shard.index()));
-        let first_kept_height = manifest.map_or(Height(0), |manifest| manifest.kept_headers.first_height);
+        let first_kept_height = archive.get_first_kept_height(shard);
         if tree.first_height < first_kept_height {
             tree = HeaderTree::default();
         }
@@ -197,12 +284,7 @@ impl HeaderTreeWriter {
             }
         }
         for header in &headers {
-            tree.push(header);
-            if header.height.0 % INTERVAL_BLOCKS == INTERVAL_BLOCKS - 1 {
-                let directory = archive.get_tree_directory(shard, header.height);
-                let (digest, pieces) = encode_confirmed(network, credential, &directory, &tree);
-                archive.objects.write(&format!("{directory}/{digest}"), pieces.into_iter().collect())?;
-            }
+            self.push_header(&mut tree, header)?;
             self.gap_found_at = None;
         }
         self.tree = Some(tree);

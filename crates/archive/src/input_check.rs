@@ -20,19 +20,29 @@ pub(crate) struct InputCheck<'a> {
     archive: &'a Archive,
     shard: ShardId,
     intact_roots: BTreeSet<Digest>,
+    reads_chunks: bool,
     /// The lowest block of the newest generation at which an input contradicts the archived chain.
     pub fork_height: Option<Height>,
 }
 
 impl<'a> InputCheck<'a> {
     pub fn new(archive: &'a Archive, shard: ShardId) -> Self {
-        Self { archive, shard, intact_roots: BTreeSet::new(), fork_height: None }
+        Self { archive, shard, intact_roots: BTreeSet::new(), reads_chunks: true, fork_height: None }
+    }
+
+    /// Makes it list the chunks of rows, so it finds a missing one but no damaged one.
+    pub fn without_chunk_reads(self) -> Self {
+        Self { reads_chunks: false, ..self }
     }
 
     pub fn has_rows(&mut self, root: Digest) -> Result<bool> {
         let inputs = ArchivedInputs::new(self.archive, self.shard);
-        if !self.intact_roots.contains(&root) && !download_rows::<ArchiveError>(&[&inputs], root, |_| Ok(()))?
-        {
+        let is_complete = match self.reads_chunks {
+            _ if self.intact_roots.contains(&root) => true,
+            true => download_rows::<ArchiveError>(&[&inputs], root, |_| Ok(()))?,
+            false => inputs.has_listed_rows(root)?,
+        };
+        if !is_complete {
             return Ok(false);
         }
         self.intact_roots.insert(root);

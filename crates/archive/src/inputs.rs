@@ -13,7 +13,7 @@ use mojave_recovery::{
     ArchivedCommit, CertificatePage, InputSource, RowPart, SourceTip, Sources, download_rows,
 };
 use mojave_types::archive::ArchiveError;
-use mojave_types::checkpoint::{CertifiedCheckpoint, ManifestPage};
+use mojave_types::checkpoint::{CertifiedCheckpoint, ManifestPage, ManifestVerifier};
 use mojave_types::{BlockHeader, Height, MAX_REPLY_FRAME_BYTES, ShardId, decode, encode};
 
 use crate::archive::{Archive, MAX_RETRY_COUNT};
@@ -23,6 +23,8 @@ use crate::objects::{DamagedObject, ignore_damage};
 /// An object takes no further commit from this size on.
 pub const TARGET_COMMITS_BYTES: usize = 8 << 20;
 const MAX_OBJECT_BYTES: u64 = 2 * MAX_REPLY_FRAME_BYTES as u64;
+/// Before protocol 6, a chunk is as large as its largest row.
+const MAX_CHUNK_BYTES: usize = 1 << 30;
 /// The heights of one directory. An object of commits spans fewer.
 const GROUP_HEIGHTS: u64 = 16_384;
 /// Per generation. A restore needs an older one only if all of these are unusable.
@@ -35,6 +37,8 @@ enum Kind {
     Checkpoints,
     /// An empty object for each use of some rows, which precedes them. Its digest is the root of their manifest.
     Roots,
+    /// The signed proposals and votes that decide the uncertified commits before the cut of a restore.
+    Votes,
 }
 
 /// The file name of an object. The heights are those of the block before its commits and of their last one, or else equal.
@@ -73,7 +77,7 @@ impl<'a> ArchivedInputs<'a> {
     }
 
     fn get_directory(&self, kind: Kind, generation: usize) -> String {
-        let kind = ["commits", "checkpoints", "roots"][kind as usize];
+        let kind = ["commits", "checkpoints", "roots", "votes"][kind as usize];
         format!("inputs/{}/{kind}/{generation:06}", self.shard)
     }
 
@@ -168,6 +172,27 @@ impl<'a> ArchivedInputs<'a> {
         Ok(())
     }
 
+    /// Stores the log `records` that decide the uncertified commits up to `last_header`.
+    pub fn store_signed_records(&self, last_header: &BlockHeader, records: &[&[u8]]) -> Result<()> {
+        self.write_value(
+            (Kind::Votes, last_header.epoch.get_generation()),
+            (last_header.height, last_header.height),
+            records,
+        )
+    }
+
+    /// Returns the records of each call of [`Self::store_signed_records`] for a block of `generation` above `height`.
+    pub fn read_signed_records(&self, generation: usize, height: Height) -> Result<Vec<Vec<Vec<u8>>>> {
+        let mut record_lists = Vec::new();
+        let result = self.visit_ids(Kind::Votes, generation, |id| {
+            if id.end > height {
+                record_lists.extend(self.read_value::<Vec<Vec<u8>>>(Kind::Votes, generation, id)?);
+            }
+            Ok(id.end > height)
+        });
+        self.archive.confirm_absence(result.map(|()| record_lists), Vec::is_empty)
+    }
+
     /// Records that the block at `height` of `generation` needs the rows with the manifest `root`. It must precede them.
     pub(crate) fn record_row_use(&self, (generation, height): (usize, Height), root: Digest) -> Result<()> {
         let id = ObjectId { start: height, end: height, digest: root };
@@ -189,13 +214,33 @@ impl<'a> ArchivedInputs<'a> {
             Default::default(),
         )?;
         // Another archiver may have deleted them before that use was recorded.
-        let indexes =
-            objects.list_objects(&self.get_rows_directory(key), |name, _| name.parse::<usize>().ok())?;
-        Ok(BTreeSet::from_iter(indexes)
+        Ok(self
+            .list_chunk_indexes(key)?
             .into_iter()
             .enumerate()
             .take_while(|(expected, index)| expected == index)
             .count())
+    }
+
+    fn list_chunk_indexes(&self, root: Digest) -> Result<BTreeSet<usize>> {
+        let directory = self.get_rows_directory(root);
+        self.archive.objects.list_objects(&directory, |name, _| name.parse().ok()).map(BTreeSet::from_iter)
+    }
+
+    /// Returns whether the manifest `root` is intact, and each of its chunks is listed.
+    pub(crate) fn has_listed_rows(&self, root: Digest) -> Result<bool> {
+        let (mut verifier, mut chunk_count) = (ManifestVerifier::new(root), 0);
+        while let Some(index) = verifier.get_next_page_index() {
+            match self.read_manifest_page(root, index)?.filter(|page| verifier.push_page(page)) {
+                Some(page) => chunk_count += page.chunks.len(),
+                None => return Ok(false),
+            }
+        }
+        let mut indexes = self.list_chunk_indexes(root)?;
+        for key in self.list_linked_keys(root)? {
+            indexes.extend(self.list_chunk_indexes(key)?);
+        }
+        Ok(indexes.range(..chunk_count).count() == chunk_count)
     }
 
     /// Returns the keys of the exports that have chunks of the rows `root`.
@@ -255,6 +300,24 @@ impl<'a> ArchivedInputs<'a> {
             (header.height, header.height),
             checkpoint,
         )
+    }
+
+    /// Returns a generation after that of genesis that has a commit.
+    pub(crate) fn find_later_generation(&self) -> Result<Option<usize>> {
+        let objects = &self.archive.objects;
+        for generation in objects.list_directories(&format!("inputs/{}/commits", self.shard))? {
+            let (generation, mut has_commit) = (generation as usize, false);
+            if generation > objects.network.get_generation() {
+                self.visit_ids(Kind::Commits, generation, |_| {
+                    has_commit = true;
+                    Ok(false)
+                })?;
+            }
+            if has_commit {
+                return Ok(Some(generation));
+            }
+        }
+        Ok(None)
     }
 
     /// Returns the height of the last commit of the newest generation whose certificate is valid.
@@ -333,7 +396,8 @@ impl<'a> ArchivedInputs<'a> {
 
     fn read_row_object(&self, root: Digest, file_name: &str) -> Result<Option<bytes::Bytes>, ArchiveError> {
         let name = format!("{}/{file_name}", self.get_rows_directory(root));
-        let result = ignore_damage(self.archive.objects.read(&name, MAX_OBJECT_BYTES));
+        let max_bytes = lz4_flex::block::get_maximum_output_size(MAX_CHUNK_BYTES) as u64;
+        let result = ignore_damage(self.archive.objects.read(&name, max_bytes));
         self.archive.report_error(self.archive.confirm_absence(result, Option::is_none))
     }
 
@@ -387,7 +451,7 @@ impl<'a> ArchivedInputs<'a> {
             kept_roots.extend(self.list_linked_keys(root)?);
         }
         // A checkpoint goes before its rows, and those before the object that names them.
-        for kind in [Kind::Checkpoints, Kind::Commits, Kind::Roots] {
+        for kind in [Kind::Checkpoints, Kind::Commits, Kind::Votes, Kind::Roots] {
             for generation in (0..=newest).rev() {
                 self.visit_ids(kind, generation, |id| {
                     if generation == newest && (id.start >= height || id.end > height) {
@@ -451,8 +515,7 @@ impl InputSource for ArchivedInputs<'_> {
     fn read_chunk(&self, root: Digest, index: usize) -> Result<Option<Vec<u8>>, ArchiveError> {
         let decompress = |bytes: bytes::Bytes| {
             let (size_bytes, body) = lz4_flex::block::uncompressed_size(&bytes).ok()?;
-            (size_bytes <= MAX_REPLY_FRAME_BYTES)
-                .then(|| lz4_flex::block::decompress(body, size_bytes).ok())?
+            (size_bytes <= MAX_CHUNK_BYTES).then(|| lz4_flex::block::decompress(body, size_bytes).ok())?
         };
         let file_name = format!("{index:08}");
         let mut chunk = self.read_row_object(root, &file_name)?.and_then(decompress);

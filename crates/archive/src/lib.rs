@@ -36,4 +36,4 @@ pub use location::ArchiveLocation;
 pub use snapshots::{Snapshot, SnapshotReader, SnapshotWriter};
 pub use source_archives::SourceArchive;
 pub use validator_snapshots::ValidatorSnapshots;
-pub use verification::{Gap, ShardReport, find_snapshot_gaps, verify_shard};
+pub use verification::{Gap, ShardReport, find_record_gaps, find_snapshot_gaps, verify_shard};

@@ -97,6 +97,11 @@ impl Objects {
         self.activity.failure_count.load(Ordering::Relaxed)
     }
 
+    /// Returns the longest result of [`Store::get_stall_duration`].
+    pub fn get_stall_duration(&self) -> Duration {
+        self.stores.iter().map(|(_, store)| store.get_stall_duration()).max().unwrap_or_default()
+    }
+
     pub fn is_writing(&self) -> bool {
         self.activity.active_write_count.load(Ordering::Relaxed) > 0
     }
@@ -182,12 +187,19 @@ impl Objects {
         Ok(intersect_listings(self.run_on_stores(|store| store.list_objects(directory, parse_named))?))
     }
 
+    pub fn list_directory_names(&self, directory: &str) -> Result<Vec<String>> {
+        let list_names = |store: &Store| {
+            Ok(store.list_directories(directory)?.into_iter().map(|name| (name.clone(), name)).collect())
+        };
+        Ok(intersect_listings(self.run_on_stores(list_names)?))
+    }
+
     /// Returns the subdirectories whose names are numbers, in ascending order.
     pub fn list_directories(&self, directory: &str) -> Result<Vec<u64>> {
-        let list_numbers = |store: &Store| {
-            Ok(store.list_directories(directory)?.into_iter().map(|number| (number, number)).collect())
-        };
-        Ok(intersect_listings(self.run_on_stores(list_numbers)?))
+        let mut numbers =
+            Vec::from_iter(self.list_directory_names(directory)?.iter().flat_map(|name| name.parse::<u64>()));
+        numbers.sort_unstable();
+        Ok(numbers)
     }
 }
 

@@ -9,6 +9,7 @@ use mojave_types::{ClientCredential, Restore};
 
 use crate::archive::Archive;
 use crate::confirmation::{Confirmed, decode_confirmed, encode_confirmed};
+use crate::inputs::ArchivedInputs;
 use crate::objects::{DamagedObject, ignore_damage};
 
 const DIRECTORY: &str = "restores";
@@ -27,9 +28,38 @@ fn get_start_record_name(generation: usize) -> String {
     format!("started-{generation:06}")
 }
 
+fn get_cut_record_name(generation: usize) -> String {
+    format!("restorable-{generation:06}")
+}
+
 impl Archive {
     pub fn has_start_record(&self, generation: usize) -> Result<bool> {
-        match self.objects.read(&get_start_record_name(generation), 0) {
+        self.has_record(&get_start_record_name(generation))
+    }
+
+    /// Returns whether an archiver has had a consistent cut of checkpoints and commits since the last replay of entries. None
+    /// records that for a network whose genesis is its first checkpoint.
+    pub fn has_cut_record(&self) -> Result<bool> {
+        let restores = &self.objects.network.genesis.restores;
+        let first_generation =
+            restores.iter().rposition(|restore| !restore.is_executed()).map_or(0, |index| index + 1);
+        for generation in first_generation..=restores.len() {
+            if self.has_record(&get_cut_record_name(generation))? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    pub(crate) fn record_consistent_cut(&self) -> Result<()> {
+        self.objects.write_and_read_back(
+            &get_cut_record_name(self.objects.network.get_generation()),
+            Default::default(),
+        )
+    }
+
+    fn has_record(&self, name: &str) -> Result<bool> {
+        match self.objects.read(name, 0) {
             // Only the name counts.
             Err(error) if error.is::<DamagedObject>() => Ok(true),
             result => Ok(self.confirm_absence(result, Option::is_none)?.is_some()),
@@ -102,6 +132,50 @@ impl Archive {
         let generation = self.read_restores()?.len();
         ensure!(generation <= self.objects.network.get_generation(), OutdatedGenesis(generation));
         Ok(())
+    }
+
+    /// Returns whether the archive has a block of this process's generation, but not the restores that precede it.
+    pub(crate) fn has_lost_restores(&self) -> Result<bool> {
+        let network = &self.objects.network;
+        let Some(restore) = network.genesis.restores.last() else { return Ok(false) };
+        let is_recorded = || anyhow::Ok(self.read_restores()?.len() >= network.get_generation());
+        if is_recorded()? {
+            return Ok(false);
+        }
+        for shard in network.shards() {
+            if self.get_segments(shard).find_last_named_height()? > restore.get_height(shard) {
+                return Ok(!is_recorded()?);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Stores again the restores and the handovers that the store has lost. Returns how many objects those were.
+    pub(crate) fn repair_records(&self, credential: &ClientCredential) -> Result<usize> {
+        let has_lost_restores = self.has_lost_restores()?;
+        if has_lost_restores {
+            self.record_start()?;
+            self.record_restores(credential)?;
+        }
+        let handovers = self.list_lost_handovers()?;
+        handovers.iter().try_for_each(|handover| self.store_handover(handover))?;
+        Ok(usize::from(has_lost_restores) + handovers.len())
+    }
+
+    /// Returns a generation after that of genesis of which the archive has a commit or a block.
+    pub fn find_later_generation(&self) -> Result<Option<usize>> {
+        let mut archive = self.duplicate_handle();
+        archive.objects.ignores_later_restores = false;
+        for shard in self.objects.network.shards() {
+            let generation = match archive.get_segments(shard).find_last_named_height() {
+                Err(error) => Some(error.downcast::<OutdatedGenesis>()?.0),
+                Ok(_) => ArchivedInputs::new(self, shard).find_later_generation()?,
+            };
+            if generation.is_some() {
+                return Ok(generation);
+            }
+        }
+        Ok(None)
     }
 
     /// Stores the restores of this process's genesis, if it has any.

@@ -36,6 +36,8 @@ pub(crate) struct Scrubber {
     archive: Arc<Archive>,
     shard: ShardId,
     status: ServiceStatus,
+    /// The earlier blocks of a copy are in the archive of its source.
+    first_height: Option<Height>,
     /// Where the listings continue.
     listing_height: Option<Height>,
     /// What the current pass of the reads has left. Its end is fixed, since the archive may grow faster than they advance.
@@ -58,6 +60,7 @@ impl Scrubber {
             archive,
             shard,
             status,
+            first_height: None,
             listing_height: None,
             unread_heights: None,
             missing_heights,
@@ -82,7 +85,7 @@ impl Scrubber {
     /// Checks some of the blocks below `end_height`, all of which were stored.
     pub fn run_round(&mut self, end_height: Height) -> Result<()> {
         self.found_gaps.clear();
-        let result = if end_height > Height(1) { self.check_blocks(end_height) } else { Ok(()) };
+        let result = self.check_blocks(end_height);
         let result =
             result.and(if Instant::now() < self.snapshot_check_at { Ok(()) } else { self.check_snapshot() });
         let height = self.missing_heights.iter().max().map_or(0, |height| height.0);
@@ -118,7 +121,21 @@ impl Scrubber {
         Ok((last_height + 1, 0))
     }
 
+    fn find_first_height(&mut self) -> Result<Height> {
+        if let Some(height) = self.first_height {
+            return Ok(height);
+        }
+        let source = self.archive.open_source()?;
+        Ok(*self
+            .first_height
+            .insert(source.map_or(Height(0), |source| source.get_last_height(self.shard)) + 1))
+    }
+
     fn check_blocks(&mut self, end_height: Height) -> Result<()> {
+        let first_height = self.find_first_height()?;
+        if end_height <= first_height {
+            return Ok(());
+        }
         while let Some(&height) = self.missing_heights.front() {
             if self.read_blocks(height)?.is_none() {
                 self.missing_heights.rotate_left(1);
@@ -126,7 +143,7 @@ impl Scrubber {
             }
             self.missing_heights.pop_front();
         }
-        let choose_height = || Height(rand::random_range(1..end_height.0));
+        let choose_height = || Height(rand::random_range(first_height.0..end_height.0));
         let height = self.listing_height.unwrap_or_else(choose_height);
         let (gap_height, mut next_height) =
             self.archive.get_segments(self.shard).find_unlisted_height(height)?;
@@ -135,11 +152,11 @@ impl Scrubber {
         {
             next_height = gap_end_height;
         }
-        self.listing_height = Some(if next_height < end_height { next_height } else { Height(1) });
+        self.listing_height = Some(if next_height < end_height { next_height } else { first_height });
 
         let mut heights = self.unread_heights.clone().unwrap_or_else(|| choose_height()..end_height);
         if heights.is_empty() {
-            heights = Height(1)..end_height;
+            heights = first_height..end_height;
         }
         let (mut read_count, mut round_bytes) = (0, 0);
         while !heights.is_empty() && read_count < MAX_READS_PER_ROUND && round_bytes < TARGET_ROUND_BYTES {

@@ -21,6 +21,11 @@ pub struct SourceArchive {
 }
 
 impl SourceArchive {
+    /// Returns the generation with which the copy has begun.
+    pub fn get_generation(&self) -> usize {
+        self.archive.objects.network.get_generation()
+    }
+
     /// Returns the last block of `shard` that the copy has taken from it.
     pub fn get_last_height(&self, shard: ShardId) -> Height {
         let restores = &self.archive.objects.network.genesis.restores;

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -61,6 +62,13 @@ fn explain_error(error: Error) -> anyhow::Error {
     anyhow!("{error}{}", if is_refusal { hint } else { "" })
 }
 
+/// The operations that wait for a store.
+struct PendingOperations {
+    count: usize,
+    /// When the store last answered, or when the first of them began if that is later.
+    progress_at: Instant,
+}
+
 pub(crate) struct Store {
     store: Box<dyn ObjectStore>,
     /// The directory of the network's objects, unless they are in a bucket.
@@ -69,6 +77,7 @@ pub(crate) struct Store {
     /// caller's runtime, all of whose threads may be waiting in `wait_for`. It is `None` only during the drop.
     runtime: Option<Runtime>,
     assumed_bytes_per_s: AtomicU64,
+    pending: Mutex<PendingOperations>,
 }
 
 impl Store {
@@ -94,13 +103,31 @@ impl Store {
         let prefix: Path = prefix.parts().chain([network_id.to_string().into()]).collect();
         let store = Box::new(PrefixStore::new(store, prefix));
         let assumed_bytes_per_s = MAX_ASSUMED_BYTES_PER_S.into();
-        Ok(Self { store, local_directory, runtime, assumed_bytes_per_s })
+        let pending = Mutex::new(PendingOperations { count: 0, progress_at: Instant::now() });
+        Ok(Self { store, local_directory, runtime, assumed_bytes_per_s, pending })
+    }
+
+    fn lock_pending(&self) -> MutexGuard<'_, PendingOperations> {
+        self.pending.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Returns how long operations have waited without an answer to any of them.
+    pub fn get_stall_duration(&self) -> Duration {
+        let pending = self.lock_pending();
+        if pending.count > 0 { pending.progress_at.elapsed() } else { Duration::ZERO }
     }
 
     fn wait_for<T>(&self, timeout: Duration, future: impl Future<Output = T>) -> Result<T> {
         let _context = self.runtime.as_ref().map(Runtime::enter);
-        pollster::block_on(tokio::time::timeout(timeout, future))
-            .map_err(|_| anyhow!("the store has not answered within {} s", timeout.as_secs()))
+        let mut pending = self.lock_pending();
+        pending.progress_at = if pending.count == 0 { Instant::now() } else { pending.progress_at };
+        pending.count += 1;
+        drop(pending);
+        let result = pollster::block_on(tokio::time::timeout(timeout, future));
+        let mut pending = self.lock_pending();
+        pending.progress_at = if result.is_ok() { Instant::now() } else { pending.progress_at };
+        pending.count -= 1;
+        result.map_err(|_| anyhow!("the store has not answered within {} s", timeout.as_secs()))
     }
 
     /// Returns `None` if the object does not exist. One of more than `max_bytes` is damaged, and is not downloaded.
@@ -197,23 +224,21 @@ impl Store {
         list_objects().with_context(|| format!("cannot list {directory}"))
     }
 
-    /// Returns the subdirectories whose names are numbers, in ascending order.
-    pub fn list_directories(&self, directory: &str) -> Result<Vec<u64>> {
-        let list_numbers = || -> Result<Vec<u64>> {
+    /// Returns the names of the subdirectories.
+    pub fn list_directories(&self, directory: &str) -> Result<Vec<String>> {
+        let list_names = || -> Result<Vec<String>> {
             if let Some(root) = &self.local_directory {
                 let entries = self.list_local_entries(root.join(directory), DIRECTORY_LISTING_TIMEOUT)?;
-                let directories = entries.iter().filter(|entry| entry.size_bytes.is_none());
-                return Ok(directories.filter_map(|entry| entry.name.parse().ok()).collect());
+                let directories = entries.into_iter().filter(|entry| entry.size_bytes.is_none());
+                return Ok(directories.map(|entry| entry.name).collect());
             }
             let path = directory.into();
             let result =
                 self.wait_for(DIRECTORY_LISTING_TIMEOUT, self.store.list_with_delimiter(Some(&path)))?;
             let paths = result.map_err(explain_error)?.common_prefixes;
-            Ok(paths.iter().filter_map(|path| path.filename()?.parse().ok()).collect())
+            Ok(paths.iter().filter_map(|path| path.filename().map(str::to_owned)).collect())
         };
-        let mut numbers = list_numbers().with_context(|| format!("cannot list {directory}"))?;
-        numbers.sort_unstable();
-        Ok(numbers)
+        list_names().with_context(|| format!("cannot list {directory}"))
     }
 }
 

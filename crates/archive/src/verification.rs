@@ -40,6 +40,10 @@ pub enum Gap {
     Snapshot {
         cause: String,
     },
+    /// The archive has blocks from after a restore or a handover, but not its record.
+    Record {
+        cause: String,
+    },
     /// A restore from the archive alone cannot reach these blocks.
     Inputs {
         first_height: Height,
@@ -59,6 +63,7 @@ impl fmt::Display for Gap {
             }
             Self::Volume { root, cause } => write!(formatter, "volume {root}: {cause}"),
             Self::Snapshot { cause } => write!(formatter, "snapshot of all shards: {cause}"),
+            Self::Record { cause } => write!(formatter, "record of {cause}"),
             Self::Inputs { first_height, last_height } => write!(
                 formatter,
                 "inputs of blocks {first_height} to {last_height}: a checkpoint, commit or bucket is missing or damaged, so a restore would lose them"
@@ -142,6 +147,16 @@ pub fn find_snapshot_gaps(archive: &Archive) -> Result<Vec<Gap>> {
         causes.extend(classify_result(part.read_bytes(archive).map(Some))?.err());
     }
     Ok(causes.into_iter().map(|cause| Gap::Snapshot { cause }).collect())
+}
+
+/// Returns the records that a restore with an older genesis needs, and that the archive has lost.
+pub fn find_record_gaps(archive: &Archive) -> Result<Vec<Gap>> {
+    let generation = archive.objects.network.get_generation();
+    let mut subjects = Vec::from_iter(archive.has_lost_restores()?.then(|| format!("restore {generation}")));
+    for header in archive.list_lost_handovers()?.iter().map(|handover| &handover.certificate.header) {
+        subjects.push(format!("the handover in block {} of shard {}", header.height, header.shard));
+    }
+    Ok(subjects.into_iter().map(|subject| Gap::Record { cause: format!("{subject}: {MISSING}") }).collect())
 }
 
 /// Returns the roots that f+1 of at least 2f+1 validators name.

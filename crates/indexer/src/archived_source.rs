@@ -7,7 +7,7 @@ use std::time::{Duration, Instant, SystemTime};
 use mojave_archive::{Archive, SourceArchive};
 use mojave_client::{Client, ClientError};
 use mojave_types::archive::ArchiveError;
-use mojave_types::{BlockHeader, CertifiedBlock, Height, ShardId};
+use mojave_types::{BlockHeader, CONTROL_SHARD, CertifiedBlock, Height, ShardId};
 
 use crate::fetcher::BlockSource;
 
@@ -18,6 +18,8 @@ const RETRY_DELAY: Duration = Duration::from_secs(60);
 
 pub struct ArchivedSource {
     archive: Arc<Archive>,
+    /// The same stores, without the restores that genesis lacks.
+    filtered_archive: Archive,
     /// Those of the network that this one has copied, of that network's source, and so on.
     source_archives: OnceLock<Vec<SourceArchive>>,
     failed_at: Mutex<Option<Instant>>,
@@ -31,7 +33,15 @@ impl ArchivedSource {
         let (archive, is_current) =
             (Arc::new(archive), client.network().shards().map(|_| false.into()).collect());
         archive.probe_in_background();
-        Self { archive, source_archives: OnceLock::new(), failed_at: Mutex::default(), is_current, client }
+        let filtered_archive = archive.duplicate_handle().without_later_restores();
+        Self {
+            archive,
+            filtered_archive,
+            source_archives: OnceLock::new(),
+            failed_at: Mutex::default(),
+            is_current,
+            client,
+        }
     }
 
     /// Returns blocks from before the cut of a copy, which no validator has.
@@ -62,13 +72,32 @@ impl ArchivedSource {
             .unwrap_or_default()
     }
 
+    /// A restore that genesis lacks is that of a drill if the validators have certified the blocks in the generation of genesis.
+    fn read_despite_later_restore(
+        &self,
+        shard: ShardId,
+        first_height: Height,
+    ) -> Result<Vec<CertifiedBlock>, ArchiveError> {
+        let (network, mut blocks) =
+            (self.client.network(), self.filtered_archive.read_verified_chain(shard, first_height)?);
+        let retirement_height = self.client.find_last_height(shard);
+        let header = self.client.fetch_newest_header(retirement_height.map_or(shard, |_| CONTROL_SHARD));
+        let header = header.filter(|header| header.epoch.get_generation() <= network.get_generation());
+        let last_height = header.map(|header| retirement_height.unwrap_or(header.height));
+        blocks.retain(|block| Some(block.certificate.header.height) <= last_height);
+        Ok(blocks)
+    }
+
     /// The archive logs its errors, and validators may still have the blocks.
     fn read_archived_blocks(&self, shard: ShardId, first_height: Height) -> Vec<CertifiedBlock> {
         let lock_failure_time = || self.failed_at.lock().unwrap_or_else(PoisonError::into_inner);
         if lock_failure_time().is_some_and(|time| time.elapsed() < RETRY_DELAY) {
             return Vec::new();
         }
-        let result = self.archive.read_verified_chain(shard, first_height);
+        let result = (!self.archive.has_met_later_restore())
+            .then(|| self.archive.read_verified_chain(shard, first_height));
+        let result = (result.filter(|_| !self.archive.has_met_later_restore()))
+            .unwrap_or_else(|| self.read_despite_later_restore(shard, first_height));
         if let Err(ArchiveError::Unreachable(_)) = result {
             *lock_failure_time() = Some(Instant::now());
         }

@@ -9,8 +9,6 @@ import subprocess
 from support.script import IS_CONTROL, MOJAVE, SETUP_TIMEOUT_S, require, run_script
 from support.validator_network import Network
 
-EXPECTED_FAILURE = r"was deleted by a start that failed"
-
 
 def main() -> tuple[bool, str]:
     with Network(1, protocol_version=4) as network:

@@ -74,7 +74,11 @@ impl CommitFollower {
         let network = self.context.get_network();
         let cut_height =
             network.genesis.restores.last().map_or(Height(0), |restore| restore.get_height(*shard));
-        let last_height = ArchivedInputs::new(archive, *shard).find_resume_height()?;
+        // Validators may have released the commits that one of two stores has missed. The first checkpoint replaces those.
+        let mut last_height = None;
+        for store in archive.list_stores() {
+            last_height = last_height.max(ArchivedInputs::new(store, *shard).find_resume_height()?);
+        }
         self.context.lock_inputs().record_start(last_height, cut_height, network);
         Ok(last_height.unwrap_or(cut_height))
     }

@@ -52,6 +52,9 @@ pub struct ShardInputs {
     pub covered_at: Option<Instant>,
     /// The recovery height at the last gap.
     min_recovery_height: Height,
+    /// Whether this process's commits continue those of an earlier one, without a gap since.
+    continues_previous_process: bool,
+    has_lost_input: bool,
 }
 
 impl ShardInputs {
@@ -76,13 +79,24 @@ impl ShardInputs {
             Some(height) => self.record_gap(height - 1),
             None => self.base_height = network.is_genesis_checkpoint().then_some(Height(0)),
         }
+        self.continues_previous_process = height.is_some();
+    }
+
+    /// The inputs of an earlier process reach block `height`. `base_height` is their start, if that is of this generation.
+    pub fn record_previous_inputs(&mut self, base_height: Option<Height>, height: Height) {
+        if !self.has_lost_input {
+            self.min_recovery_height = self.min_recovery_height.max(height);
+        }
+        if self.continues_previous_process && Some(height) >= self.start_height {
+            self.base_height = self.base_height.or(base_height);
+        }
     }
 
     /// A restore then needs a checkpoint above `height` for any block that is not restorable already.
     pub fn record_gap(&mut self, height: Height) {
         self.min_recovery_height = self.get_recovery_height();
         self.gap_height = self.gap_height.max(Some(height));
-        self.base_height = None;
+        (self.base_height, self.continues_previous_process) = (None, false);
         self.checkpoints.clear();
     }
 
@@ -91,6 +105,7 @@ impl ShardInputs {
         // The loss may include later inputs.
         self.record_gap(self.stored_height.max(height) - 1);
         self.min_recovery_height = self.min_recovery_height.min(height - 1);
+        self.has_lost_input = true;
         self.stored_buckets.clear();
         self.exports.clear();
     }
@@ -164,6 +179,19 @@ impl InputProgress {
         self.shards[shard.index()].lock().unwrap_or_else(PoisonError::into_inner)
     }
 
+    /// Returns whether a restore by execution finds a consistent cut. A checkpoint may depend on any block that was certified
+    /// before it was stored, so the commits of all shards must continue to the time of the last one.
+    pub fn has_consistent_cut(&self) -> bool {
+        let shards = (0..self.shards.len()).map(|index| self.lock_shard(ShardId(index as u16)));
+        let times = shards
+            .filter(|inputs| !inputs.is_retired)
+            .map(|inputs| inputs.checkpoints.front().map(|(stored_at, _)| *stored_at).zip(inputs.covered_at));
+        times.collect::<Option<Vec<_>>>().is_some_and(|times| {
+            times.iter().map(|(stored_at, _)| stored_at).max()
+                <= times.iter().map(|(_, covered_at)| covered_at).min()
+        })
+    }
+
     /// Returns the checkpoint of `shard` before which no restore needs an input.
     pub fn find_deletion_height(&self, shard: ShardId, now: Instant) -> Option<Height> {
         let time = now.checked_sub(RETENTION).filter(|_| self.contradiction.get().is_none())?;
@@ -210,6 +238,24 @@ mod tests {
             inject_fault(&mut progress.lock_shard(ShardId(1)));
             assert_eq!(progress.find_deletion_height(ShardId(0), now), None);
         }
+    }
+
+    #[test]
+    fn cut_is_consistent_once_the_commits_of_every_shard_reach_the_last_checkpoint() {
+        let progress = InputProgress {
+            shards: vec![Mutex::default(), Mutex::default()],
+            contradiction: OnceLock::new(),
+        };
+        let started_at = Instant::now();
+        let get_time = |seconds| started_at + Duration::from_secs(seconds);
+        for (shard, stored_s, covered_s, expected) in [(0, 1, 4, false), (1, 5, 6, false), (0, 1, 5, true)] {
+            let checkpoints = [(get_time(stored_s), Height(5))].into();
+            *progress.lock_shard(ShardId(shard)) =
+                ShardInputs { checkpoints, covered_at: Some(get_time(covered_s)), ..Default::default() };
+            assert_eq!(progress.has_consistent_cut(), expected);
+        }
+        progress.lock_shard(ShardId(1)).record_gap(Height(7));
+        assert!(!progress.has_consistent_cut());
     }
 
     #[test]

@@ -15,6 +15,7 @@ mod follower;
 mod gap_repairs;
 mod input_client;
 mod input_progress;
+mod previous_inputs;
 pub(crate) mod recovery_point;
 mod row_copies;
 mod row_download;
@@ -34,7 +35,7 @@ use mojave_monitor::{ServiceStatus, Task};
 use mojave_network::{LinkEmulation, read_wall_clock};
 use mojave_types::archive::Announcement;
 use mojave_types::inputs::MIN_EXPORTS_WIRE_VERSION;
-use mojave_types::{ClientCredential, CredentialError, Height, ShardId};
+use mojave_types::{CONTROL_SHARD, ClientCredential, CredentialError, Height, ShardId};
 
 use self::announcer::Announcer;
 use self::block_repairs::BlockRepairs;
@@ -46,11 +47,12 @@ use self::follower::BlockFollower;
 use self::gap_repairs::GapRepairs;
 use self::input_client::InputClient;
 use self::input_progress::InputProgress;
+use self::previous_inputs::check_previous_inputs;
 use self::recovery_point::RecoveryMonitor;
 use self::row_copies::RowCopies;
 use self::shard::ShardContext;
 use self::shutdown::store_fetched_data;
-use self::store_monitor::{StoreMonitor, choose_stores};
+use self::store_monitor::{choose_stores, watch_stores};
 use self::uncertified_blocks::UncertifiedBlocks;
 use self::volume_copies::VolumeCopies;
 use crate::archive::Archive;
@@ -179,8 +181,22 @@ fn prepare_scrub_round(
         end_height = if follower_height == u64::MAX { end_height } else { follower_height };
         let result = scrubber.run_round(Height(end_height));
         scrubber.found_gaps.iter().for_each(|heights| context.add_unchecked_range(heights.clone()));
-        result.map(|()| task.record_result(true))
+        result.and(repair_records(&context)).map(|()| task.record_result(true))
     }
+}
+
+/// The scrubber of the control shard checks the records of all shards.
+fn repair_records(context: &ShardContext) -> Result<()> {
+    if context.shard == CONTROL_SHARD
+        && let object_count @ 1.. = context.archive.repair_records(&context.credential)?
+    {
+        tracing::error!(
+            object_count,
+            "the archive has lost records of restores or handovers; they are stored again"
+        );
+        context.count_losses(1);
+    }
+    Ok(())
 }
 
 /// Returns one step of the work on the trees of headers.
@@ -282,6 +298,12 @@ fn start_shard(
     start_worker("commits", task.clone(), Box::new(record_successes(task, move || commits.run_round())))?;
     let (task, row_client) =
         (add_task("store_checkpoints", Duration::MAX), InputClient::connect(context, emulation)?);
+    let (checked_context, check_task) = (context.clone(), task.clone());
+    std::thread::Builder::new().name(format!("previous-{shard}")).spawn(move || {
+        let _span = tracing::error_span!("archiver", shard = %checked_context.shard).entered();
+        // The other threads meet the same fatal errors.
+        _ = retry_until_success(&check_task, || check_previous_inputs(&checked_context));
+    })?;
     let mut rows = RowCopies::new(context.clone(), row_client.clone());
     start_worker("checkpoints", task.clone(), Box::new(record_successes(task, move || rows.run_round())))?;
     let task = add_task("store_exports", Duration::MAX);
@@ -350,11 +372,7 @@ pub fn run_archiver(
         contexts.push(context);
     }
     tracing::info!(network_id = %network.id, "started");
-    let monitor = StoreMonitor::new(archive.clone(), failed_store, status);
-    let (change_sender, changes) = mpsc::channel();
-    std::thread::Builder::new()
-        .name("stores".into())
-        .spawn(move || change_sender.send(monitor.wait_for_change()))?;
+    let changes = watch_stores(&archive, failed_store, status)?;
     loop {
         if let Ok(error) = fatal_errors.recv_timeout(STOP_POLL_INTERVAL) {
             return Err(error);

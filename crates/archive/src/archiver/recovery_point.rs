@@ -86,7 +86,8 @@ pub struct RecoveryMonitor {
     status_calls: BTreeMap<ValidatorId, (Instant, Pending<ValidatorStatus>)>,
     statuses: BTreeMap<ValidatorId, MemberStatus>,
     header_call: Option<Pending<ReadResult>>,
-    has_checkpoints: bool,
+    /// It is `None` until genesis or f+1 members show it, since blocks alone may then restore nothing.
+    has_checkpoints: Option<bool>,
     /// The end of the stored segments, while the follower is not at a gap.
     block_height: Height,
     is_overdue: bool,
@@ -104,7 +105,7 @@ impl RecoveryMonitor {
             status_calls: BTreeMap::new(),
             statuses: BTreeMap::new(),
             header_call: None,
-            has_checkpoints,
+            has_checkpoints: has_checkpoints.then_some(true),
             block_height: Height(0),
             is_overdue: false,
         };
@@ -130,7 +131,10 @@ impl RecoveryMonitor {
             self.status_calls.insert(id, (now, self.client.get_validator_status(id)));
         }
         let (statuses, min_count) = (self.statuses.values(), network.committee_size.weak_quorum());
-        self.has_checkpoints |= statuses.clone().filter(|status| status.has_checkpoints).count() >= min_count;
+        let is_confirmed = |value: &bool| {
+            statuses.clone().filter(|status| status.has_checkpoints == *value).count() >= min_count
+        };
+        self.has_checkpoints = self.has_checkpoints.max([true, false].into_iter().find(is_confirmed));
         if let Some(height) =
             find_confirmed_value(statuses.clone().map(|status| status.certified_height), min_count)
         {
@@ -168,7 +172,12 @@ impl RecoveryMonitor {
         }
         let (height, start_height) = match self.context.lock_inputs() {
             // No restore executes a retired shard, once the others have executed its retirement.
-            inputs if inputs.is_retired || !self.has_checkpoints => (self.block_height, Height(0)),
+            inputs
+                if inputs.is_retired
+                    || self.has_checkpoints == Some(false) && inputs.base_height.is_none() =>
+            {
+                (self.block_height, Height(0))
+            }
             inputs => (inputs.get_recovery_height(), inputs.start_height.unwrap_or(Height::MAX)),
         };
         let lag = self.context.lock_waiting_blocks().measure_lag(height, start_height, now);

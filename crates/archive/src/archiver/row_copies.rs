@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use mojave_types::Height;
+use mojave_types::{CONTROL_SHARD, Height};
 
 use super::chain::ChainLink;
 use super::input_client::InputClient;
@@ -44,12 +44,16 @@ pub struct RowCopies {
     list_at: Instant,
     check_at: Instant,
     deletion_height: Option<Height>,
+    /// When it next checks [`crate::Archive::has_cut_record`]. Only one shard's thread does.
+    cut_check_at: Option<Instant>,
 }
 
 impl RowCopies {
     pub fn new(context: Arc<ShardContext>, client: Arc<InputClient>) -> Self {
         let now = Instant::now();
         Self {
+            cut_check_at: (context.shard == CONTROL_SHARD && !context.get_network().is_genesis_checkpoint())
+                .then_some(now),
             context,
             downloader: RowDownloader::new(client),
             checkpoint_height: None,
@@ -243,6 +247,18 @@ impl RowCopies {
         Ok(())
     }
 
+    fn record_cut_if_due(&mut self) -> Result<()> {
+        let ShardContext { archive, input_progress, .. } = &*self.context;
+        if self.cut_check_at.is_some_and(|time| time <= Instant::now()) && input_progress.has_consistent_cut()
+        {
+            if !archive.has_cut_record()? {
+                archive.record_consistent_cut()?;
+            }
+            self.cut_check_at = Some(Instant::now() + LISTING_INTERVAL);
+        }
+        Ok(())
+    }
+
     pub fn run_round(&mut self) -> Result<()> {
         std::thread::sleep(WAIT_STEP);
         if self.context.lock_inputs().start_height.is_none() {
@@ -251,6 +267,6 @@ impl RowCopies {
         let result = self.store_checkpoint_if_due();
         self.complete_checkpoint();
         // One failure must not block the other work.
-        result.and(self.check_inputs_if_due()).and(self.delete_inputs_if_due())
+        result.and(self.record_cut_if_due()).and(self.check_inputs_if_due()).and(self.delete_inputs_if_due())
     }
 }

@@ -164,6 +164,24 @@ impl Segments<'_> {
         Ok(CertificatePage { certificates, end_height })
     }
 
+    /// Copies the segments after the last one of `destination`, up to the first that is missing, damaged or offline here.
+    pub fn copy_later_segments(&self, destination: &Segments<'_>) -> Result<()> {
+        let mut height = destination.find_last_height()?.unwrap_or_default() + 1;
+        loop {
+            let result =
+                self.search_segments(height, |name, segment, _| Ok(Some((*name, segment.blocks.len()))));
+            let segment = match ignore_damage(result) {
+                Err(error) if error.is::<OfflineObject>() => None,
+                result => result?,
+            };
+            let Some((name, block_count)) = segment else { return Ok(()) };
+            let path = name.get_path(self.shard);
+            let Some(bytes) = self.objects.read(&path, MAX_SEGMENT_BYTES)? else { return Ok(()) };
+            destination.objects.write(&path, bytes.into())?;
+            height += block_count as u64;
+        }
+    }
+
     /// Stores verified `blocks`, which must fit in one segment.
     pub fn store_segment(
         &self,

@@ -75,8 +75,7 @@ fn tree_starts_after_a_gap_and_its_paths_survive_a_later_repair() {
     std::fs::write(&path, bytes).unwrap();
 
     let restored = fixture.open_restored(Some(tree));
-    let error = restored.read_header_path(SHARD, Height(301)).unwrap_err();
-    assert!(error.to_string().contains("has not stored the tree of block 511"), "{error}");
+    assert_path_verifies(&restored, &headers[300]);
     fixture.store_trees(restored.clone(), 901);
     [301, 511, 512, 900].into_iter().for_each(|height| assert_path_verifies(&restored, &headers[height - 1]));
     assert_eq!(restored.objects.network.verify_kept(&headers[299], None), Err(ProofError::MissingPath));
@@ -97,4 +96,24 @@ fn restore_needs_no_segment_before_the_newest_stored_tree_of_its_chain() {
 
     segments[..3].iter().for_each(|id| std::fs::remove_file(fixture.get_segment_path(*id)).unwrap());
     assert_eq!(fixture.archive.build_header_tree(&headers[370..]).unwrap(), expected);
+}
+
+#[test]
+fn lost_trees_are_rebuilt_for_a_path_and_stored_again() {
+    let fixture = Fixture::new();
+    let (headers, _) = fixture.store_chain(3400);
+    fixture.store_trees(fixture.open_restored(None), 3401);
+    let restored = fixture.open_restored(Some(fixture.archive.build_header_tree(&headers[3399..]).unwrap()));
+    let remove_tree = |index: u64| {
+        let name = format!("headers/{}/000000/{:012}-0", SHARD.0, index * 256 - 1);
+        restored.objects.delete_directory(&name).unwrap();
+    };
+    [1, 2, 4].into_iter().for_each(remove_tree);
+    [1, 300, 800, 1100].into_iter().for_each(|height| assert_path_verifies(&restored, &headers[height - 1]));
+
+    (3..=12).for_each(remove_tree);
+    let error = restored.read_header_path(SHARD, Height(3000)).unwrap_err();
+    assert!(error.to_string().contains("has not stored the tree of block"), "{error}");
+    fixture.store_trees(restored.clone(), 3401);
+    [1, 3000].into_iter().for_each(|height| assert_path_verifies(&restored, &headers[height - 1]));
 }

@@ -2,11 +2,11 @@
 
 use std::fs;
 
-use mojave_archive::{ArchiverExit, Gap};
+use mojave_archive::{Archive, ArchiveLocation, ArchiverExit, Gap, run_archiver};
 use mojave_types::Height;
 
 use super::SHARD;
-use super::input_committee::InputFixture;
+use super::input_committee::{InputFixture, create_credential};
 
 #[test]
 fn stalled_commits_are_reported_although_every_block_is_stored() {
@@ -128,4 +128,46 @@ fn checkpoint_that_another_archiver_has_replaced_is_no_loss() {
     // The first archiver lists its inputs every 30 s.
     std::thread::sleep(std::time::Duration::from_secs(35));
     assert_eq!(fixture.read_metric("losses_total"), 0.0);
+}
+
+#[test]
+fn restarted_archiver_reports_the_stored_inputs_before_it_has_a_new_checkpoint() {
+    let mut fixture = InputFixture::new(4);
+    let mut ledger = fixture.lock_ledger();
+    ledger.add_commits(2);
+    ledger.released_height = 2;
+    let root = ledger.add_checkpoint(3);
+    ledger.add_commits(3);
+    drop(ledger);
+    fixture.start_archiver();
+    fixture.wait_for_recovery_height(5);
+    fixture.wait_until("the blocks are stored", || {
+        fixture.open_archive().find_last_height(SHARD).unwrap().0 == 5
+    });
+    fixture.lock_ledger().checkpoint = None;
+
+    // The threads of an archiver end only with its process, so each further one gets a copy of the store.
+    let directories = [(); 2].map(|()| tempfile::TempDir::new().unwrap());
+    for directory in &directories {
+        let mut copy = std::process::Command::new("cp");
+        assert!(copy.arg("-R").arg(fixture.get_path("")).arg(directory.path()).status().unwrap().success());
+    }
+    let chunk_name = format!("{}/inputs/0/rows/{root}/00000001", fixture.network.id);
+    fs::remove_file(directories[0].path().join(chunk_name)).unwrap();
+    let [damaged_status, intact_status] = directories.each_ref().map(|directory| {
+        let location = ArchiveLocation::Directory(directory.path().to_owned());
+        let archive = Archive::open(&location, fixture.network.clone()).unwrap();
+        let status = mojave_monitor::ServiceStatus::default();
+        let archiver_status = status.clone();
+        std::thread::spawn(move || {
+            run_archiver(archive, create_credential(), None, &archiver_status, || false)
+        });
+        status
+    });
+    fixture.status = intact_status;
+    fixture.wait_for_recovery_height(5);
+    fixture.lock_ledger().add_commits(1);
+    fixture.wait_for_recovery_height(6);
+    fixture.status = damaged_status;
+    assert!(fixture.read_metric("recovery_height") <= 0.0);
 }

@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use mojave_archive::{Archive, ArchiveLocation, ShardReport, find_snapshot_gaps, verify_shard};
+use mojave_archive::{
+    Archive, ArchiveLocation, ShardReport, find_record_gaps, find_snapshot_gaps, verify_shard,
+};
 use mojave_crypto::PublicKey;
 use mojave_node::deployment::HostDirectory;
 use mojave_restore::entry_replay::{SnapshotSource, store_snapshot};
@@ -160,6 +162,7 @@ fn verify_archive(arguments: VerifyArguments) -> Result<()> {
     })?;
     if arguments.shard.is_none() {
         reports[0].gaps.extend(find_snapshot_gaps(archive)?);
+        reports[0].gaps.extend(find_record_gaps(archive)?);
     }
     session
         .options

@@ -1,4 +1,5 @@
-//! Refuses the operations that only a restore by execution reproduces, until the archive has a checkpoint of every shard.
+//! Refuses the operations that only a restore by execution reproduces, until the archive has a consistent cut of
+//! checkpoints and commits.
 //!
 //! Between the activation of checkpoints and that moment, the archive can only be restored by a replay of entries, which ends
 //! before the first such operation.
@@ -9,9 +10,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
-use mojave_archive::{Archive, ArchivedInputs};
-use mojave_recovery::InputSource;
-use mojave_types::{Network, Request, Restore, ShardId};
+use mojave_archive::Archive;
+use mojave_types::{Request, Restore};
 use mojave_validator::Validator;
 
 use crate::files::{Access, write_json};
@@ -32,32 +32,21 @@ fn has_checkpoints(validator: &Validator) -> bool {
     validator.get_system_config().1.protocol_version.get_config().has_checkpoints
 }
 
-fn has_archived_checkpoint(archive: &Archive, network: &Network, shard: ShardId) -> Result<bool> {
-    let checkpoints = ArchivedInputs::new(archive, shard).list_checkpoints()?;
-    let mut generations =
-        checkpoints.iter().map(|checkpoint| checkpoint.certificate.header.epoch.get_generation());
-    Ok(generations
-        .any(|generation| network.genesis.restores.iter().skip(generation).all(Restore::is_executed)))
-}
-
-fn wait_for_checkpoints(archive: &Archive, network: &Network) {
-    // An added shard starts from its first state.
-    for shard in network.live_shards().filter(|shard| !network.is_added_shard(*shard)) {
-        let mut delay = MIN_RETRY_DELAY;
-        loop {
-            let cause = match has_archived_checkpoint(archive, network, shard) {
-                Ok(true) => break,
-                Ok(false) => "the archiver must run".to_owned(),
-                Err(error) => format!("{error:#}"),
-            };
-            if delay == MAX_RETRY_DELAY {
-                tracing::warn!(
-                    "refusing the operations and proposals of protocol 5 until the archive has a checkpoint of shard {shard}: {cause}"
-                );
-            }
-            std::thread::sleep(delay);
-            delay = (delay + delay / 4).min(MAX_RETRY_DELAY);
+fn wait_for_checkpoints(archive: &Archive) {
+    let mut delay = MIN_RETRY_DELAY;
+    loop {
+        let cause = match archive.has_cut_record() {
+            Ok(true) => return,
+            Ok(false) => "an archiver of this release must run".to_owned(),
+            Err(error) => format!("{error:#}"),
+        };
+        if delay == MAX_RETRY_DELAY {
+            tracing::warn!(
+                "refusing the operations and proposals of protocol 5 until the archive has a consistent checkpoint of every shard: {cause}"
+            );
         }
+        std::thread::sleep(delay);
+        delay = (delay + delay / 8).min(MAX_RETRY_DELAY);
     }
 }
 
@@ -80,10 +69,10 @@ impl CheckpointGate {
         let Some(archive) = self.archive.take_if(|_| has_checkpoints(validator)) else { return Ok(()) };
         self.is_closed.store(true, Ordering::Relaxed);
         write_json(&self.marker_path, &(), Access::Public)?;
-        let (network, is_closed) = (validator.get_config().network.clone(), self.is_closed.clone());
+        let is_closed = self.is_closed.clone();
         let (span, marker_path) = (tracing::Span::current(), self.marker_path.clone());
         std::thread::Builder::new().name("checkpoint-gate".into()).spawn(move || {
-            span.in_scope(|| wait_for_checkpoints(&archive, &network));
+            span.in_scope(|| wait_for_checkpoints(&archive));
             // If the file stays, the next start repeats the search.
             _ = std::fs::remove_file(marker_path);
             is_closed.store(false, Ordering::Relaxed);

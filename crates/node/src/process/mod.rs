@@ -142,7 +142,6 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
         inputs.forward_standard_input(has_commands.then_some(line_sender))?;
     }
     let data_directory = &options.data_directory;
-    crate::deployment::delete_nonce(data_directory)?;
     let mut cleanup = EarlyCleanup {
         id,
         committee_size: network.committee_size,
@@ -168,6 +167,8 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
         return Ok(StopReason::Requested);
     }
     let mut disk = disk?;
+    // A start that fails on the lock of the directory must change nothing.
+    crate::deployment::delete_nonce(data_directory)?;
     if disk.damaged_copies.is_some() {
         tracing::warn!("keeping the damaged files until this validator has recovered from its peers");
     }
