@@ -22,5 +22,4 @@ The plan grows by about 120 bytes per pair of shards. Its format has no version,
 ## What remains
 
 - The signer could choose an older consistent cut, which reverses payments. [Hosts now refuse that](host-installed-an-older-cut.md), unless their disks are gone. Then the cut can even precede the signer's own replacement.
-- The signer can name an uncertified commit with attestations that nobody made, or an uncertified handover of another shard. Closing that needs each host to read the survivors' logs.
-- The governance in the plan's `genesis.json` is not compared with the replayed one.
+- The signer could name an uncertified commit or handover, or another governance. [Hosts now verify those](host-trusted-uncertified-commits.md).

@@ -33,3 +33,16 @@ A host signs before it has the others' signatures, so nobody waits in a circle. 
 - With fewer than f+1 disks of a committee, the signer can leave out the hosts that have one. Hosts without a disk accept any consistent cut.
 - After a real fork, the signer can choose any cut of that shard beyond the fork.
 - A host that loses nothing installs the plan even if others refuse. Its former directories stay, and the manual has the undo.
+
+## Hosts without a disk cannot refuse an older cut
+
+Take a network that loses every disk at time t, and one that runs on, loses every disk later, and whose signer then deletes all that was archived after t. In both, each host has the same keys, the same `genesis.json`,
+the same archive and the same plan. The first restore must succeed, so the second does too. `hosts_without_disks_accept_older_cut.py` runs the second, and is expected to fail.
+
+Only a record outside the signer's reach separates them:
+
+| Record | Why hosts do not use it |
+|---|---|
+| The last height, beside the validator's key | The key comes back from a backup that is older than the cut. |
+| An archive with Object Lock | It needs no check by hosts against deletion, but one for an executable commit after the cut. The signer also chooses which of two stores the hosts read. It was not built. |
+| Clients' proofs, and the indexes | They show the loss afterwards, since the new `genesis.json` refuses them. No host can ask for them. |

@@ -55,6 +55,14 @@ pub struct LogReplay {
     batches: BTreeMap<Digest, (Option<Batch>, Round)>,
     /// The batches that were inserted since the last verification. A vertex that names them may follow.
     logged_digests: Vec<Digest>,
+    signed_records: Vec<SignedRecord>,
+}
+
+/// A log record with one verified proposal or ballot.
+pub struct SignedRecord {
+    /// The highest that it concerns. A [`LogReplay`] ignores it if that is below the floor of its position.
+    pub round: Round,
+    pub bytes: Vec<u8>,
 }
 
 /// Returns the coin of `round`. If too few vertices are certified, it verifies the shares of all proposals.
@@ -110,6 +118,7 @@ impl LogReplay {
             nodes: BTreeMap::new(),
             batches: BTreeMap::new(),
             logged_digests: Vec::new(),
+            signed_records: Vec::new(),
         })
     }
 
@@ -125,8 +134,7 @@ impl LogReplay {
                 self.logged_digests.push(digest);
                 let is_held = self.batches.get(&digest).is_some_and(|(batch, _)| batch.is_some());
                 if !is_held && bytes.len() <= MAX_BATCH_BYTES {
-                    let batch = Batch::new(bytes.to_vec());
-                    self.batches.entry(batch.digest()).or_default().0.get_or_insert(batch);
+                    self.insert_batch(Batch::new(bytes.to_vec()));
                 }
             }
             Record::Proposal(proposal) | Record::OwnProposal(proposal) => {
@@ -149,6 +157,15 @@ impl LogReplay {
         }
     }
 
+    pub fn insert_batch(&mut self, batch: Batch) {
+        self.batches.entry(batch.digest()).or_default().0.get_or_insert(batch);
+    }
+
+    /// Returns what it has verified since the last call. With those records and the batches, another replay derives the same commits.
+    pub fn take_signed_records(&mut self) -> Vec<SignedRecord> {
+        std::mem::take(&mut self.signed_records)
+    }
+
     fn queue_ballot(&mut self, ballot: Arc<Votes>) {
         if ballot.is_well_formed(self.size)
             && ballot.get_highest_round() >= self.dag.floor()
@@ -164,7 +181,17 @@ impl LogReplay {
         let validity =
             self.verifier.verify_ballots(statements.iter().map(|(ballot, _)| ballot), &mut self.rng);
         for ((ballot, node), _) in statements.into_iter().zip(validity).filter(|(_, is_valid)| *is_valid) {
-            self.verified_ballots.insert(identify_ballot(&ballot));
+            let is_new_ballot = self.verified_ballots.insert(identify_ballot(&ballot));
+            let record = match &node {
+                Some(node) if !self.nodes.contains_key(&node.reference) => {
+                    Some(Record::Proposal(node.proposal.clone()))
+                }
+                _ => is_new_ballot.then(|| Record::Votes(ballot.clone())),
+            };
+            self.signed_records.extend(record.map(|record| SignedRecord {
+                round: ballot.get_highest_round(),
+                bytes: [crate::encode_term_prefix(self.term_index), encode(&record)].concat(),
+            }));
             for reference in &ballot.references {
                 let voters = self.voters.entry(*reference).or_default();
                 if voters.insert(ballot.voter) && voters.len() == self.size.quorum() {

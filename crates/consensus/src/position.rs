@@ -73,6 +73,11 @@ pub fn decode_position_round(position: &[u8]) -> Round {
     Position::decode_supported(position).map_or(Round(0), |position| position.round)
 }
 
+/// Returns the lowest round that a commit after `position` can concern.
+pub fn decode_position_floor(position: &[u8]) -> Round {
+    Position::decode_supported(position).map_or(Round(0), |position| position.floor)
+}
+
 impl BorshSerialize for Position {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { activation, round, floor, miss_scores, committed, unscored_links } = self;

@@ -3,7 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
-use mojave_consensus::{Commit, LogReplay};
+use mojave_consensus::{Commit, LogReplay, SignedRecord};
 use mojave_crypto::Digest;
 use mojave_execution::Executor;
 use mojave_types::{BlockHeader, Certificate, Height, ItemVerifier, Network};
@@ -62,13 +62,23 @@ pub(crate) struct CommitReader<'a, 's> {
     logs: Option<MergedLogs>,
     has_ended: bool,
     queue: VecDeque<(VerifiedCommit, Origin)>,
+    /// Those from which it has derived commits, until the caller takes them.
+    pub signed_records: Vec<SignedRecord>,
 }
 
 impl<'a, 's> CommitReader<'a, 's> {
     /// `network` is that of the commits' generation.
     pub fn new(chain: &'a ShardChain<'s>, network: &'a Network) -> Self {
         let sources = chain.list_commit_sources(Height(0));
-        Self { chain, network, sources, logs: None, has_ended: false, queue: VecDeque::new() }
+        Self {
+            chain,
+            network,
+            sources,
+            logs: None,
+            has_ended: false,
+            queue: VecDeque::new(),
+            signed_records: Vec::new(),
+        }
     }
 
     /// `executor` must have executed the previous result.
@@ -92,6 +102,8 @@ impl<'a, 's> CommitReader<'a, 's> {
             let mut run = self.read_archived_run(executor.get_header(), limits, rng)?;
             if run.is_empty() && refutation_count < 2 {
                 run = self.read_logged_run(executor, rng)?;
+                self.signed_records
+                    .extend(self.logs.iter_mut().flat_map(|logs| logs.replay.take_signed_records()));
             } else {
                 self.logs = None;
             }

@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock, MutexGuard};
 
-use mojave_consensus::Commit;
+use mojave_consensus::{Commit, SignedRecord};
 use mojave_crypto::Digest;
-use mojave_execution::{CacheConfig, ExecutedBlock};
+use mojave_execution::{CacheConfig, ExecutedBlock, Executor};
 use mojave_sync::StateStore;
 use mojave_types::checkpoint::{CertifiedCheckpoint, CheckpointRoot};
 use mojave_types::storage::StateReader;
 use mojave_types::volume::SealTask;
-use mojave_types::{BlockHeader, BlockId, CONTROL_SHARD, Height, Retirement, ShardId, Value};
+use mojave_types::{BlockHeader, BlockId, CONTROL_SHARD, Height, Network, Retirement, ShardId, Value};
 use mojave_validator::Replay;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
@@ -30,6 +30,8 @@ pub struct ReplayedCommit<'a> {
     pub blocks: Vec<ExecutedBlock>,
     /// Whether the archive can return all of `blocks`.
     pub are_blocks_archived: bool,
+    /// What was read from the logs since the previous commit. It may serve later commits too.
+    pub signed_records: Vec<SignedRecord>,
 }
 
 /// Shards call it concurrently. An error ends the work.
@@ -39,6 +41,17 @@ pub trait PlanEnvironment: Sync {
     fn get_cache_config(&self) -> CacheConfig;
     /// The commit is in the cut unless a [`Self::create_store`] of its shard follows.
     fn observe_commit(&self, shard: ShardId, commit: ReplayedCommit<'_>) -> Result<(), PlanError>;
+
+    /// Reports the commit that `executor` executes next, and the network of its generation.
+    fn observe_next_commit(
+        &self,
+        _: &Network,
+        _executor: &Executor,
+        _: &Commit,
+        _: &Origin,
+    ) -> Result<(), PlanError> {
+        Ok(())
+    }
 
     /// The plan may end at a consistent cut in which every shard has reached this height. Without one, it ends only where the
     /// sources do, and those of a running network grow.

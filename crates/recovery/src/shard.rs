@@ -286,6 +286,8 @@ impl<'a, 's> ShardReplay<'a, 's> {
             (self.get_executor().get_height(), list_required_roots(self.get_executor()));
         // The margin of a reserve covers the flush of one snapshot.
         drop(environment.reserve_space(&|| 0)?);
+        let network = self.chain.generations.find_network(self.generation).expect("the commit is of it");
+        environment.observe_next_commit(network, self.replay.get_executor(), commit.get_commit(), &origin)?;
         let mut seal_result = Ok(());
         let blocks = self.replay.execute_sealing_commit(&commit, |task, root, state| {
             seal_result = environment.observe_seal(shard, task, root, state);
@@ -308,9 +310,19 @@ impl<'a, 's> ShardReplay<'a, 's> {
         }
         bucket_roots.extend(list_required_roots(self.get_executor()));
         let commit = commit.get_commit();
+        let signed_records =
+            self.commits.iter_mut().flat_map(|commits| commits.signed_records.drain(..)).collect();
         environment.observe_commit(
             shard,
-            ReplayedCommit { previous_height, commit, bucket_roots, origin, blocks, are_blocks_archived },
+            ReplayedCommit {
+                previous_height,
+                commit,
+                bucket_roots,
+                origin,
+                blocks,
+                are_blocks_archived,
+                signed_records,
+            },
         )?;
         self.load_next_commit(rng)
     }

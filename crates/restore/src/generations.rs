@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use mojave_archive::{Archive, ArchiveLocation, ArchivedInputs};
 use mojave_node::deployment::HostDirectory;
 use mojave_recovery::{Generations, can_start_from_genesis, list_checkpoints};
@@ -75,6 +75,15 @@ pub fn adopt_restores(
             network = adopt_next_restore(location, &network, &recorded[..count])?;
         }
         open_archive(location, &network)?.load_handovers()?;
+    }
+    // The store may have lost the record of a restore.
+    if choice != Some(ArchivedRestores::Ignore)
+        && let Some(generation) = open_archive(location, &network)?.find_later_generation()?
+    {
+        bail!(
+            "the archive has blocks from after restore {generation}, which genesis.json lacks. If this network has run since that \
+             restore, use its genesis.json. If it was a drill, pass --archived-restores ignore"
+        );
     }
     Ok(network)
 }

@@ -1,6 +1,7 @@
 //! The messages between `mojave restore plan` and the hosts, which listen at their validators' addresses.
 //!
-//! All hosts of a restore run one release, so the format has no version.
+//! The plan and all hosts must have one format. After an incompatible change, [`HostReply::Summary`] takes a new tag, so
+//! that a plan never starts with a host that could not finish it.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_crypto::{Digest, Domain, Signature, hash_bulk};
@@ -144,7 +145,8 @@ pub enum HostOutcome {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum HostReply {
-    Summary(Box<ValidatorSummary>),
+    /// The summary of a host with release 0.2.0.
+    OutdatedSummary(Box<ValidatorSummary>),
     /// A validator answers at that address.
     ValidatorRunning,
     Page(Option<ManifestPage>),
@@ -158,6 +160,7 @@ pub enum HostReply {
     Installing,
     Received,
     Approval(Option<Signature>),
+    Summary(Box<ValidatorSummary>),
 }
 
 pub fn encode_frame(call_id: u64, message: &impl BorshSerialize) -> Vec<u8> {

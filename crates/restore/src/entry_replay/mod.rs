@@ -119,11 +119,14 @@ pub fn restore_host(options: &RestoreOptions, show_progress: ProgressSink<'_>) -
     survivors::require_stopped_network(&own)?;
     nonces.require_usable(&own, directory)?;
     let (lost, begun) = find_lost_network(location, own, *archived_restores)?;
+    let archive = open_archive(location, &lost)?;
+    // The first checkpoints after an activation may form no consistent cut.
+    let follows_execution =
+        lost.is_genesis_checkpoint() || lost.genesis.restores.last().is_some_and(Restore::is_executed);
     ensure!(
-        !has_checkpoints(location, &lost)?,
+        !has_checkpoints(location, &lost)? || !follows_execution && !archive.has_cut_record()?,
         "this network runs protocol 5, so omit --nonces: run `mojave restore` on each host, and `mojave restore plan` once"
     );
-    let archive = open_archive(location, &lost)?;
     let generation = find_unused_generation(&archive, &lost)?;
     let extend_restores =
         |restore| replace_restores(&lost, append_restore(&lost.genesis.restores, restore, generation));

@@ -6,6 +6,7 @@ mod own_blocks;
 mod plan_checks;
 mod replay;
 mod server;
+mod uncertified_commits;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
@@ -26,7 +27,9 @@ use serde::Serialize;
 use self::approvals::{approve_plan, wait_for_approvals};
 use self::disk::SurvivingDisk;
 use self::own_blocks::{DiscardCause, KeptBlocks, OwnBlocks, add_certified_handovers};
-use self::plan_checks::{require_consistent_cut, require_current_signer};
+use self::plan_checks::{
+    has_uncertified_handover, require_consistent_cut, require_current_signer, require_replayed_governance,
+};
 use self::replay::HostReplay;
 use self::server::{AcceptedPlan, HostState, Server};
 use crate::installation::{Workspace, adopt_copied_network, install_stores};
@@ -186,11 +189,13 @@ fn install_plan(
         network.get_generation()
     );
     let shards: BTreeSet<_> = validators.iter().map(|id| id.shard).collect();
-    let replay = HostReplay::new((&network, &generations), &archive, workspace, progress, shards.len());
+    let networks = (&*network, source_genesis.is_none().then_some(own), &generations);
+    let replay = HostReplay::new(networks, &archive, workspace, progress, shards.len());
     let check_state = |executor: &Executor| {
         // The operator of a copy has other keys than that of its source.
         if source_genesis.is_none() {
             require_current_signer(executor, own, *signer)?;
+            require_replayed_governance(executor, &network)?;
         }
         require_consistent_cut(executor, restore, shard_ends)
     };
@@ -207,6 +212,7 @@ fn install_plan(
     })?;
     if source_genesis.is_none() {
         let own = &add_certified_handovers(own, &network)?;
+        let has_handover = has_uncertified_handover(own, &network)?;
         let own_blocks = OwnBlocks {
             own,
             network: &network,
@@ -223,14 +229,17 @@ fn install_plan(
         )?;
         let members = all_validators.iter().zip(servers).filter(|(id, _)| is_live(id));
         members.for_each(|(_, server)| approve_plan(own, digest, server));
+        let states = kept_shards.iter().map(|kept| &*kept.network);
         if unconfirmed_count > max_discarded_block_count {
-            let states = kept_shards.iter().map(|kept| &*kept.network);
             wait_for_approvals((host, servers), (own, states), digest, progress).map_err(|error| {
                 anyhow!(
                     "the plan discards {unconfirmed_count} certified blocks that this host has, and {error:#}; to accept that \
                      loss, run `mojave restore --max-discarded-blocks {unconfirmed_count}` on this host"
                 )
             })?;
+        } else if has_handover {
+            wait_for_approvals((host, servers), (own, states), digest, progress)
+                .context("the plan has a handover without a certificate")?;
         }
     }
     progress.set_stage("Writing the data directories")?;

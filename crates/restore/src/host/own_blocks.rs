@@ -126,17 +126,23 @@ impl OwnBlocks<'_> {
     /// Replays the shard again, since only its execution authenticates an archived commit.
     fn has_lost_dependency(
         &self,
-        last_header: &BlockHeader,
+        (last_header, tip_generation): (&BlockHeader, usize),
         disks: &[&Mutex<SurvivingDisk>],
         environment: &dyn PlanEnvironment,
         rng: &mut ChaCha20Rng,
     ) -> Result<bool> {
         let shard = last_header.shard;
-        let (Some(previous), Some(restore)) =
+        let (Some(mut previous), Some(restore)) =
             (self.generations.undo_last_restore(), self.network.genesis.restores.last())
         else {
             return Ok(false);
         };
+        // A repeated plan keeps the restores of its earlier attempts, in whose generations this host has no block.
+        while previous.get_newest().get_generation() > tip_generation.max(last_header.epoch.get_generation())
+            && let Some(earlier) = previous.undo_last_restore()
+        {
+            previous = earlier;
+        }
         let archive = open_archive(self.location, previous.get_newest())?;
         let (inputs, sources) =
             (ArchivedInputs::new(&archive, shard), Vec::from_iter(disks.iter().copied().map(DiskSource)));
@@ -175,11 +181,17 @@ impl OwnBlocks<'_> {
         let rng = &mut ChaCha20Rng::from_seed(rand::random());
         // A generation that has run since the fork has chosen its chain.
         let generation = kept.certified_header.as_ref().map(|header| header.epoch.get_generation());
-        let mut tips = disks.iter().flat_map(|disk| self.list_tips(kept.last_header.shard, &lock(disk)));
-        if tips.all(|tip| Some(tip.position.0) <= generation) && self.has_passed_fork(kept, rng) {
+        let tips = disks.iter().flat_map(|disk| self.list_tips(kept.last_header.shard, &lock(disk)));
+        let tip_generation = tips.map(|tip| tip.position.0).max();
+        if tip_generation <= generation && self.has_passed_fork(kept, rng) {
             return Ok(Some(DiscardCause::Fork));
         }
-        let is_blocked = self.has_lost_dependency(&kept.last_header, disks, environment, rng)?;
+        let is_blocked = self.has_lost_dependency(
+            (&kept.last_header, tip_generation.unwrap_or(0)),
+            disks,
+            environment,
+            rng,
+        )?;
         Ok(is_blocked.then_some(DiscardCause::LostDependency))
     }
 }

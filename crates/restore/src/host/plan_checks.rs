@@ -3,7 +3,9 @@
 use anyhow::{Context, Result, ensure};
 use mojave_crypto::{MerkleTree, PublicKey, hash_leaf};
 use mojave_execution::Executor;
-use mojave_types::{ChannelState, Height, Network, Restore, ShardId, encode};
+use mojave_types::{
+    BlockHeader, CONTROL_SHARD, ChannelState, Governance, Height, Network, Restore, ShardId, encode,
+};
 
 use crate::protocol::ShardEnd;
 
@@ -17,6 +19,41 @@ pub fn require_current_signer(executor: &Executor, own: &Network, signer: Public
          current genesis.json to this host"
     );
     Ok(())
+}
+
+/// Fails if `executor` is of the control shard, and `planned` has other proposals or their results than its state.
+pub fn require_replayed_governance(executor: &Executor, planned: &Network) -> Result<()> {
+    // The operator may edit addresses.
+    let encode_decisions =
+        |governance: &Governance| encode(&Governance { addresses: Default::default(), ..governance.clone() });
+    ensure!(
+        executor.get_header().shard != CONTROL_SHARD
+            || encode_decisions(executor.get_governance()) == encode_decisions(&planned.governance),
+        "the governance in the plan's genesis.json is not that of the ledger at the cut"
+    );
+    Ok(())
+}
+
+/// Returns whether `planned` has a handover without a certificate that `own` lacks. Only the hosts of its shard replay that, so
+/// the others need their approvals. It fails for one before the cut, which no host may replay.
+pub fn has_uncertified_handover(own: &Network, planned: &Network) -> Result<bool> {
+    let (known, mut has_handover) = (own.build_current_genesis().handovers, false);
+    for header in planned.genesis.handovers.iter().map(|handover| &handover.certificate.header) {
+        let BlockHeader { shard, height, epoch, .. } = *header;
+        if planned.find_uncertified_hash(shard, height, epoch.get_generation()).is_some()
+            && !planned.is_discarded(header)
+            && known.iter().all(|handover| handover.certificate.header != *header)
+        {
+            let cut = planned.genesis.restores.last().and_then(|restore| restore.manifest.get(shard.index()));
+            ensure!(
+                cut.is_some_and(|cut| cut.kept_headers.last.header_hash == header.compute_hash()),
+                "the plan has a handover in block {height} of shard {shard}, which has no certificate; if an earlier restore has \
+                 kept that block, copy its genesis.json to this host"
+            );
+            has_handover = true;
+        }
+    }
+    Ok(has_handover)
 }
 
 /// Returns the view that the last block of `peer` in `restore` has of its channels with `shard`.

@@ -6,6 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
 use mojave_archive::{Archive, ArchivedInputs};
+use mojave_consensus::Commit;
 use mojave_crypto::Digest;
 use mojave_execution::{CacheConfig, Executor};
 use mojave_recovery::{
@@ -18,6 +19,7 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
 use super::own_blocks::KeptBlocks;
+use super::uncertified_commits::CommitVerifier;
 use crate::installation::Workspace;
 use crate::progress::{RestoreProgress, lock};
 use crate::scratch_stores::{ScratchStores, convert_error, divide_cache};
@@ -31,11 +33,14 @@ struct ReplayedBlocks {
     certified_header: Option<BlockHeader>,
     /// Of the blocks after that.
     uncertified_hashes: BTreeSet<Digest>,
+    verifier: CommitVerifier,
 }
 
 pub struct HostReplay<'a> {
     /// The network that is to run.
     network: &'a Network,
+    /// The host's own. A copy has none, since its operator trusts the source.
+    own: Option<&'a Network>,
     /// Of the network that has made the blocks.
     generations: &'a Generations,
     archive: &'a Archive,
@@ -53,6 +58,31 @@ impl PlanEnvironment for HostReplay<'_> {
 
     fn get_cache_config(&self) -> CacheConfig {
         divide_cache(self.shard_count)
+    }
+
+    fn observe_next_commit(
+        &self,
+        network: &Network,
+        executor: &Executor,
+        commit: &Commit,
+        origin: &Origin,
+    ) -> Result<(), PlanError> {
+        let (Some(own), Origin::Archived { certificate, .. }) = (self.own, origin) else { return Ok(()) };
+        let header = &certificate.header;
+        let find_named_hash = |network: &Network| {
+            network.find_uncertified_hash(header.shard, header.height, header.epoch.get_generation())
+        };
+        // The other shards must not wait for the signatures.
+        let mut verifier =
+            std::mem::take(&mut lock(&self.replayed_blocks).entry(header.shard).or_default().verifier);
+        match find_named_hash(self.network) {
+            Some(hash) if find_named_hash(own) != Some(hash) => verifier
+                .verify_commit((self.archive, network), executor, (commit, header))
+                .map_err(convert_error)?,
+            _ => verifier.accept_commit(),
+        }
+        lock(&self.replayed_blocks).entry(header.shard).or_default().verifier = verifier;
+        Ok(())
     }
 
     fn observe_commit(&self, shard: ShardId, commit: ReplayedCommit<'_>) -> Result<(), PlanError> {
@@ -81,14 +111,14 @@ impl PlanEnvironment for HostReplay<'_> {
 
 impl<'a> HostReplay<'a> {
     pub fn new(
-        (network, generations): (&'a Network, &'a Generations),
+        (network, own, generations): (&'a Network, Option<&'a Network>, &'a Generations),
         archive: &'a Archive,
         workspace: &'a Workspace,
         progress: &'a RestoreProgress,
         shard_count: usize,
     ) -> Self {
         let (stores, replayed_blocks) = (ScratchStores::new(workspace), Mutex::default());
-        Self { network, generations, archive, stores, progress, shard_count, replayed_blocks }
+        Self { network, own, generations, archive, stores, progress, shard_count, replayed_blocks }
     }
 
     /// Writes the genesis store of the new generation of `shard` to `path`, unless `check_state` refuses the state at the cut.
@@ -103,8 +133,9 @@ impl<'a> HostReplay<'a> {
         let chain = ShardChain::open(self.generations, shard, ShardSources::from_archive(&inputs), &mut rng)?;
         let cut = replay_shard(&chain, self, &mut rng)?;
         check_state(cut.replay.get_executor())?;
-        let ReplayedBlocks { certificate, certified_header, uncertified_hashes } =
+        let ReplayedBlocks { certificate, certified_header, uncertified_hashes, verifier } =
             lock(&self.replayed_blocks).remove(&shard).unwrap_or_default();
+        verifier.require_signed_state()?;
         let start_header =
             cut.checkpoint.as_ref().map(|(_, checkpoint)| checkpoint.certificate.header.clone());
         let kept = KeptBlocks {

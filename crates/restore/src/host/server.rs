@@ -1,9 +1,9 @@
 //! Answers `mojave restore plan` at the address of one stopped validator.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use mojave_crypto::{Digest, PublicKey, SecretKey, Signature};
@@ -18,6 +18,8 @@ use crate::protocol::{
 };
 
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A plan repeats its request at once after each reply, and after 60 s without one.
+const PLAN_SILENCE_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The plan that a host installs. It accepts no second one.
 pub struct AcceptedPlan {
@@ -49,7 +51,7 @@ pub struct Server {
     pub disk: Mutex<SurvivingDisk>,
     /// Whether the plan has acknowledged the final outcome.
     pub is_acknowledged: AtomicBool,
-    /// Whether a connection that has sent a part of a plan is open.
+    /// Whether a connection that has sent a part of a plan is open, and not silent like that of a suspended process.
     pub is_connected: AtomicBool,
 }
 
@@ -141,7 +143,7 @@ impl Server {
 
     /// Serves until the host stops.
     pub fn serve_requests(&self, host: &HostState, mut endpoint: Endpoint) -> Result<()> {
-        let (mut json, mut plan_clients) = (Vec::new(), BTreeSet::new());
+        let (mut json, mut plan_clients) = (Vec::new(), BTreeMap::new());
         while !host.is_stopping.load(Ordering::Relaxed) {
             let (mut requests, mut closed_clients) = (Vec::new(), Vec::new());
             endpoint.poll(Some(POLL_INTERVAL), &mut |event| match event {
@@ -153,14 +155,18 @@ impl Server {
             })?;
             for (client, (call_id, request)) in requests {
                 if endpoint.is_archiver(client) {
-                    if matches!(request, HostRequest::WritePlan { .. } | HostRequest::Install(_)) {
-                        plan_clients.insert(client);
+                    if matches!(request, HostRequest::WritePlan { .. } | HostRequest::Install(_))
+                        || plan_clients.contains_key(&client)
+                    {
+                        plan_clients.insert(client, Instant::now());
                     }
                     let reply = self.handle_request(host, &mut json, request);
                     endpoint.send(Peer::Client(client), Lane::Data, &encode_frame(call_id, &reply));
                 }
             }
-            plan_clients.retain(|client| !closed_clients.contains(client));
+            plan_clients.retain(|client, requested_at| {
+                !closed_clients.contains(client) && requested_at.elapsed() < PLAN_SILENCE_TIMEOUT
+            });
             self.is_connected.store(!plan_clients.is_empty(), Ordering::Relaxed);
             endpoint.flush();
         }

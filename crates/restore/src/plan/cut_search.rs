@@ -16,8 +16,10 @@ use super::recorder::{Recorder, Recording};
 use super::report::PlanReport;
 use super::retired_shards::RetiredCut;
 
-/// A running archiver stores the blocks on which its last ones depend within this time.
+/// A running archiver normally stores the inputs of its last blocks within this time.
 const ARCHIVER_DELAY: Duration = Duration::from_secs(15);
+/// After this many delays, the archiver itself reports the backup as behind.
+const MAX_DELAY_COUNT: usize = 4;
 
 pub struct PlannedCut {
     /// The replayed shards in ascending order. They may include some whose addition the cut lacks.
@@ -49,7 +51,7 @@ pub fn run_with_chains<T>(
 fn explain_error(error: PlanError, generations: &Generations) -> anyhow::Error {
     match error {
         PlanError::NoCheckpoint(_) if !can_start_from_genesis(generations) => anyhow!(
-            "{error}. If the network has not run protocol 5, restore it with --nonces, as docs/restore-before-protocol-5.md describes"
+            "{error}. If the network has not run protocol 5, or has only just activated it, restore it with --nonces, as docs/restore-before-protocol-5.md describes"
         ),
         PlanError::Imbalance(_) => {
             anyhow!("{error}. If `mojave audit` has reported that before, pass --allow-imbalance")
@@ -62,7 +64,7 @@ fn explain_error(error: PlanError, generations: &Generations) -> anyhow::Error {
 }
 
 /// Without survivors the network may be running. If the run then ends before a block that was archived at its start, it is
-/// repeated once.
+/// repeated once, and again while the archive grows.
 pub fn find_cut(
     generations: &Generations,
     survivors: &[Vec<Survivor<'_>>],
@@ -86,15 +88,19 @@ pub fn find_cut(
             let read_cut = |retirement: &_| RetiredCut::read(network, archive, *retirement);
             let retired_cuts: Vec<_> = cut.retirements.iter().map(read_cut).collect::<Result<_>>()?;
             let report = PlanReport::new(generations, (&cut, &retired_cuts), chains, survivors);
-            Ok(PlannedCut { cuts: cut.shards, retired_cuts, report })
+            Ok((PlannedCut { cuts: cut.shards, retired_cuts, report }, recorder.known_heights.clone()))
         })
     };
-    let planned = run_planner()?;
-    if !may_be_running || planned.report.discarded_block_count == 0 {
-        return Ok(planned);
+    let (mut previous_heights, mut delay_count) = (Vec::new(), 0);
+    loop {
+        let (planned, heights) = run_planner()?;
+        let may_improve = may_be_running && heights != previous_heights && delay_count < MAX_DELAY_COUNT;
+        if !may_improve || planned.report.discarded_block_count == 0 {
+            return Ok(planned);
+        }
+        drop(planned);
+        (previous_heights, delay_count) = (heights, delay_count + 1);
+        progress.set_stage("Waiting for the archiver, in case it runs")?;
+        std::thread::sleep(ARCHIVER_DELAY);
     }
-    drop(planned);
-    progress.set_stage("Waiting for the archiver, in case it runs")?;
-    std::thread::sleep(ARCHIVER_DELAY);
-    run_planner()
 }

@@ -96,6 +96,14 @@ impl<'a> Hosts<'a> {
                     Vec::from_iter(threads.into_iter().map(|thread| thread.join().unwrap_or_default())),
                 )
             });
+            let all_replies = replies.iter().chain(other_replies.iter().flatten());
+            let outdated = all_replies.filter(|(_, reply)| matches!(reply, HostReply::OutdatedSummary(_)));
+            let outdated_ids = BTreeSet::from_iter(outdated.map(|(id, _)| id));
+            ensure!(
+                outdated_ids.is_empty(),
+                "the hosts of the validators {} run `mojave restore` of release 0.2.0. Install this release there, and run it again",
+                join_ids(outdated_ids)
+            );
             for (group, replies) in other_members.iter_mut().zip(other_replies) {
                 for (id, reply) in replies {
                     if let HostReply::Summary(summary) = reply

@@ -132,6 +132,24 @@ impl ShardPublication<'_> {
         self.source.build_header_tree(headers.unwrap_or(std::slice::from_ref(self.cut.get_header())))
     }
 
+    /// Stores the records with which hosts verify the commits from the logs that no certificate follows.
+    fn store_signed_records(&self, inputs: &ArchivedInputs<'_>) -> Result<()> {
+        let unsigned = self
+            .record
+            .commits
+            .iter()
+            .rev()
+            .take_while(|archived| archived.certificate.signatures.is_empty());
+        let floor_rounds =
+            unsigned.filter_map(|archived| self.record.floor_rounds.get(&archived.previous_height));
+        let Some(floor_round) = floor_rounds.min() else { return Ok(()) };
+        let records = self.record.signed_records.iter().filter(|record| record.round >= *floor_round);
+        inputs.store_signed_records(
+            self.cut.get_header(),
+            &Vec::from_iter(records.map(|record| &record.bytes[..])),
+        )
+    }
+
     /// Stores what the replay has read or made, unless `destination` has it. `sources` are those of the replay.
     pub fn store_inputs(
         &mut self,
@@ -166,6 +184,7 @@ impl ShardPublication<'_> {
             archived.certificate =
                 self.record.certificates.get(&archived.get_height()).unwrap_or(&archived.certificate).clone();
         }
+        self.store_signed_records(&inputs)?;
         let get_generation =
             |archived: &mojave_recovery::ArchivedCommit| archived.certificate.header.epoch.get_generation();
         for run in self.record.commits.chunk_by(|left, right| {

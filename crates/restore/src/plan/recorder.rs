@@ -5,13 +5,14 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use anyhow::{Context, Result};
 use mojave_archive::Archive;
+use mojave_consensus::{Commit, SignedRecord, decode_position_floor};
 use mojave_crypto::Digest;
-use mojave_execution::CacheConfig;
+use mojave_execution::{CacheConfig, Executor};
 use mojave_recovery::{ArchivedCommit, Origin, PlanEnvironment, PlanError, ReplayedCommit};
 use mojave_sync::StateStore;
 use mojave_types::storage::StateReader;
 use mojave_types::volume::SealTask;
-use mojave_types::{BlockHeader, Certificate, Height, ShardId, encode};
+use mojave_types::{BlockHeader, Certificate, Height, Network, Round, ShardId, encode};
 
 use crate::progress::{RestoreProgress, lock};
 use crate::scratch_stores::{ScratchStores, convert_error, divide_cache};
@@ -33,6 +34,10 @@ pub struct ShardRecord {
     pub certificates: BTreeMap<Height, Certificate>,
     /// The staged buckets of all replayed commits, each with the first block that needs it.
     pub buckets: BTreeMap<Digest, BlockHeader>,
+    /// The proposals and votes from which the commits of the logs follow.
+    pub signed_records: Vec<SignedRecord>,
+    /// For each of those commits, the lowest round that it can concern. By the height before it.
+    pub floor_rounds: BTreeMap<Height, Round>,
 }
 
 /// Which of its results the run keeps.
@@ -70,18 +75,41 @@ impl PlanEnvironment for Recorder<'_> {
     }
 
     fn find_target_height(&self, shard: ShardId) -> Option<Height> {
-        (self.recording == Recording::Headers).then(|| self.known_heights[shard.index()])
+        (self.recording != Recording::Missing).then(|| self.known_heights[shard.index()])
     }
 
     fn allows_imbalance(&self) -> bool {
         self.allows_imbalance
     }
 
+    fn observe_next_commit(
+        &self,
+        _: &Network,
+        executor: &Executor,
+        _: &Commit,
+        origin: &Origin,
+    ) -> Result<(), PlanError> {
+        if !matches!(origin, Origin::Archived { .. }) {
+            let position = executor.get_position().filter(|_| !executor.has_ended_term());
+            let floor_rounds = &mut lock(&self.records[executor.get_header().shard.index()]).floor_rounds;
+            floor_rounds.insert(executor.get_height(), position.map_or(Round(0), decode_position_floor));
+        }
+        Ok(())
+    }
+
     fn observe_commit(&self, shard: ShardId, replayed: ReplayedCommit<'_>) -> Result<(), PlanError> {
-        let ReplayedCommit { previous_height, commit, mut bucket_roots, origin, blocks, are_blocks_archived } =
-            replayed;
-        let Some(header) = blocks.last().map(|block| &block.header) else { return Ok(()) };
+        let ReplayedCommit {
+            previous_height,
+            commit,
+            mut bucket_roots,
+            origin,
+            blocks,
+            are_blocks_archived,
+            signed_records,
+        } = replayed;
         let mut record = lock(&self.records[shard.index()]);
+        record.signed_records.extend(signed_records);
+        let Some(header) = blocks.last().map(|block| &block.header) else { return Ok(()) };
         self.progress
             .set_height(shard, header.height, self.known_heights[shard.index()])
             .map_err(convert_error)?;

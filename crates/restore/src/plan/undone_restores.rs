@@ -47,6 +47,13 @@ pub fn undo_unstarted_restores(
         {
             break;
         }
+        // Its earlier generations are those of its source, whose certificates do not count under its id.
+        ensure!(
+            archive
+                .open_source()?
+                .is_none_or(|source| source.get_generation() <= previous.get_newest().get_generation()),
+            "this network is a copy that has no block of its own; start it, or repeat the plan with --as-new-network"
+        );
         generations = previous;
         open_archive(location, generations.get_newest())?.load_handovers()?;
         for survivor in survivors.iter().flatten() {

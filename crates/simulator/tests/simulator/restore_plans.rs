@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
-use mojave_consensus::Commit;
+use mojave_consensus::{Commit, LogReplay, SignedRecord, decode_position_floor};
 use mojave_crypto::Digest;
-use mojave_execution::CacheConfig;
+use mojave_execution::{CacheConfig, Executor};
 use mojave_recovery::{
-    ArchivedCommit, Generations, InputSource, PlanEnvironment, PlanError, ReplayedCommit, ShardSources,
-    open_chains, plan_restore,
+    ArchivedCommit, Generations, InputSource, Origin, PlanEnvironment, PlanError, ReplayedCommit,
+    ShardSources, open_chains, plan_restore,
 };
 use mojave_simulator::{Counter, Fault, Scenario, World};
 use mojave_storage::memory::MemoryDisk;
@@ -16,7 +16,8 @@ use mojave_sync::{StateStore, StoredInputs, StoredRows};
 use mojave_types::archive::ArchiveError;
 use mojave_types::checkpoint::{CertifiedCheckpoint, CheckpointRoot, ManifestPage};
 use mojave_types::storage::Log;
-use mojave_types::{BlockId, Change, Governance, Height, Network, ShardEvent, ShardId};
+use mojave_types::{BlockId, Change, Governance, Height, Network, Round, ShardEvent, ShardId};
+use mojave_validator::start_log_replay;
 use rand::SeedableRng;
 use rand_chacha::ChaCha20Rng;
 
@@ -95,13 +96,42 @@ impl InputSource for TestSource {
 /// The replayed commits of each shard, with their blocks.
 type History = BTreeMap<ShardId, Vec<(Commit, Vec<BlockId>)>>;
 
+/// What a host needs to verify the last commits of one shard, if they have no certificate.
+#[derive(Default)]
+struct SignedCommits {
+    records: Vec<SignedRecord>,
+    /// Each with an empty replay that starts before it, and the floor of that.
+    commits: Vec<(Commit, LogReplay, Round)>,
+}
+
+impl SignedCommits {
+    const MAX_COMMIT_COUNT: usize = 2;
+
+    fn assert_records_decide_commits(self) {
+        for (commit, mut logs, floor) in self.commits {
+            let records = self.records.iter().filter(|record| record.round >= floor);
+            records.for_each(|record| logs.insert_record(&record.bytes));
+            commit.batches.iter().for_each(|(_, batch)| logs.insert_batch(batch.clone()));
+            let derived = logs.next_commit().or_else(|| logs.peek_tentative_commit());
+            assert_eq!(derived.map(|derived| derived.compute_digest()), Some(commit.compute_digest()));
+        }
+    }
+}
+
 /// The second field has the target heights, indexed by shard.
 #[derive(Default)]
-struct TestEnvironment(Mutex<History>, Vec<Height>);
+struct TestEnvironment(Mutex<History>, Vec<Height>, Mutex<BTreeMap<ShardId, SignedCommits>>);
+
+impl TestEnvironment {
+    fn update_signed_commits(&self, shard: ShardId, update: impl FnOnce(&mut SignedCommits)) {
+        update(self.2.lock().expect("no thread has panicked").entry(shard).or_default())
+    }
+}
 
 impl PlanEnvironment for TestEnvironment {
     fn create_store(&self, shard: ShardId) -> Result<Arc<dyn StateStore>, PlanError> {
         self.0.lock().expect("no thread has panicked").insert(shard, Vec::new());
+        self.update_signed_commits(shard, |signed| *signed = SignedCommits::default());
         Ok(MemoryDisk::default().open().store)
     }
 
@@ -113,7 +143,29 @@ impl PlanEnvironment for TestEnvironment {
         self.1.get(shard.index()).copied()
     }
 
+    fn observe_next_commit(
+        &self,
+        network: &Network,
+        executor: &Executor,
+        commit: &Commit,
+        origin: &Origin,
+    ) -> Result<(), PlanError> {
+        if !matches!(origin, Origin::Archived { .. })
+            && let Some(Ok(logs)) = start_log_replay(network, executor, [0; 32])
+        {
+            let position = executor.get_position().filter(|_| !executor.has_ended_term());
+            self.update_signed_commits(executor.get_header().shard, |signed| {
+                signed
+                    .commits
+                    .insert(0, (commit.clone(), logs, position.map_or(Round(0), decode_position_floor)));
+                signed.commits.truncate(SignedCommits::MAX_COMMIT_COUNT);
+            });
+        }
+        Ok(())
+    }
+
     fn observe_commit(&self, shard: ShardId, replayed: ReplayedCommit<'_>) -> Result<(), PlanError> {
+        self.update_signed_commits(shard, |signed| signed.records.extend(replayed.signed_records));
         let ids = replayed.blocks.iter().map(|block| block.header.compute_id()).collect();
         self.0
             .lock()
@@ -156,7 +208,7 @@ fn plan_cut(world: &World, sources: &[Vec<TestSource>]) -> (Vec<ShardCut>, Histo
     plan_cut_in(TestEnvironment::default(), world, sources)
 }
 
-/// Also asserts that every channel can continue from the cut.
+/// Also asserts that every channel can continue from the cut, and that hosts can verify its last commits.
 fn plan_cut_in(
     environment: TestEnvironment,
     world: &World,
@@ -175,6 +227,12 @@ fn plan_cut_in(
             receiver.get_header()
         );
     }
+    environment
+        .2
+        .into_inner()
+        .expect("no thread has panicked")
+        .into_values()
+        .for_each(SignedCommits::assert_records_decide_commits);
     let summarize_cut = |cut: mojave_recovery::ShardCut| ShardCut {
         last_block: cut.get_header().compute_id(),
         checkpoint: cut.checkpoint.map(|(root, _)| root),
@@ -417,7 +475,7 @@ fn plan_with_target_heights_ends_at_a_consistent_cut_before_its_sources_do() -> 
         if sample_index % 4 == 0 {
             targets = heights;
         } else if sample_index % 4 == 3 {
-            let environment = TestEnvironment(Mutex::default(), targets.clone());
+            let environment = TestEnvironment(Mutex::default(), targets.clone(), Mutex::default());
             let (cuts, _) = plan_cut_in(environment, script, &read_disks(script, &[0, 1]));
             assert!(
                 cuts.iter().zip(&targets).all(|(cut, target)| cut.last_block.height >= *target),

@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use mojave_crypto::Digest;
-use mojave_network::{CallClient, Endpoint, EndpointConfig, Identity, Limits};
+use mojave_network::{CallClient, Endpoint, EndpointConfig, Event, Identity, Limits};
 use mojave_restore::protocol::{
-    HostOutcome, HostReply, HostRequest, Plan, ShardEnd, compute_plan_message, create_approval_domain,
-    decode_reply, encode_frame,
+    HostOutcome, HostReply, HostRequest, Plan, SUMMARY_CALL_ID, ShardEnd, compute_plan_message,
+    create_approval_domain, decode_reply, encode_frame,
 };
 use mojave_types::{
-    BlockHeader, ChannelState, ClientCredential, Genesis, HeaderTree, Restore, RestoreNonce, ShardManifest,
-    ValidatorId,
+    BlockHeader, Certificate, ChannelState, ClientCredential, Genesis, Governance, Handover, HeaderTree,
+    Lane, Restore, RestoreNonce, ShardEvent, ShardManifest, ValidatorId, hash_events,
 };
 
 use super::by_execution::ARCHIVE_OPTION;
@@ -62,12 +62,14 @@ impl Operator {
     /// Returns a plan that ends at `headers`, and records its start in the archive.
     fn build_plan(&self, fixture: &Fixture, headers: [BlockHeader; 2], shard_ends: Vec<ShardEnd>) -> Plan {
         let build_manifest = |(id, header): (&ValidatorId, &BlockHeader)| {
-            let HostReply::Summary(summary) = self.call_host(*id, &HostRequest::GetSummary) else {
-                panic!("no summary")
+            let read_nonce = || match self.call_host(*id, &HostRequest::GetSummary) {
+                HostReply::Summary(summary) => summary.nonce,
+                _ => panic!("no summary"),
             };
+            let own_nonce = fixture.get_path(&format!("h1/validators/{id}")).exists().then(read_nonce);
             let get_nonce = |index| RestoreNonce {
                 index,
-                value: if index == id.index { summary.nonce } else { Digest([1; 32]) },
+                value: own_nonce.filter(|_| index == id.index).unwrap_or(Digest([1; 32])),
             };
             let nonces = self.network.committee_size.members().iter().map(get_nonce).collect();
             ShardManifest { kept_headers: HeaderTree::new(header), nonces, is_executed: true }
@@ -273,4 +275,91 @@ fn host_discards_blocks_behind_a_lost_dependency_only_with_the_approval_of_that_
             outcome => panic!("{approving_shard_count} shards have approved: {outcome:?}"),
         }
     }
+}
+
+#[test]
+fn host_refuses_a_governance_that_the_ledger_has_not_decided() {
+    let _lock = lock_machine();
+    let (fixture, _) = create_network_with_credit();
+    let operator = Operator::connect(&fixture);
+    let headers = [0, 1].map(|shard| BlockHeader { shard: ShardId(shard), ..BlockHeader::default() });
+    let mut plan = operator.build_plan(&fixture, headers, Vec::new());
+    let mut governance = Governance::clone(&operator.network.governance);
+    governance.applied_digests.push(Digest([1; 32]));
+    governance.settings.parameters.fee_bps += 1;
+    plan.genesis.governance = Some(governance);
+    let cause = operator.read_refusal(&plan);
+    assert!(cause.contains("is not that of the ledger at the cut"), "{cause}");
+}
+
+#[test]
+fn host_takes_an_uncertified_handover_of_another_shard_only_with_its_approvals() {
+    let _lock = lock_machine();
+    let (fixture, _) = create_network_with_credit();
+    fs::remove_dir_all(fixture.get_path("h1/validators/1-0")).unwrap();
+    let operator = Operator::connect(&fixture);
+    let mut members = operator.network.get_committee(ShardId(1)).unwrap().to_members();
+    members[3].public_key = operator.credential.secret_key.public_key();
+    let channels = vec![ChannelState::default(); 2];
+    let leaves =
+        channels.iter().map(|state| mojave_crypto::hash_leaf(&mojave_types::encode(state))).collect();
+    let header = BlockHeader {
+        shard: ShardId(1),
+        height: Height(1),
+        events_hash: hash_events(&[ShardEvent::CommitteeEnded(members.clone())]),
+        channels_root: mojave_crypto::MerkleTree::new(leaves).root(),
+        ..BlockHeader::default()
+    };
+    let shard_ends = vec![ShardEnd { header: header.clone(), channels }];
+    let mut plan = operator.build_plan(&fixture, [BlockHeader::default(), header.clone()], shard_ends);
+    plan.genesis.restores[0].uncertified_blocks.push(header.compute_id());
+    let certificate =
+        Certificate { header, descendants: Vec::new(), signers: Default::default(), signatures: Vec::new() };
+    plan.genesis.handovers.push(Handover { certificate, members });
+
+    let outcome = operator.wait_for_outcome(&plan, |outcome| !matches!(outcome, HostOutcome::Running));
+    assert!(matches!(outcome, HostOutcome::AwaitingApprovals), "{outcome:?}");
+    operator.call_host(operator.ids[0], &HostRequest::EndApprovals);
+    let cause = operator.read_refusal(&plan);
+    assert!(cause.contains("a handover without a certificate"), "{cause}");
+}
+
+#[test]
+fn plan_changes_nothing_while_a_host_has_the_restore_of_an_earlier_release() {
+    let _lock = lock_machine();
+    let (fixture, _) = create_network_with_credit();
+    let network = fixture.client.network().clone();
+    let (id, keys) = mojave_node::ValidatorKeys::load_for_network(
+        &fixture.get_path("h4/validators/0-3/validator.key"),
+        &network,
+    )
+    .unwrap();
+    let mut endpoint = Endpoint::new(EndpointConfig {
+        network: network.clone(),
+        identity: Identity::Validator(id, keys.secret_key),
+        listener: Some(mojave_node::bind_listener(&network.find_address(id).unwrap(), None).unwrap()),
+        emulation: None,
+        limits: Limits { uses_datagrams: false, ..Limits::default() },
+    })
+    .unwrap();
+    // Release 0.2.0 encodes it so: tag 0, the nonce, the generation, and no disk, certificate or handover.
+    let summary = (0u8, Digest([1; 32]), (0u64, network.compute_generation_id()), [0u8; 2], 0u32);
+    let mut plan = fixture.start_command(&format!("restore plan {ARCHIVE_OPTION} --directory h1"));
+    wait_until("the plan has ended", || {
+        let mut clients = Vec::new();
+        let mut collect_client = |event: Event<'_>| {
+            if let Event::Frame { from, .. } = event {
+                clients.push(from);
+            }
+        };
+        endpoint.poll(Some(Duration::from_millis(10)), &mut collect_client).unwrap();
+        for client in clients {
+            endpoint.send(client, Lane::Data, &encode_frame(SUMMARY_CALL_ID, &summary));
+        }
+        endpoint.flush();
+        plan.try_wait().unwrap().is_some()
+    });
+    let text = String::from_utf8(plan.wait_with_output().unwrap().stderr).unwrap();
+    assert!(text.contains("validators 0-3 run `mojave restore` of release 0.2.0"), "{text}");
+    assert_eq!(mojave_node::load_network(fixture.get_path("h1/genesis.json")).unwrap().get_generation(), 0);
 }
