@@ -16,6 +16,12 @@ The resend then follows the return in the same channel.
 | Accept the retry and hold its legs back | It needs another state of a cart, in the checker and the model too |
 
 **Cost.** 17 bytes per purchase leg in a pending cart, and one look-up of a row per purchase leg and per purchase or release of held seats. Its time was not measured.
-A plain purchase of named seats is not delayed, so that the main path reads no further row; it can still find the seat off sale. A move of the seller between the return and the retry can still reorder them.
+A plain purchase of named seats is not delayed, so that the main path reads no further row; it can still find the seat off sale.
 
-**Tests.** `retry_follows_the_return_of_a_rejected_cart`; `cart_retry_gets_hold_not_found` in `tests/bugs`
+## After a move
+
+A tester of the core, a model, showed on real processes that 5 of 10 retries still got `hold_not_found` if their buyers moved in between: the retry and the return then took different channels.
+A leg now counts until its seller has confirmed the return, by a message that follows the buyer like a receipt and makes no entry. That holds for a move of either account.
+It costs one message per return, and a retry waits for up to a round trip more.
+
+**Tests.** `retry_follows_the_return_of_a_rejected_cart` and `retry_waits_for_a_return_that_is_in_another_channel_after_a_move`; `cart_retry_gets_hold_not_found` and `cart_retry_overtakes_return_after_move` in `tests/bugs`

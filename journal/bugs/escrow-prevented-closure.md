@@ -15,7 +15,7 @@ A closure did succeed while a failed recall carried the escrow. The money then r
 **Fix.** `Close` voids the holds of money and keeps the escrows and the reserves of carts. A closed issuer pays a refund claim that the event's escrow covers. The controller's new action
 `ReleaseEscrow` has the checks and the fee of the issuer's operation, after which the controller can debit the rest.
 
-**Limits.** A controller cannot cancel an event. If the issuer has not, the money waits until `escrow_until_ms`, at most 1,000 days, and the controller then compensates the holders by transfers.
+**Limits.** A controller cannot cancel an event. If the issuer has not, the money waits until `escrow_until_ms`, at most 1,000 days, and the controller then compensates the holders by transfers. From protocol 6, the holders [can claim it](closed-issuers-escrow-was-stuck.md).
 The escrow of a cancelled event stays until every holder has claimed.
 
 `mojave account show` also called a closed account frozen, because the released answer to `Query::Account` has only that flag. It now reads the controls of a frozen account.

@@ -11,12 +11,12 @@ The bundle of a handoff is among them. The answer with the inherited times inclu
 
 **Cost.** One more read per gateway, shard and second.
 
-**Open.** A restore drops the certificate, and a shard has none from before the activation. It gets one with the next bundle of the shard that is ahead, so the symptom remains while that shard has been down since then.
+**After a restore.** From protocol 6, a restore by execution keeps that row, which is the same on all hosts, unless it discards the certificate's block. The test is `restore_by_execution_keeps_the_certificate_of_an_inherited_time_unless_it_discards_that_block`.
+
+**Open before protocol 6.** A restore drops the certificate, and a shard has none from before the activation. It gets one with the next bundle of the shard that is ahead, so the symptom remains while that shard has been down since then.
 The state of protocol 3 cannot change. A restore could copy the certificate of that shard's last block into the row, but a block has several valid sets of signatures, and a snapshot and a segment may hold different ones.
 Hosts with one restore id could then have [different states](restore-sources-diverge.md), which stops the shard. So the certificate would have to be part of `restores` in `genesis.json`. Neither was implemented.
 `inherited_time_has_a_certificate_while_the_former_owner_is_down_since_a_restore` is expected to fail.
 
 **Tests.** `account_that_leaves_a_shard_that_is_two_days_ahead_can_send_a_request`, `inherited_time_is_a_lead_without_an_answer_of_the_shard_that_was_ahead`
 and `inherited_time_is_reported_while_the_shard_that_was_ahead_is_down`.
-
-**Verdict.** It needs over f wrong clocks and a stopped shard, but a restore that keeps the row would remove it. So it stays a known issue, and is not a limit.

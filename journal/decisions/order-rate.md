@@ -56,6 +56,6 @@ The changes were not measured one by one, and these runs also had the new flow c
 
 - Run with `--no-planner`. The load is even once the rate applies, so the 125 to 250 moves of each run may be a useless reaction to the first second.
 - Make a rejection cheaper than a transfer. Nothing in this change does.
-- The automatic rate sees only the orders that flow control admits. On a shard that executes under 5,000 orders/s it may never start. The validators' reports of refused demand could start it.
+- The automatic rate sees only the orders that flow control admits. On a shard that executes under 5,000 orders/s it may never start. From protocol 6, the validators' reports of refused demand [start it](../bugs/slow-shard-got-no-order-rate.md).
 
 Later runs, the planner and the cost of a rejection are in [the journal of the backlog](overload-backlog.md#real-processes).

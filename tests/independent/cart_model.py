@@ -10,7 +10,7 @@ from history import RequestKey, ViolationError, get_key, require_equal
 from sale_model import RejectionError, reject_if
 
 TIMEOUT_MS = 20_000
-RETURN_WINDOW_MS = 600_000
+RETURN_SERIES_TIMEOUT_MS = 600_000
 RETURN_COOLDOWN_MS = 30_000
 HopResult = tuple[str, str | None]
 """The status and the rejection code."""
@@ -34,13 +34,19 @@ class LegReturns:
     def __init__(self) -> None:
         self._returns: defaultdict[tuple[str, mojave.TicketId], list[tuple[int, str]]] = defaultdict(list)
 
+    def _get_series(self, ticket: mojave.TicketId, entry: mojave.Entry) -> list[tuple[int, str]]:
+        returns = self._returns[entry.account, ticket]
+        if returns and entry.ledger_time_ms - returns[-1][0] >= RETURN_SERIES_TIMEOUT_MS:
+            returns.clear()
+        return returns
+
     def add_return(self, ticket: mojave.TicketId, entry: mojave.Entry) -> None:
-        self._returns[entry.account, ticket].append((entry.ledger_time_ms, entry.sender))
+        self._get_series(ticket, entry).append((entry.ledger_time_ms, entry.sender))
 
     def check_leg(self, ticket: mojave.TicketId, entry: mojave.Entry) -> None:
-        ages = [(entry.ledger_time_ms - time_ms, buyer) for time_ms, buyer in self._returns[entry.account, ticket]]
-        buyers = [buyer for age_ms, buyer in ages if age_ms < RETURN_WINDOW_MS]
-        is_in_cooldown = len(buyers) >= 4 and ages[-1][0] < RETURN_COOLDOWN_MS
+        series = self._get_series(ticket, entry)[-512:]
+        buyers = [buyer for _, buyer in series]
+        is_in_cooldown = len(series) >= 4 and entry.ledger_time_ms - series[-1][0] < RETURN_COOLDOWN_MS
         reject_if(buyers.count(entry.sender) >= 2 or is_in_cooldown, "hold_limit_exceeded")
 
 

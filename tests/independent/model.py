@@ -413,7 +413,7 @@ class Model:
     def _hold_seats(self, key: RequestKey, hold: mojave.HoldSeats, time_ms: int) -> None:
         sale = self._get_running_event(hold.event).sale
         reject_if(not sale.allows_holds, "not_authorized")
-        sale.check_hold_limit(key[0])
+        sale.check_hold_limit(key[0], time_ms)
         tickets = self._select_unsold_tickets(key[0], hold, time_ms)
         reject_if(sum(ticket.terms.face_price for ticket in tickets) > hold.max_total, "price_too_high")
         sale.add_hold(key[0], [ticket.id.seat for ticket in tickets])
@@ -557,7 +557,7 @@ class Model:
         is_primary = order.seller == order.event.issuer
         is_hold = is_primary and isinstance(order, mojave.PurchaseLeg) and not isinstance(order.seats, mojave.HeldSeats)
         if is_hold:
-            self._get_running_event(order.event).sale.check_hold_limit(entry.sender)
+            self._get_running_event(order.event).sale.check_hold_limit(entry.sender, entry.ledger_time_ms)
         if isinstance(order, mojave.PurchaseLeg) and isinstance(order.seats, mojave.NamedSeats):
             for seat in order.seats.numbers:
                 ticket = self.accounts[order.seller].tickets.get(mojave.TicketId(order.event, seat))
@@ -622,6 +622,8 @@ class Model:
         event = self.events[leg.event]
         event.unsold_seats.update((ticket.id.seat, event.sale.find_range(ticket.id.seat)) for ticket in offer.tickets)
         event.sale.restore_holds(entry.sender, offer.held_seats)
+        if not offer.held_seats:
+            event.sale.return_hold(entry.sender, entry.ledger_time_ms)
 
     def deliver_legs(self, key: RequestKey, offers: list[Offer]) -> None:
         tickets = tuple(mark_held(ticket) for offer in offers for ticket in offer.tickets)

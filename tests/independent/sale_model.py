@@ -12,6 +12,7 @@ import mojave_ledger as mojave
 
 from history import ViolationError
 
+RETURNED_HOLD_COOLDOWN_MS = 30_000
 MAX_HELD_SEATS = 16
 
 
@@ -37,6 +38,8 @@ class SaleState:
     allows_holds: bool = False
     max_hold_count: int | None = None
     hold_counts: Counter[str] = field(default_factory=Counter)
+    # By account, the returned legs that still count, and the time of the last one.
+    returned_holds: dict[str, tuple[int, int]] = field(default_factory=dict)
     holders: dict[int, str] = field(default_factory=dict)
     seats_in_recall: set[int] = field(default_factory=set)
 
@@ -93,9 +96,18 @@ class SaleState:
     def require_holds(self, account: str, seats: list[int]) -> None:
         reject_if(any(self.holders.get(seat) != account for seat in seats), "hold_not_found")
 
-    def check_hold_limit(self, account: str) -> None:
-        limit = self.max_hold_count
-        reject_if(limit is not None and self.hold_counts[account] >= limit, "hold_limit_exceeded")
+    def _count_returned_holds(self, account: str, time_ms: int) -> int:
+        count, returned_at_ms = self.returned_holds.get(account, (0, 0))
+        return count if time_ms < returned_at_ms + RETURNED_HOLD_COOLDOWN_MS else 0
+
+    def check_hold_limit(self, account: str, time_ms: int) -> None:
+        limit, count = self.max_hold_count, self.hold_counts[account] + self._count_returned_holds(account, time_ms)
+        reject_if(limit is not None and count >= limit, "hold_limit_exceeded")
+
+    def return_hold(self, account: str, time_ms: int) -> None:
+        if self.max_hold_count is not None and self.hold_counts[account] > 0:
+            self.hold_counts[account] -= 1
+            self.returned_holds[account] = self._count_returned_holds(account, time_ms) + 1, time_ms
 
     def add_hold(self, account: str, seats: list[int]) -> None:
         reject_if(list(self.holders.values()).count(account) + len(seats) > MAX_HELD_SEATS, "quota_exceeded")

@@ -1,11 +1,15 @@
-//! The timeouts of the undecided carts that this shard has started.
+//! The timeouts of the undecided carts whose buyers are on this shard.
 //!
-//! They are replicated state outside all buckets. If a buyer has moved, its timeout follows it like any receipt.
+//! They are replicated state outside all buckets. A handoff takes those of its bucket along, so that no cart depends on
+//! its buyer's former shard. Before protocol 6 they stay, and follow the buyer like any receipt once they are due.
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use mojave_types::{Receipt, RequestKey};
+use mojave_state::State;
+use mojave_types::{BucketMove, Receipt, RequestKey};
+
+use crate::channels::{Channels, Message};
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct CartTimeouts {
@@ -23,6 +27,30 @@ impl CartTimeouts {
     pub fn remove_timeout(&mut self, key: RequestKey) -> Option<Receipt> {
         let deadline_ms = self.deadlines_ms.remove(&key)?;
         self.receipts.remove(&(deadline_ms, key))
+    }
+
+    /// Sends the timeouts of the buckets in `routes` to their destinations. Timers differ, so each has its remaining time.
+    pub fn hand_off_timeouts<'a>(
+        &mut self,
+        state: &mut State,
+        channels: &mut Channels,
+        routes: impl Iterator<Item = &'a BucketMove>,
+        timer_ms: u64,
+    ) {
+        let destinations = BTreeMap::from_iter(routes.map(|route| (route.bucket, route.destination)));
+        if destinations.is_empty() {
+            return;
+        }
+        let timeouts =
+            self.receipts.extract_if(.., |(_, key), _| destinations.contains_key(&key.account.bucket()));
+        for ((deadline_ms, key), receipt) in timeouts {
+            self.deadlines_ms.remove(&key);
+            let message = Message::CartTimeout {
+                remaining_ms: deadline_ms.saturating_sub(timer_ms),
+                receipt: Box::new(receipt),
+            };
+            channels.send_message(state, destinations[&key.account.bucket()], message);
+        }
     }
 
     pub fn get_next_deadline_ms(&self) -> Option<u64> {

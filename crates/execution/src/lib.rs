@@ -27,6 +27,7 @@ mod sealed_lookup;
 mod segment_values;
 mod shard_row;
 mod shard_timer;
+mod slow_sales;
 mod snapshot;
 mod system_row;
 mod version_reports;

@@ -10,6 +10,8 @@ use mojave_types::storage::StateReader;
 
 /// Skewed clocks and faulty authors keep a commit's timestamp behind ledger time by less than this.
 const MAX_LAG_MS: u64 = 10_000;
+/// So the steps of a ledger time that stands still prolong that by at most 1%.
+const MIN_STEP_INTERVAL_MS: u64 = 100;
 
 #[derive(Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ShardTimer {
@@ -43,6 +45,15 @@ impl ShardTimer {
         self.lead_ms = self.lead_ms.saturating_add(standstill_ms);
         self.timestamp_ms = is_standing_still.then_some(previous_ms.max(timestamp_ms));
         standstill_ms
+    }
+
+    /// Returns the part of `standstill_ms`, the result of [`Self::observe_commit`], by which ledger time must advance: 1 ms
+    /// once per `interval_ms` of the timer. Clients date their ids by ledger time, and a seal ends before the newest ids.
+    pub fn take_ledger_step_ms(&mut self, standstill_ms: u64, ledger_time_ms: u64, interval_ms: u64) -> u64 {
+        let elapsed_ms = self.get_time_ms(ledger_time_ms) % interval_ms.max(MIN_STEP_INTERVAL_MS);
+        let step_ms = u64::from(elapsed_ms < standstill_ms);
+        self.lead_ms -= step_ms;
+        step_ms
     }
 
     /// Returns the time of the validators' clocks, if ledger time stands still ahead of it.

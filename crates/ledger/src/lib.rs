@@ -33,12 +33,14 @@ mod step;
 mod tickets;
 
 pub use availability::read_availability;
-pub use carts::{has_returning_seats, is_cart_undecided, list_leg_receipts};
+pub use carts::{change_returning_leg_count, has_returning_seats, is_cart_undecided, list_leg_receipts};
 pub use controls::read_controls;
 pub use draws::{check_admission, load_opening_time_ms, load_scheduled_draw};
 pub use managed_sale::load_buyer;
 pub use operations::{RequestEffects, apply_request};
-pub use order_limits::{MIN_AUTOMATIC_ORDERS_PER_S, compute_order_rate, read_order_limits};
+pub use order_limits::{
+    AUTOMATIC_DURATION_MS, MIN_AUTOMATIC_ORDERS_PER_S, compute_order_rate, read_order_limits,
+};
 pub use payouts::get_returnable_slot;
 pub use receipts::{ReceiptEffects, apply_receipt};
 pub use references::read_reference_claim;

@@ -1,5 +1,6 @@
 //! An issuer's limits on the orders and holds of an event, and the order rate that follows from them.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::{
     AccountId, EventId, MAX_ORDERS_PER_S, MAX_RESERVATION_MS, OrderLimits, OrderRate, RejectCode,
 };
@@ -17,9 +18,19 @@ const SELL_OUT_S: u64 = 30;
 /// The bounds of the automatic rate: about a quarter of the capacity of a shard with few cores, and of one with many.
 pub const MIN_AUTOMATIC_ORDERS_PER_S: u64 = 5000;
 const MAX_AUTOMATIC_ORDERS_PER_S: u64 = 30_000;
-const AUTOMATIC_DURATION_MS: u64 = 30_000;
+pub const AUTOMATIC_DURATION_MS: u64 = 30_000;
 /// From the last opening time on.
 const ISSUER_DURATION_MS: u64 = 24 * 3_600_000;
+
+/// It exceeds the timeout of a cart, so failing carts keep seats off sale for less than half of the time.
+const RETURNED_HOLD_COOLDOWN_MS: u64 = 30_000;
+
+/// The legs of one buyer's failed carts that still count as holds.
+#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
+struct ReturnedHolds {
+    count: u32,
+    until_ms: u64,
+}
 
 /// Returns `None` for an unknown event.
 pub fn read_order_limits(state: &mut impl EventReader, event: EventId) -> Option<OrderLimits> {
@@ -39,6 +50,7 @@ pub fn compute_order_rate(
     environment: &Environment<'_>,
     event: EventId,
     shard_count: usize,
+    min_automatic_orders_per_s: u64,
 ) -> Option<OrderRate> {
     let row = load_event(state, event)?;
     let limits: OrderLimits = state.load_sale_row(SaleKey::OrderLimits(event));
@@ -57,7 +69,7 @@ pub fn compute_order_rate(
                 false => count_unsold_seats(state, event, &row),
             };
             let orders_per_s =
-                (unsold_count / SELL_OUT_S).clamp(MIN_AUTOMATIC_ORDERS_PER_S, MAX_AUTOMATIC_ORDERS_PER_S);
+                (unsold_count / SELL_OUT_S).clamp(min_automatic_orders_per_s, MAX_AUTOMATIC_ORDERS_PER_S);
             (orders_per_s as u32, AUTOMATIC_DURATION_MS)
         }
     };
@@ -94,7 +106,27 @@ impl ManagedSale {
         let limits: OrderLimits = state.load_sale_row(SaleKey::OrderLimits(self.event));
         let Some(max_count) = limits.max_holds_per_account else { return Ok(None) };
         let hold_count: u32 = state.load_sale_row(SaleKey::HoldCount(self.event, account));
-        require(hold_count < max_count, RejectCode::HoldLimitExceeded)?;
+        let returned_count = self.load_returned_holds(state, account).count;
+        require(hold_count.saturating_add(returned_count) < max_count, RejectCode::HoldLimitExceeded)?;
         Ok(Some(hold_count + 1))
+    }
+
+    fn load_returned_holds(&self, state: &mut impl LedgerState, account: AccountId) -> ReturnedHolds {
+        let holds: ReturnedHolds = state.load_sale_row(SaleKey::ReturnedHolds(self.event, account));
+        if self.issuer_time_ms < holds.until_ms { holds } else { ReturnedHolds::default() }
+    }
+
+    /// Makes one hold of `account`, that of a returned leg, count only until the cooldown has passed.
+    pub fn return_hold(&self, state: &mut impl LedgerState, account: AccountId) {
+        let (limits, hold_count): (OrderLimits, u32) = (
+            state.load_sale_row(SaleKey::OrderLimits(self.event)),
+            state.load_sale_row(SaleKey::HoldCount(self.event, account)),
+        );
+        if limits.max_holds_per_account.is_some() && hold_count > 0 {
+            let count = self.load_returned_holds(state, account).count + 1;
+            let holds = ReturnedHolds { count, until_ms: self.issuer_time_ms + RETURNED_HOLD_COOLDOWN_MS };
+            state.write_sale_row(SaleKey::HoldCount(self.event, account), &(hold_count - 1));
+            state.write_sale_row(SaleKey::ReturnedHolds(self.event, account), &holds);
+        }
     }
 }

@@ -3,6 +3,8 @@
 //! Seats are charged when they are issued. That bounds the rows of their tickets too, at any price, and adds nothing to a
 //! purchase (`journal/decisions/state-quotas.md`).
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::{AccountId, Amount, MAX_SEATS_PER_ISSUE, Operation, RejectCode, Request};
 
@@ -23,6 +25,9 @@ const DRAW_UNITS: u64 = 256;
 /// Per day, besides one per `BALANCE_PER_RECEIVED_TICKET`.
 const FREE_RECEIVED_TICKETS: u64 = 1000;
 const BALANCE_PER_RECEIVED_TICKET: Amount = 10_000;
+/// Beyond that quota, each of some senders has a share of its own, which no other sender can use up.
+const MAX_EXTRA_GIFTS_PER_SENDER: u8 = 8;
+const MAX_EXTRA_SENDERS: usize = 256;
 
 /// What one account has used on the last day on which it used anything.
 #[derive(Clone, Copy, Default, PartialEq, BorshSerialize, BorshDeserialize)]
@@ -115,17 +120,45 @@ pub(crate) fn check_quota(
     Ok(usage)
 }
 
-/// Counts a ticket that `account`, which has `balance`, is sent without having ordered it.
+/// The tickets that an account has received beyond its quota, on the last day on which it used that up.
+#[derive(Default, PartialEq, BorshSerialize, BorshDeserialize)]
+struct ExtraGifts {
+    day_index: u64,
+    counts_by_sender: BTreeMap<AccountId, u8>,
+}
+
+fn load_extra_gifts(state: &mut impl LedgerState, account: AccountId, day_index: u64) -> ExtraGifts {
+    let gifts: ExtraGifts = state.load_sale_row(SaleKey::ExtraGifts(account));
+    if gifts.day_index < day_index { ExtraGifts { day_index, ..ExtraGifts::default() } } else { gifts }
+}
+
+/// Counts a ticket that `sender` gives to `account`, which has `balance`.
 pub fn charge_received_ticket(
     state: &mut impl LedgerState,
     environment: &Environment<'_>,
     (account, balance): (AccountId, Amount),
+    sender: AccountId,
 ) -> Result<(), RejectCode> {
     if environment.protocol.has_state_quotas {
         let mut usage = load_usage(state, environment, account);
         usage.received_ticket_count += 1;
         let max_count = FREE_RECEIVED_TICKETS + balance / BALANCE_PER_RECEIVED_TICKET;
-        require(usage.received_ticket_count <= max_count, RejectCode::QuotaExceeded)?;
+        if usage.received_ticket_count >= max_count && environment.protocol.shares_gift_quotas {
+            let mut gifts = load_extra_gifts(state, account, usage.day_index);
+            let count = gifts.counts_by_sender.entry(sender).or_default();
+            // The sender that has used up the quota gets no more.
+            *count = if usage.received_ticket_count == max_count {
+                MAX_EXTRA_GIFTS_PER_SENDER
+            } else {
+                *count + 1
+            };
+            let is_allowed =
+                *count <= MAX_EXTRA_GIFTS_PER_SENDER && gifts.counts_by_sender.len() <= MAX_EXTRA_SENDERS;
+            require(is_allowed || usage.received_ticket_count == max_count, RejectCode::QuotaExceeded)?;
+            state.write_sale_row(SaleKey::ExtraGifts(account), &gifts);
+        } else {
+            require(usage.received_ticket_count <= max_count, RejectCode::QuotaExceeded)?;
+        }
         state.write_sale_row(SaleKey::DailyUsage(account), &usage);
     }
     Ok(())

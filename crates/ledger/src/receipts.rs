@@ -133,8 +133,8 @@ fn apply_body<S: LedgerState>(
         }
         ReceiptBody::Ticket { event, seat } => {
             let balance = check_recipient(state, handle).map(|handle| state.get_account(handle).balance);
-            if let Err(code) =
-                balance.and_then(|balance| charge_received_ticket(state, environment, (account, balance)))
+            if let Err(code) = balance
+                .and_then(|balance| charge_received_ticket(state, environment, (account, balance), sender))
             {
                 return ReceiptEffects::reply(sender, ReceiptBody::ReturnTicket { event, seat, code });
             }

@@ -9,7 +9,7 @@ use crate::managed_sale::ManagedSale;
 use crate::orders::compute_share;
 use crate::requests::Sender;
 use crate::reserves::load_available_funds;
-use crate::rows::SaleKey;
+use crate::rows::{SaleKey, SaleRow};
 use crate::state::LedgerState;
 use crate::step::{Environment, require, to_change};
 use crate::tickets::{add_ticket, remove_ticket};
@@ -38,6 +38,20 @@ fn debit_escrow<S: LedgerState>(
     refund
 }
 
+/// Returns whether nobody but the holders can end the escrow of `event`: its issuer is closed, and so cannot cancel it, and
+/// its controller cannot release it yet.
+fn has_stranded_escrow<S: LedgerState>(
+    state: &mut S,
+    environment: &Environment<'_>,
+    issuer: Option<S::AccountHandle>,
+    event: EventId,
+) -> bool {
+    environment.protocol.refunds_closed_issuers
+        && issuer.is_some_and(|issuer| state.get_control_flags(issuer).is_closed())
+        && (state.load_sale_row::<SaleRow>(SaleKey::Sale(event)).rules.escrow_until_ms)
+            .is_some_and(|until_ms| environment.ledger_time_ms < until_ms)
+}
+
 /// Keeps the ticket as void if the issuer, `handle`, owes and has its face price.
 pub fn accept_refund_claim<S: LedgerState>(
     state: &mut S,
@@ -46,8 +60,12 @@ pub fn accept_refund_claim<S: LedgerState>(
     event: EventId,
     seat: Seat,
 ) -> Result<(), RejectCode> {
-    let page = state.load_event_page(event, 0).filter(|page| page.is_cancelled);
-    let has_sale_row = page.ok_or(RejectCode::EventNotCancelled)?.has_sale_row;
+    let page = state.load_event_page(event, 0).ok_or(RejectCode::EventNotCancelled)?;
+    let has_sale_row = page.has_sale_row;
+    require(
+        page.is_cancelled || has_stranded_escrow(state, environment, handle, event),
+        RejectCode::EventNotCancelled,
+    )?;
     let handle = handle.ok_or(RejectCode::IssuerCannotPay)?;
     let managed = has_sale_row.then(|| ManagedSale::load(state, environment, event)).transpose()?;
     let (issuer, price) = (state.get_account(handle), seat.terms.face_price);

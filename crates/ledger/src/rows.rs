@@ -152,8 +152,11 @@ pub enum SaleKey {
     /// It has the holder, and the hash of a ticket, whose id would not fit.
     ReturnedOffers(AccountId, [u8; 20]),
     ReturnedEscrowOffers(EventId),
-    /// It has a buyer and a seller, and counts the purchase legs of rejected carts that the seller has not answered.
+    /// It has a buyer and a seller, and counts the purchase legs of rejected carts that the seller has neither refused nor taken back.
     ReturningLegCount(AccountId, AccountId),
+    ReturnedHolds(EventId, AccountId),
+    /// The senders of the tickets that the account has received beyond its daily quota.
+    ExtraGifts(AccountId),
 }
 
 impl SaleKey {
@@ -163,6 +166,7 @@ impl SaleKey {
             Self::Reserves(account)
             | Self::Controller(account)
             | Self::DailyUsage(account)
+            | Self::ExtraGifts(account)
             | Self::OpenedAt(account)
             | Self::RecalledSeat(account, _)
             | Self::PendingCart(account, _)
@@ -180,6 +184,7 @@ impl SaleKey {
             | Self::OrderLimits(event)
             | Self::DrawSchedule(event)
             | Self::HoldCount(event, _)
+            | Self::ReturnedHolds(event, _)
             | Self::Buyer(event, _)
             | Self::SeatBlock(event, _)
             | Self::SearchNode(event, ..) => event.issuer,

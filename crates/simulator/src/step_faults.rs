@@ -45,6 +45,9 @@ fn find_step(message: ChannelMessage) -> Option<Counter> {
         | ChannelMessage::UpcomingSale(_)
         | ChannelMessage::Demand(_)
         | ChannelMessage::Inflow(_)
+        | ChannelMessage::CartTimeout { .. }
+        | ChannelMessage::ReturnApplied { .. }
+        | ChannelMessage::IntroductionPart { .. }
         | ChannelMessage::OrderRate(_)
         | ChannelMessage::Draw(_)
         | ChannelMessage::SupportedVersions(_)

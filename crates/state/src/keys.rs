@@ -340,6 +340,10 @@ impl RowKey {
         Self::for_system_state().append(b"introductions")
     }
 
+    pub fn for_partial_introductions() -> Self {
+        Self::for_system_state().append(b"parts")
+    }
+
     pub fn get_cancelled_event_range() -> (Self, Self) {
         let prefix = Self::for_table(Partition::SHARD, CANCELLED_EVENT_TABLE);
         (prefix, prefix.get_prefix_end())
@@ -364,6 +368,10 @@ impl RowKey {
 
     pub fn for_cart_timeouts() -> Self {
         Self::for_order_rates().append(b"carts")
+    }
+
+    pub fn for_slow_sales() -> Self {
+        Self::for_order_rates().append(b"slow")
     }
 
     pub fn for_draw(event: EventId) -> Self {
@@ -406,6 +414,11 @@ impl RowKey {
     /// It shares its indexes with the parked receipts.
     pub fn for_parked_outcome(id: MoveId, index: u64) -> Self {
         Self::for_parked_receipt(id, index).get_successor()
+    }
+
+    /// Like [`Self::for_parked_outcome`].
+    pub fn for_parked_return(id: MoveId, index: u64) -> Self {
+        Self::for_parked_outcome(id, index).get_successor()
     }
 
     fn for_queue(table: u8, queue: u32, index: u64) -> Self {

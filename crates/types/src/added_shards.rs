@@ -12,9 +12,10 @@ use crate::{
     Network, Ownership, ProofError, Proposal, ProposalRejection, ProtocolVersion, ShardId, is_valid_address,
 };
 
-/// The most shards that proposals may add. The governance has their proposals, and must fit in one segment.
+/// The most shards that proposals may add. The governance has their proposals.
 pub const MAX_ADDED_SHARDS: usize = 256;
-const MAX_GOVERNANCE_BYTES: usize = 160 << 10;
+/// Without `ProtocolConfig::splits_introductions`, the governance must fit in one segment.
+const MAX_UNSPLIT_GOVERNANCE_BYTES: usize = 160 << 10;
 
 /// What the validators of an added shard start from. It must equal that of the control shard when the proposal applies.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
@@ -74,6 +75,12 @@ impl Governance {
 impl Network {
     pub fn is_added_shard(&self, shard: ShardId) -> bool {
         shard.index() >= self.genesis.committees.len()
+    }
+
+    /// Returns the domain in which a validator signs the digest of an addition that the ledger has applied. Approvals precede
+    /// that, so an abandoned addition has them too.
+    pub fn create_addition_domain(&self) -> mojave_crypto::Domain {
+        mojave_crypto::Domain::new("mojave/applied-addition", &self.id)
     }
 
     pub fn find_retirement(&self, shard: ShardId) -> Option<&Retirement> {
@@ -171,15 +178,18 @@ impl GovernanceView {
         require(*start == self.next_shard, || {
             "a restore, an activation or a handover has happened since the proposal was created; create it again".to_owned()
         })?;
-        let size_bytes = crate::encode(&(&self.governance, proposal)).len();
-        require(
-            self.governance.additions.len() < MAX_ADDED_SHARDS && size_bytes <= MAX_GOVERNANCE_BYTES,
-            || {
+        require(self.governance.additions.len() < MAX_ADDED_SHARDS, || {
+            format!("proposals may add at most {MAX_ADDED_SHARDS} shards")
+        })?;
+        if !start.protocol_version.find_config().is_some_and(|protocol| protocol.splits_introductions) {
+            let size_bytes = crate::encode(&(&self.governance, proposal)).len();
+            require(size_bytes <= MAX_UNSPLIT_GOVERNANCE_BYTES, || {
                 format!(
-                    "proposals may add at most {MAX_ADDED_SHARDS} shards, in at most {MAX_GOVERNANCE_BYTES} bytes"
+                    "proposals may add at most {MAX_UNSPLIT_GOVERNANCE_BYTES} bytes of shards before protocol 6, got \
+                     {size_bytes}; activate protocol 6"
                 )
-            },
-        )?;
+            })?;
+        }
         let (expected, actual) = (network.committee_size.0, members.len());
         require(actual == expected, || {
             format!("a new shard must have {expected} validators for a quorum, got {actual}")

@@ -3,10 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    AccountId, Amount, Entry, EventId, PrimaryOrder, ReceiptBody, Record, RejectCode, Seat, SeatChoice,
-    Status, Step, TicketId,
-};
+use crate::{AccountId, Amount, EventId, PrimaryOrder, RejectCode, Seat, SeatChoice, TicketId};
 
 /// The most legs in one cart.
 pub const MAX_CART_LEGS: usize = 16;
@@ -225,43 +222,6 @@ impl CartReceipt {
                 Some(offer.leg_index)
             }
             Self::Timeout | Self::Settlement { .. } => None,
-        }
-    }
-}
-
-/// Returns the seats and the rejected leg in the `seats` of a record or of its replay.
-///
-/// Released formats have no field for the leg. A rejection has no seats, so that of a cart stores its index there.
-fn split_recorded_seats(status: Status, seats: &[u32]) -> (&[u32], Option<u8>) {
-    match (status, seats) {
-        (Status::Rejected(_), &[leg_index]) => (&[], leg_index.try_into().ok()),
-        _ => (seats, None),
-    }
-}
-
-impl Record {
-    /// Returns the seats that the request has bought or held.
-    pub fn get_seats(&self) -> &[u32] {
-        split_recorded_seats(self.status, &self.seats).0
-    }
-
-    /// Returns the leg that has caused the rejection of a cart.
-    pub fn get_rejected_leg_index(&self) -> Option<u8> {
-        split_recorded_seats(self.status, &self.seats).1
-    }
-}
-
-impl Entry {
-    /// Returns the seats of the hop, or of the replayed outcome.
-    pub fn get_seats(&self) -> &[u32] {
-        split_recorded_seats(self.status, &self.seats).0
-    }
-
-    /// Returns the leg that has caused the rejection, if this is the final entry of a rejected cart or its replay.
-    pub fn get_rejected_leg_index(&self) -> Option<u8> {
-        match self.step {
-            Step::Receipt(ReceiptBody::Cart(CartReceipt::Rejection { leg_index, .. })) => Some(leg_index),
-            _ => split_recorded_seats(self.status, &self.seats).1,
         }
     }
 }

@@ -268,7 +268,7 @@ pub struct Record {
     pub height: Height,
     /// The counterparty of the operation, so that a status look-up can follow the route. It is `None` once final.
     pub next_hop: Option<AccountId>,
-    /// The seats of a settled purchase, or the index of the leg that has rejected a cart. See [`Self::get_seats`].
+    /// The seats of a settled purchase, the index of the leg that has rejected a cart, or a debited amount. See [`Self::get_seats`].
     pub seats: Vec<u32>,
 }
 

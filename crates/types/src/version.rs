@@ -200,7 +200,7 @@ pub struct ProtocolConfig {
     pub shares_rates_among_owners: bool,
     /// Whether a source chooses the exporters of a move, and sends `Manifest` at once. Otherwise f+1 must attest first.
     pub sends_manifest_with_snapshot: bool,
-    /// Whether a retry is refused while a rejected cart of its sender has an unanswered leg for the same seller.
+    /// Whether a retry is refused while a rejected cart of its sender has a leg whose seats the same seller may not have back.
     pub orders_retries_after_returns: bool,
     /// Whether an issuer's order rate follows later openings, draws and presales. Otherwise only orders renew it.
     pub extends_issuer_rates: bool,
@@ -208,6 +208,24 @@ pub struct ProtocolConfig {
     pub reports_inflows: bool,
     /// Whether a shard keeps the hash chain of the segments that it has executed. Otherwise it only counts them.
     pub chains_received_segments: bool,
+    /// Whether the record of a settled debit has the amount taken.
+    pub records_debited_amounts: bool,
+    /// Whether a handoff takes the timeouts of its bucket's carts along. Otherwise the former owner sends them.
+    pub moves_cart_timeouts: bool,
+    /// Whether a returned leg stops counting toward `max_holds_per_account`. Otherwise it counts for ever.
+    pub frees_holds_of_failed_carts: bool,
+    /// Whether refused orders start an automatic rate that the issuer's shard can execute. Otherwise only executed ones count.
+    pub adapts_automatic_rates: bool,
+    /// Whether a ledger time that stands still gains 1 ms per snapshot interval. Otherwise no new record is sealed.
+    pub steps_standing_ledger_time: bool,
+    /// Whether a restore keeps the certificate that proves inherited times, unless it discards that block.
+    pub keeps_lead_certificate: bool,
+    /// Whether a large introduction is sent in parts. Otherwise the governance must fit in one segment.
+    pub splits_introductions: bool,
+    /// Whether holders may claim refunds from the locked escrow of a closed issuer, although the event is not cancelled.
+    pub refunds_closed_issuers: bool,
+    /// Whether other senders can still give an account some tickets once its daily quota is used up.
+    pub shares_gift_quotas: bool,
 }
 
 /// Indexed by version, from 1. The entry of a released version never changes.
@@ -280,6 +298,15 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     extends_issuer_rates: false,
     reports_inflows: false,
     chains_received_segments: false,
+    records_debited_amounts: false,
+    moves_cart_timeouts: false,
+    frees_holds_of_failed_carts: false,
+    adapts_automatic_rates: false,
+    steps_standing_ledger_time: false,
+    keeps_lead_certificate: false,
+    splits_introductions: false,
+    refunds_closed_issuers: false,
+    shares_gift_quotas: false,
 };
 
 const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
@@ -348,6 +375,15 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     extends_issuer_rates: false,
     reports_inflows: false,
     chains_received_segments: false,
+    records_debited_amounts: false,
+    moves_cart_timeouts: false,
+    frees_holds_of_failed_carts: false,
+    adapts_automatic_rates: false,
+    steps_standing_ledger_time: false,
+    keeps_lead_certificate: false,
+    splits_introductions: false,
+    refunds_closed_issuers: false,
+    shares_gift_quotas: false,
 };
 
 const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
@@ -420,6 +456,15 @@ const PROTOCOL_6: ProtocolConfig = ProtocolConfig {
     extends_issuer_rates: true,
     reports_inflows: true,
     chains_received_segments: true,
+    records_debited_amounts: true,
+    moves_cart_timeouts: true,
+    frees_holds_of_failed_carts: true,
+    adapts_automatic_rates: true,
+    steps_standing_ledger_time: true,
+    keeps_lead_certificate: true,
+    splits_introductions: true,
+    refunds_closed_issuers: true,
+    shares_gift_quotas: true,
     ..PROTOCOL_5
 };
 

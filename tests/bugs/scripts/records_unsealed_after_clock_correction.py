@@ -1,4 +1,4 @@
-"""After fast clocks are corrected, no record is sealed until real time has caught up, so the state grows.
+"""After fast clocks are corrected, records must still be sealed, or the state grows until real time has caught up.
 
 The network runs an hour ahead, orders transfers, and restarts with correct clocks. Ledger time then stands still. The
 control keeps the clocks ahead.
@@ -12,9 +12,7 @@ import mojave_ledger as mojave
 from support.script import IS_CONTROL, get_time_ms, require, run_script
 from support.validator_network import ENVIRONMENT, Network
 
-EXPECTED_FAILURE = r"[0-3] new volumes"
-
-LEAD_S, LOAD_DURATION_S = 3600, 40
+LEAD_S, LOAD_TIMEOUT_S, EXPECTED_VOLUME_COUNT = 3600, 240, 8
 
 
 def main() -> tuple[bool, str]:
@@ -42,15 +40,15 @@ def main() -> tuple[bool, str]:
         network.start_shard(0)
         require(network.wait_until_ready(), "the validators did not restart")
         first_time_ms = time_ms = send_transfers(time_ms)
-        first_count, deadline = count_volumes(), time.monotonic() + LOAD_DURATION_S
-        while time.monotonic() < deadline:
+        first_count, deadline = count_volumes(), time.monotonic() + LOAD_TIMEOUT_S
+        while time.monotonic() < deadline and count_volumes() - first_count < EXPECTED_VOLUME_COUNT:
             time_ms = send_transfers(time_ms)
             time.sleep(0.5)
         new_count = count_volumes() - first_count
         return (
-            new_count >= 8,
-            f"{new_count} new volumes in {LOAD_DURATION_S} s, expected at "
-            f"least 8; ledger time has advanced by {time_ms - first_time_ms} ms",
+            new_count >= EXPECTED_VOLUME_COUNT,
+            f"{new_count} new volumes, expected {EXPECTED_VOLUME_COUNT} within {LOAD_TIMEOUT_S} s; "
+            f"ledger time has advanced by {time_ms - first_time_ms} ms",
         )
 
 

@@ -164,7 +164,9 @@ impl Bucket<'_> {
         require(!self.is_frozen(seller), RejectCode::SeatUnavailable)?;
         let is_hold = order.is_primary() && !matches!(order.choice, SeatChoice::Held(_));
         if is_hold {
-            self.find_uncancelled_sale(event, conditions)?.1.check_hold_limit(buyer)?;
+            self.find_uncancelled_sale(event, conditions)?
+                .1
+                .check_hold_limit(buyer, conditions.account_time_ms)?;
         }
         self.check_leg_returns(order, conditions)?;
         let quotes = self.quote_seats(order, conditions)?;
@@ -209,14 +211,14 @@ impl Bucket<'_> {
 
     fn check_leg_returns(&self, order: &Order, conditions: &Conditions) -> Result<(), RejectCode> {
         let check_returns = |returns: Option<&Vec<(u64, AccountId)>>| {
-            let list_returns = |max_age_ms: u64| {
-                let newest = returns.into_iter().flatten().rev().take(24);
-                newest.filter(move |(returned_at_ms, _)| {
-                    conditions.account_time_ms < returned_at_ms + max_age_ms
-                })
+            let mut next_time_ms = conditions.account_time_ms;
+            let is_in_series = |(time_ms, _): &&(u64, AccountId)| {
+                std::mem::replace(&mut next_time_ms, *time_ms) < time_ms + 600_000
             };
-            let own_count = list_returns(600_000).filter(|(_, buyer)| *buyer == order.buyer).count();
-            let is_in_cooldown = list_returns(600_000).count() >= 4 && list_returns(30_000).count() > 0;
+            let series =
+                Vec::from_iter(returns.into_iter().flatten().rev().take(512).take_while(is_in_series));
+            let own_count = series.iter().filter(|(_, buyer)| *buyer == order.buyer).count();
+            let is_in_cooldown = series.len() >= 4 && conditions.account_time_ms < series[0].0 + 30_000;
             require(own_count < 2 && !is_in_cooldown, RejectCode::HoldLimitExceeded)
         };
         if order.is_primary() && self.has_releasable_escrow(order.event, conditions) {
@@ -260,6 +262,11 @@ impl Bucket<'_> {
             && self.has_releasable_escrow(event, conditions)
         {
             self.escrow_returns.entry(event).or_default().push((conditions.account_time_ms, buyer));
+        }
+        if conditions.protocol.frees_holds_of_failed_carts
+            && sale.seats.iter().any(|offered| offered.origin == SeatOrigin::Unsold)
+        {
+            self.sales.entry(event).or_default().return_hold(buyer, conditions.account_time_ms);
         }
         for &OfferedSeat { seat, origin } in &sale.seats {
             if let SeatOrigin::Listed { price, is_reserved } = origin {

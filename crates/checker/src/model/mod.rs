@@ -105,6 +105,8 @@ pub struct Bucket<'a> {
     /// Per issuer, the last day on which it cancelled events, and their number.
     daily_cancellations: BTreeMap<AccountId, (u64, u32)>,
     usage: BTreeMap<AccountId, quotas::Usage>,
+    /// By recipient and day, the tickets of each sender beyond the quota.
+    extra_gifts: BTreeMap<(AccountId, u64), BTreeMap<AccountId, u32>>,
     sales: BTreeMap<EventId, SaleState>,
     funds_holds: BTreeMap<AccountId, Vec<FundsHold>>,
     /// Per buyer and event, in the order in which they are dropped.
@@ -137,6 +139,7 @@ impl<'a> Bucket<'a> {
             events: BTreeMap::new(),
             daily_cancellations: BTreeMap::new(),
             usage: BTreeMap::new(),
+            extra_gifts: BTreeMap::new(),
             sales: BTreeMap::new(),
             funds_holds: BTreeMap::new(),
             grants: BTreeMap::new(),

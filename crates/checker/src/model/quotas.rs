@@ -84,14 +84,22 @@ impl Bucket<'_> {
     pub(super) fn count_received_ticket(
         &mut self,
         account: AccountId,
+        sender: AccountId,
         conditions: &Conditions,
     ) -> Result<(), RejectCode> {
         if conditions.protocol.has_state_quotas {
             let usage = self.get_usage(account, conditions);
-            require(
-                usage.received_tickets < 1000 + self.get_balance(account) / 10_000,
-                RejectCode::QuotaExceeded,
-            )?;
+            let remaining_count =
+                (1000 + self.get_balance(account) / 10_000).saturating_sub(usage.received_tickets);
+            if conditions.protocol.shares_gift_quotas && remaining_count <= 1 {
+                let counts = self.extra_gifts.entry((account, usage.day)).or_default();
+                let count = counts.get(&sender).copied().unwrap_or(0);
+                let sender_count = counts.len() + usize::from(count == 0);
+                require(remaining_count == 1 || count < 8 && sender_count <= 256, RejectCode::QuotaExceeded)?;
+                counts.insert(sender, if remaining_count == 1 { 8 } else { count + 1 });
+            } else {
+                require(remaining_count > 0, RejectCode::QuotaExceeded)?;
+            }
             self.usage.insert(account, Usage { received_tickets: usage.received_tickets + 1, ..usage });
         }
         Ok(())

@@ -83,7 +83,7 @@ impl Bucket<'_> {
                 Effect::settle()
             }
             ReceiptBody::Ticket { event, seat } => {
-                if let Err(code) = self.count_received_ticket(account, conditions) {
+                if let Err(code) = self.count_received_ticket(account, sender, conditions) {
                     return return_ticket(event, seat, code);
                 }
                 self.insert_seat(account, event, seat, TicketState::Held);
@@ -201,8 +201,11 @@ impl Bucket<'_> {
         seat: Seat,
         conditions: &Conditions,
     ) -> Result<(), RejectCode> {
+        let is_stranded = conditions.protocol.refunds_closed_issuers
+            && self.is_closed(issuer)
+            && self.sales.get(&event).and_then(|sale| sale.rules.escrow_until_ms) > Some(conditions.time_ms);
         require(
-            self.events.get(&event).is_some_and(|event| event.is_cancelled),
+            is_stranded || self.events.get(&event).is_some_and(|event| event.is_cancelled),
             RejectCode::EventNotCancelled,
         )?;
         let is_escrowed = self.sales.get(&event).map_or(0, |sale| sale.escrow) >= seat.terms.face_price;

@@ -84,7 +84,7 @@ fn may_be_parked(context: &Context, block: BlockIndex, receipt: &Entry) -> bool 
         && context.ownership.get_activity(context.logs, bucket, block) == Activity::Activating
 }
 
-fn build_record(height: Height, entry: &Entry) -> Record {
+fn build_record(height: Height, entry: &Entry, has_debited_amount: bool) -> Record {
     let next_hop = match &entry.step {
         _ if entry.status.is_final() => None,
         Step::Request { operation, .. } => operation.get_counterparty().or(Some(entry.key.account)),
@@ -93,6 +93,10 @@ fn build_record(height: Height, entry: &Entry) -> Record {
     let mut seats = entry.seats.clone();
     if let Step::Receipt(ReceiptBody::Cart(CartReceipt::Rejection { leg_index, .. })) = entry.step {
         seats = vec![leg_index.into()];
+    } else if let Step::Receipt(ReceiptBody::Debited { amount }) = entry.step
+        && has_debited_amount
+    {
+        seats = vec![u32::MAX, (amount % (1 << 32)) as u32, (amount / (1 << 32)) as u32];
     }
     Record { digest: entry.digest, status: entry.status, height, next_hop, seats }
 }
@@ -117,12 +121,14 @@ impl Records {
             }
             (Step::Receipt(_) | Step::Replay, _) => (None, false),
         };
-        let height = context.logs.get_header(block).height;
+        let header = context.logs.get_header(block);
+        let (height, has_debited_amount) =
+            (header.height, context.system.get_protocol(header.epoch).records_debited_amounts);
         if let Some(writer) = writer {
-            *record = Some(Box::new(build_record(height, writer)));
+            *record = Some(Box::new(build_record(height, writer, has_debited_amount)));
         }
         if is_written_if_parked {
-            self.records_if_parked.insert(entry.key, build_record(height, entry));
+            self.records_if_parked.insert(entry.key, build_record(height, entry, has_debited_amount));
         }
     }
 
@@ -133,7 +139,7 @@ impl Records {
             && !record.status.is_final()
             && replay.status.is_final()
         {
-            **record = build_record(height, replay);
+            **record = build_record(height, replay, false);
         }
     }
 

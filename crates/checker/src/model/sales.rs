@@ -25,13 +25,31 @@ pub struct SaleState {
     pub bought_counts: BTreeMap<AccountId, u32>,
     pub limits: OrderLimits,
     hold_counts: BTreeMap<AccountId, u32>,
+    /// The number of each account's returned legs that count for 30 s after the last, and the time of that.
+    returned_holds: BTreeMap<AccountId, (u32, u64)>,
 }
 
 impl SaleState {
-    pub fn check_hold_limit(&self, account: AccountId) -> Result<(), RejectCode> {
-        let (max_count, hold_count) =
-            (self.limits.max_holds_per_account, self.hold_counts.get(&account).copied());
-        require(max_count.is_none() || hold_count < max_count, RejectCode::HoldLimitExceeded)
+    pub fn check_hold_limit(&self, account: AccountId, time_ms: u64) -> Result<(), RejectCode> {
+        let hold_count =
+            self.hold_counts.get(&account).unwrap_or(&0) + self.count_returned_holds(account, time_ms);
+        let is_allowed = self.limits.max_holds_per_account.is_none_or(|max_count| hold_count < max_count);
+        require(is_allowed, RejectCode::HoldLimitExceeded)
+    }
+
+    fn count_returned_holds(&self, account: AccountId, time_ms: u64) -> u32 {
+        let returns = self.returned_holds.get(&account);
+        returns.filter(|(_, returned_at_ms)| time_ms < returned_at_ms + 30_000).map_or(0, |(count, _)| *count)
+    }
+
+    pub fn return_hold(&mut self, account: AccountId, time_ms: u64) {
+        let returned_count = self.count_returned_holds(account, time_ms);
+        if let Some(count @ 1..) = self.hold_counts.get_mut(&account)
+            && self.limits.max_holds_per_account.is_some()
+        {
+            *count -= 1;
+            self.returned_holds.insert(account, (returned_count + 1, time_ms));
+        }
     }
 
     pub fn count_hold(&mut self, account: AccountId) {
@@ -155,7 +173,7 @@ impl Bucket<'_> {
         require(!self.is_frozen(id.issuer), RejectCode::SeatUnavailable)?;
         let hold_ms =
             self.find_uncancelled_sale(id, conditions)?.1.rules.hold_ms.ok_or(RejectCode::NotAuthorized)?;
-        self.sales.entry(id).or_default().check_hold_limit(account)?;
+        self.sales.entry(id).or_default().check_hold_limit(account, conditions.account_time_ms)?;
         let seats = self.select_unsold_seats(id, account, choice, conditions)?;
         let change = seats.iter().try_fold(max_total, |rest, seat| rest.checked_sub(seat.terms.face_price));
         require(change.is_some(), RejectCode::PriceTooHigh)?;

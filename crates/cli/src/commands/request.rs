@@ -121,6 +121,10 @@ pub fn run(arguments: Arguments) -> Result<()> {
     if !found.record.get_seats().is_empty() {
         text += &format!("seats     {:?}\n", found.record.get_seats());
     }
+    if let Some(amount) = found.record.get_debited_amount() {
+        text += &format!("debited   {amount}\n");
+        json["debited"] = json!(amount.to_string());
+    }
     if let Some(leg_index) = found.record.get_rejected_leg_index() {
         text += &format!("leg       {leg_index}, counted from 0\n");
         json["leg_index"] = json!(leg_index);

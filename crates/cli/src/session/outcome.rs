@@ -30,7 +30,7 @@ pub fn describe_entry(entry: &Entry, header: &BlockHeader) -> Result<(String, Va
         writeln!(text, "leg       {leg_index}, counted from 0")?;
         json["leg_index"] = json!(leg_index);
     }
-    if let mojave_types::Step::Receipt(mojave_types::ReceiptBody::Debited { amount }) = entry.step {
+    if let Some(amount) = entry.get_debited_amount() {
         writeln!(text, "debited   {amount}")?;
         json["debited"] = json!(amount.to_string());
     }

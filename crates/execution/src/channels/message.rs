@@ -160,6 +160,21 @@ pub enum Message {
     RetirementEpoch(Box<mojave_types::Retirement>),
     /// To the control shard, from each commit that has sent far more receipts to some shards than to the others.
     Inflow(InflowReport),
+    /// From the source to the destination, before the `Handoff` of the buyer's bucket.
+    CartTimeout {
+        remaining_ms: u64,
+        receipt: Box<Receipt>,
+    },
+    /// To the owner of the buyer's bucket: `seller` has applied a `LegReturn`.
+    ReturnApplied {
+        buyer: AccountId,
+        seller: AccountId,
+    },
+    /// They replace an `Introduction` that may not fit in a segment, and have its encoding.
+    IntroductionPart {
+        bytes: Vec<u8>,
+        is_last: bool,
+    },
 }
 
 impl Message {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use mojave_state::keys::{RowKey, decode_row};
 use mojave_types::storage::StateChanges;
-use mojave_types::{ShardEvent, Totals};
+use mojave_types::{Network, ShardEvent, Totals};
 
 use super::{Executor, MAX_PARKED_RECEIPTS_PER_COMMIT};
 use crate::cancellations::store_cancellation;
@@ -27,20 +27,22 @@ impl Executor {
         if self.awaits_first_block() { 1 } else { self.restored_receipts.end - self.restored_receipts.start }
     }
 
-    /// Returns the snapshot with which `generation` starts after the newest block, at the consensus `position`. No commit may
+    /// Returns the snapshot with which the newest generation of `network` starts after the newest block, at the consensus `position`. No commit may
     /// follow on this executor. The store must have every staged bucket that the next commit needs.
     ///
     /// Channels, moves, seals and totals continue. So does the index of the epoch, since markers may be in transit. Pending
     /// attestations are forgotten: they promised copies that may be gone.
-    pub fn begin_generation(&mut self, generation: usize, position: Vec<u8>) -> StateChanges {
-        let epoch = self.ownership.epoch.move_to_generation(generation);
+    pub fn begin_generation(&mut self, network: &Network, position: Vec<u8>) -> StateChanges {
+        let epoch = self.ownership.epoch.move_to_generation(network.get_generation());
         Arc::make_mut(&mut self.ownership).epoch = epoch;
         if let Some(control) = &mut self.control {
             Arc::make_mut(control).set_epoch(epoch);
         }
         self.position = Some(position);
-        // It may be of a discarded block. The next bundle of that shard replaces it.
-        self.lead_certificate = None;
+        // Only the next bundle of its shard replaces a dropped one, and that shard may stay down.
+        self.lead_certificate.take_if(|certificate| {
+            !self.protocol.keeps_lead_certificate || network.is_discarded(&certificate.header)
+        });
         self.committees.begin_generation();
         self.forget_attestations(self.network.committee_size.members());
         self.destination.adopt_ready_copies(&mut self.state);

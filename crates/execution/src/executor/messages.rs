@@ -133,11 +133,15 @@ impl Executor {
                 self.create_hop_executor().accept_receipt(receipt, Some(&request));
             }
             Message::Outcome { key, record } => self.create_hop_executor().route_outcome(key, record),
+            Message::ReturnApplied { buyer, seller } => {
+                self.create_hop_executor().route_applied_return(buyer, seller)
+            }
             Message::Epoch { .. }
             | Message::ConfiguredEpoch { .. }
             | Message::ProposalEpoch(_)
             | Message::RetirementEpoch(_)
             | Message::Introduction(_)
+            | Message::IntroductionPart { .. }
                 if epoch <= self.block.header.epoch => {}
             Message::Epoch { moves } => self.start_epoch(epoch, moves, None, None)?,
             Message::ProposalEpoch(signed) => {
@@ -153,6 +157,12 @@ impl Executor {
                 self.start_epoch(epoch, moves, Some(config), None)?
             }
             Message::Introduction(introduction) => self.apply_introduction(epoch, *introduction)?,
+            Message::IntroductionPart { bytes, is_last } => {
+                self.add_introduction_part(sender, epoch, &bytes, is_last)?
+            }
+            Message::CartTimeout { remaining_ms, receipt } => {
+                self.cart_timeouts.insert_timeout(self.get_timer_ms().saturating_add(remaining_ms), *receipt)
+            }
             Message::KnownCancellations(events) => {
                 for event in events {
                     if !crate::cancellations::is_cancellation_known(state, event) {
@@ -258,6 +268,7 @@ impl Executor {
         step: Option<GovernanceStep<'_>>,
     ) -> Result<(), ExecutionError> {
         self.finish_block();
+        let timer_ms = self.get_timer_ms();
         let Self { state, channels, block, .. } = self;
         block.header.epoch = epoch;
         let ownership = Arc::make_mut(&mut self.ownership);
@@ -271,6 +282,10 @@ impl Executor {
             (None, None) => Message::Epoch { moves: moves.clone() },
         };
         channels.start_epoch(state, epoch, &marker);
+        if self.protocol.moves_cart_timeouts {
+            let routes = moves.iter().map(|(_, route)| route).filter(|route| route.source == self.shard);
+            self.cart_timeouts.hand_off_timeouts(state, channels, routes, timer_ms);
+        }
         for &(id, route) in &moves {
             ownership.owners[route.bucket.index()] = route.destination;
             self.destination.discard_moves(state, route.bucket, id);

@@ -14,7 +14,7 @@ mod retirement;
 mod snapshots;
 mod transit;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -48,6 +48,7 @@ use crate::prefetch::PreloadQueue;
 use crate::query::{Version, VersionHistory};
 use crate::shard_row::ShardRow;
 use crate::shard_timer::ShardTimer;
+use crate::slow_sales::SlowSales;
 use crate::snapshot::SnapshotSchedule;
 use crate::system_row::{SystemRow, load_optional_row};
 use crate::version_reports::VersionReports;
@@ -88,6 +89,7 @@ pub struct Executor {
     version_reports: VersionReports,
     cancellations: CancellationQueue,
     order_rates: OrderRates,
+    slow_sales: SlowSales,
     pending_draws: PendingDraws,
     cart_timeouts: CartTimeouts,
     timer: ShardTimer,
@@ -99,6 +101,8 @@ pub struct Executor {
     committees: CommitteeRegistry,
     /// On an added shard, the earlier shards whose introductions have not ended.
     awaited_introductions: BTreeSet<ShardId>,
+    /// On an added shard before its first epoch, the parts that each earlier shard has sent.
+    partial_introductions: BTreeMap<ShardId, Vec<u8>>,
     drain_phase: retirement::DrainPhase,
     history: VersionHistory,
     preloads: PreloadQueue,
@@ -142,6 +146,7 @@ impl Executor {
             committees: load_optional_row(&*store, RowKey::for_committees()),
             drain_phase: load_optional_row(&*store, RowKey::for_drain_phase()),
             awaited_introductions: load_optional_row(&*store, RowKey::for_awaited_introductions()),
+            partial_introductions: load_optional_row(&*store, RowKey::for_partial_introductions()),
             system_config: system.config,
             protocol: ProtocolVersion::LATEST.get_config(),
             supported_version: ProtocolVersion::LATEST,
@@ -150,6 +155,7 @@ impl Executor {
             version_reports: system.version_reports,
             cancellations: system.cancellations,
             order_rates: load_optional_row(&*store, RowKey::for_order_rates()),
+            slow_sales: load_optional_row(&*store, RowKey::for_slow_sales()),
             pending_draws: load_optional_row(&*store, RowKey::for_pending_draws()),
             cart_timeouts: load_optional_row(&*store, RowKey::for_cart_timeouts()),
             proven_records: BTreeSet::new(),
@@ -244,7 +250,7 @@ impl Executor {
         self.state.witnesses.ordered.clear();
         self.advance_moves();
         self.send_cart_timeouts();
-        self.create_hop_executor().announce_order_rates();
+        self.announce_order_rates();
         self.advance_drain();
         self.send_reports(self.get_timer_ms().saturating_sub(previous_timer_ms));
         self.deliver_local_messages()?;
@@ -260,17 +266,22 @@ impl Executor {
 
     fn advance_ledger_time(&mut self, timestamp_ms: u64) {
         let previous_ms = self.block.header.ledger_time_ms;
-        let ledger_time_ms = previous_ms.max(timestamp_ms);
-        self.block.header.ledger_time_ms = ledger_time_ms;
+        let mut ledger_time_ms = previous_ms.max(timestamp_ms);
         if self.protocol.has_shard_timer {
             let previous_clock_ms = self.timer.get_clock_time_ms();
-            let standstill_ms = self.timer.observe_commit(timestamp_ms, ledger_time_ms);
+            let mut standstill_ms = self.timer.observe_commit(timestamp_ms, ledger_time_ms);
+            if self.protocol.steps_standing_ledger_time {
+                let interval_ms = self.network.settings.parameters.snapshot_interval_ms;
+                let step_ms = self.timer.take_ledger_step_ms(standstill_ms, ledger_time_ms, interval_ms);
+                (ledger_time_ms, standstill_ms) = (ledger_time_ms + step_ms, standstill_ms - step_ms);
+            }
             self.load.observe_standstill(standstill_ms);
             let clock_time_ms = self.timer.get_clock_time_ms();
             if let Some(control) = self.control.as_mut().filter(|_| clock_time_ms != previous_clock_ms) {
                 Arc::make_mut(control).observe_standstill(standstill_ms, clock_time_ms);
             }
         }
+        self.block.header.ledger_time_ms = ledger_time_ms;
         let period_ms = self.network.settings.parameters.record_retention_ms.max(1);
         let period_count = ledger_time_ms / period_ms - previous_ms / period_ms;
         if period_count > 0 {
@@ -430,6 +441,9 @@ impl Executor {
                 match message {
                     ParkedMessage::Receipt(receipt) => hops.accept_parked_receipt(receipt),
                     ParkedMessage::Outcome(key, record) => hops.route_outcome(key, record),
+                    ParkedMessage::AppliedReturn { buyer, seller } => {
+                        hops.route_applied_return(buyer, seller)
+                    }
                 }
             }
             let timer_ms = self.get_timer_ms();

@@ -4,13 +4,13 @@ use mojave_crypto::{hash_bulk, hash_parts};
 use mojave_ledger::{EventReader, SaleKey, SeatGrants, authenticate_sender};
 use mojave_state::{PREFETCH_BATCH_SIZE, StoreReads, prefetch_all_lines};
 use mojave_types::{
-    AccountId, Amount, CartLeg, EventId, Item, Operation, OrderClass, PrimaryOrder, Request, SignedRequest,
-    ValidatorIndex, VerifiedItem, sum_max_totals,
+    AccountId, Amount, CartLeg, EventId, Item, Operation, OrderClass, PrimaryOrder, RECEIPT_COST, Request,
+    SignedRequest, ValidatorIndex, VerifiedItem, sum_max_totals,
 };
 
 use super::Executor;
 use crate::block::ExecutionError;
-use crate::hops::HopExecutor;
+use crate::hops::{EventDemand, HopExecutor, MAX_ANNOUNCEMENTS_PER_WINDOW};
 
 /// By default 512 KiB, or about 4,000 orders.
 const SHORT_BACKLOG_DIVISOR: u64 = 32;
@@ -136,6 +136,30 @@ impl Executor {
             self.finish_full_block();
             self.create_hop_executor().route_receipt(receipt, None);
         }
+    }
+
+    /// Runs after the last hop of a commit.
+    pub(super) fn announce_order_rates(&mut self) {
+        let (demands, timer_ms) = (self.order_rates.take_demands(), self.get_timer_ms());
+        if self.protocol.adapts_automatic_rates && !demands.is_empty() {
+            self.slow_sales.remove_idle_sales(timer_ms);
+            let shard_count = self.network.live_shards().count() as u64;
+            for demand in demands.iter().take(MAX_ANNOUNCEMENTS_PER_WINDOW) {
+                let is_issuers = |bucket| bucket == demand.event.issuer.bucket();
+                let cost_per_s = self.demand_reports.sum_refused_costs(&self.network, timer_ms, is_issuers);
+                // This shard's validators see only its share of the buyers. A purchase costs its seller two receipts.
+                let refused_orders_per_s =
+                    cost_per_s.saturating_mul(shard_count) / u64::from(2 * RECEIPT_COST);
+                let has_rate = self.order_rates.has_rate(demand.event);
+                self.slow_sales.observe_demand(demand, refused_orders_per_s, has_rate, timer_ms);
+            }
+        }
+        let attach_minimum = |demand: EventDemand| {
+            let slow_minimum = self.slow_sales.find_min_orders_per_s(demand.event);
+            (demand, slow_minimum)
+        };
+        let demands = Vec::from_iter(demands.into_iter().map(attach_minimum));
+        self.create_hop_executor().announce_order_rates(&demands);
     }
 
     /// Runs before the first hop under the active protocol in each commit.

@@ -70,7 +70,7 @@ impl Executor {
                     || !seals.get_volumes().is_empty();
                 let is_acknowledged =
                     self.channels.as_slice().iter().all(|channel| channel.get_backlog_bytes() == 0);
-                // The timeout of a cart stays here when its buyer moves.
+                // Before protocol 6, the timeout of a cart stays here when its buyer moves.
                 let has_timeouts = self.cart_timeouts.get_next_deadline_ms().is_some();
                 if awaited_peers.is_empty() && is_acknowledged && !has_records && !has_timeouts {
                     // Value that this commit had received would be on a channel now, so the last header's totals are final.

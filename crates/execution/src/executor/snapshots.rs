@@ -65,6 +65,7 @@ impl Executor {
             &self.source.first_expiring_id,
         );
         write_optional_row(&mut self.state, RowKey::for_order_rates(), &self.order_rates);
+        write_optional_row(&mut self.state, RowKey::for_slow_sales(), &self.slow_sales);
         write_optional_row(&mut self.state, RowKey::for_pending_draws(), &self.pending_draws);
         write_optional_row(&mut self.state, RowKey::for_cart_timeouts(), &self.cart_timeouts);
         write_optional_row(&mut self.state, RowKey::for_ledger_leads(), &self.ledger_leads);

@@ -1,14 +1,16 @@
-//! What a cart needs besides the ledger's rules: the order rates of its legs, and its timeout.
+//! What a cart needs besides the ledger's rules: the order rates of its legs, its timeout, and the confirmations of its returns.
 
 use mojave_ledger::{AddressedReceipt, EventReader, SaleKey, SeatGrants, Sender};
-use mojave_state::AccountSlot;
+use mojave_state::{AccountSlot, BucketStatus};
 use mojave_types::{
     AccountId, CART_TIMEOUT_MS, CartLeg, CartReceipt, PrimaryOrder, Receipt, ReceiptBody, Refusal,
     RejectCode, SignedRequest, sum_max_totals,
 };
 
-use super::HopExecutor;
 use super::orders::{OrderVerdict, UNMATCHED_CONFIRMATION};
+use super::{HopExecutor, ShardLedger};
+use crate::channels::Message;
+use crate::moves::ParkedMessage;
 
 impl HopExecutor<'_> {
     /// Returns the orders of `legs` that match no grant.
@@ -73,6 +75,32 @@ impl HopExecutor<'_> {
         self.cart_timeouts.insert_timeout(self.order_rates.get_time_ms() + CART_TIMEOUT_MS, timeout.clone());
         for AddressedReceipt { account, body } in mojave_ledger::list_leg_receipts(legs) {
             self.route_receipt(Receipt { account, body, ..timeout.clone() }, None);
+        }
+    }
+
+    /// Returns whether `body` is a `LegReturn` for whose application the buyer's retry waits.
+    #[inline]
+    pub(super) fn is_awaited_return(&self, body: &ReceiptBody) -> bool {
+        matches!(body, ReceiptBody::Cart(CartReceipt::LegReturn { .. }))
+            && self.environment.protocol.orders_retries_after_returns
+    }
+
+    /// Counts, parks or sends the news that `seller` has its seats back, depending on where the bucket of `buyer` is.
+    #[cold]
+    pub fn route_applied_return(&mut self, buyer: AccountId, seller: AccountId) {
+        let (ShardLedger { state, channels, ownership, .. }, bucket) = (&mut self.ledger, buyer.bucket());
+        match state.buckets.get_status(bucket) {
+            BucketStatus::Active => {
+                mojave_ledger::change_returning_leg_count(&mut self.ledger, buyer, seller, -1)
+            }
+            BucketStatus::AwaitingHandoff(id) => {
+                self.park_message(id, bucket, &ParkedMessage::AppliedReturn { buyer, seller })
+            }
+            BucketStatus::Absent => channels.send_message(
+                state,
+                ownership.get_owner(bucket),
+                Message::ReturnApplied { buyer, seller },
+            ),
         }
     }
 

@@ -18,7 +18,8 @@ use mojave_types::{
 };
 
 pub use self::ledger_state::{RowReader, ShardLedger, get_account_time_ms};
-pub use self::order_rates::OrderRates;
+pub use self::order_rates::{EventDemand, OrderRates};
+pub use self::orders::MAX_ANNOUNCEMENTS_PER_WINDOW;
 use self::orders::OrderVerdict;
 use self::records::build_replay_entry;
 pub use self::records::{RecordKeeper, RecordRole};
@@ -259,8 +260,13 @@ impl HopExecutor<'_> {
         let ReceiptEffects { status, balance_change, seats, receipts } =
             mojave_ledger::apply_receipt(&mut self.ledger, &self.environment, &receipt, slot);
         self.add_cost(bucket, RECEIPT_COST * (1 + receipts.len() as u32));
-        let pruned_record =
-            self.records.record_hop(self.ledger.state, bucket, (&receipt, request), status, &seats);
+        let pruned_record = self.records.record_hop(
+            self.ledger.state,
+            bucket,
+            (&receipt, request),
+            (status, &seats),
+            self.environment.protocol,
+        );
         // Only the counterparty can be unknown, because accounts are never deleted. Its hop then returns the value.
         let balance = slot.map_or(0, |slot| self.change_balance(slot, balance_change));
         let Receipt { key, digest, account, reference, body, payout_slot } = receipt;
@@ -276,7 +282,13 @@ impl HopExecutor<'_> {
             seats,
         };
         self.ledger.block.entries.push(&entry);
+        if matches!(&entry.step, Step::Receipt(body) if self.is_awaited_return(body)) {
+            self.route_applied_return(key.account, account);
+        }
         for AddressedReceipt { account, body } in receipts {
+            if self.is_awaited_return(&body) {
+                mojave_ledger::change_returning_leg_count(&mut self.ledger, key.account, account, 1);
+            }
             self.route_receipt(
                 Receipt { key, digest, account, reference, body, payout_slot: payout_slot.clone() },
                 None,

@@ -47,6 +47,7 @@ impl ActiveRate {
 /// The orders and holds that one event's issuer has received in a window.
 pub struct EventDemand {
     pub event: EventId,
+    pub order_count: u64,
     pub orders_per_s: u64,
 }
 
@@ -181,8 +182,11 @@ impl OrderRates {
         if elapsed_ms < DEMAND_WINDOW_MS {
             return Vec::new();
         }
-        let measure_demand =
-            |(event, count): (_, u64)| EventDemand { event, orders_per_s: count * 1000 / elapsed_ms };
+        let measure_demand = |(event, order_count): (_, u64)| EventDemand {
+            event,
+            order_count,
+            orders_per_s: order_count * 1000 / elapsed_ms,
+        };
         let mut demands: Vec<_> =
             std::mem::take(&mut self.order_counts).into_iter().map(measure_demand).collect();
         demands.sort_by_key(|demand| Reverse(demand.orders_per_s));

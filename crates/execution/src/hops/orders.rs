@@ -15,7 +15,7 @@ use crate::channels::Message;
 /// A rate is announced again after this time while its event has demand.
 const RENEWAL_INTERVAL_MS: u64 = 1000;
 /// It bounds the broadcasts that orders can cause.
-const MAX_ANNOUNCEMENTS_PER_WINDOW: usize = 16;
+pub const MAX_ANNOUNCEMENTS_PER_WINDOW: usize = 16;
 /// A grant follows its hold by one hop, and a late offer the rejection of its cart by at most two.
 pub(super) const UNMATCHED_CONFIRMATION: Refusal =
     Refusal::Overloaded { cause: OverloadCause::ChannelBacklog, retry_after_ms: 100 };
@@ -109,8 +109,12 @@ impl HopExecutor<'_> {
     }
 
     fn compute_rate(&mut self, event: EventId) -> Option<OrderRate> {
+        self.compute_rate_with_minimum(event, MIN_AUTOMATIC_ORDERS_PER_S)
+    }
+
+    fn compute_rate_with_minimum(&mut self, event: EventId, min_orders_per_s: u64) -> Option<OrderRate> {
         let shard_count = self.count_rate_shares();
-        compute_order_rate(&mut self.ledger, &self.environment, event, shard_count)
+        compute_order_rate(&mut self.ledger, &self.environment, event, shard_count, min_orders_per_s)
     }
 
     /// Tells every shard of the rate that the issuer of `event` has just set, or that it has none.
@@ -138,9 +142,12 @@ impl HopExecutor<'_> {
         }
     }
 
-    /// Returns the rate of the event if `demand` starts or renews it.
-    fn select_announcement(&mut self, demand: &EventDemand) -> Option<OrderRate> {
-        let &EventDemand { event, orders_per_s } = demand;
+    /// Returns the rate of the event if `demand` starts or renews it. `slow_minimum` is that of `SlowSales`.
+    fn select_announcement(&mut self, demand: &EventDemand, slow_minimum: Option<u64>) -> Option<OrderRate> {
+        let &EventDemand { event, orders_per_s, .. } = demand;
+        // A slow sale began with more than that, of which most were refused.
+        let is_slow_start = slow_minimum.is_some() && !self.order_rates.has_rate(event);
+        let orders_per_s = orders_per_s.max(u64::from(is_slow_start) * (MIN_AUTOMATIC_ORDERS_PER_S + 1));
         let age_ms = self.order_rates.get_age_ms(event);
         if age_ms.is_some_and(|age_ms| age_ms < RENEWAL_INTERVAL_MS)
             || !self.ledger.state.buckets.is_active(event.issuer.bucket())
@@ -154,7 +161,8 @@ impl HopExecutor<'_> {
             return None;
         }
         let shard_count = self.count_rate_shares() as u64;
-        self.compute_rate(event).filter(|rate| match age_ms {
+        let min_orders_per_s = slow_minimum.unwrap_or(MIN_AUTOMATIC_ORDERS_PER_S);
+        self.compute_rate_with_minimum(event, min_orders_per_s).filter(|rate| match age_ms {
             None => orders_per_s > u64::from(rate.shard_orders_per_s) * shard_count,
             // The rate hides the demand, and all of it may be on one shard.
             Some(_) => orders_per_s >= u64::from(rate.shard_orders_per_s) / 2,
@@ -162,9 +170,10 @@ impl HopExecutor<'_> {
     }
 
     /// Runs after the last hop of a commit. The next renewal repairs what a congested channel misses.
-    pub fn announce_order_rates(&mut self) {
-        let demands = self.order_rates.take_demands();
-        let rates = demands.iter().filter_map(|demand| self.select_announcement(demand));
+    pub fn announce_order_rates(&mut self, demands: &[(EventDemand, Option<u64>)]) {
+        let rates = demands
+            .iter()
+            .filter_map(|(demand, slow_minimum)| self.select_announcement(demand, *slow_minimum));
         for rate in rates.take(MAX_ANNOUNCEMENTS_PER_WINDOW).collect::<Vec<_>>() {
             self.ledger.channels.broadcast_hint(self.ledger.state, &Message::OrderRate(rate.clone()));
             self.apply_order_rate(rate);

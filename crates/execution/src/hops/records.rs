@@ -4,8 +4,8 @@ use mojave_crypto::Digest;
 use mojave_state::{FrozenRecord, State};
 use mojave_types::volume::RecordWitness;
 use mojave_types::{
-    AccountId, BucketId, CartReceipt, Entry, Parameters, Receipt, ReceiptBody, Record, Refusal, Request,
-    RequestKey, Status, Step,
+    AccountId, BucketId, CartReceipt, Entry, Parameters, ProtocolConfig, Receipt, ReceiptBody, Record,
+    Refusal, Request, RequestKey, Status, Step, encode_debited_amount,
 };
 
 /// The status of a request and the seats that it bought.
@@ -176,13 +176,17 @@ impl RecordKeeper {
         state: &mut State,
         bucket: BucketId,
         (receipt, request): (&Receipt, Option<&Request>),
-        status: Status,
-        seats: &[u32],
+        (status, seats): (Status, &[u32]),
+        protocol: &ProtocolConfig,
     ) -> Option<Record> {
         let role = RecordRole::for_receipt(&receipt.body)?;
         let mut seats = seats.to_vec();
         if let ReceiptBody::Cart(CartReceipt::Rejection { leg_index, .. }) = receipt.body {
             seats.push(leg_index.into());
+        } else if let ReceiptBody::Debited { amount } = receipt.body
+            && protocol.records_debited_amounts
+        {
+            seats = encode_debited_amount(amount);
         }
         if let Some(request_outcome) = &mut self.request_outcome {
             *request_outcome = Outcome { status, seats };

@@ -7,8 +7,9 @@ use mojave_state::keys::{RowKey, decode_row};
 use mojave_state::{BucketSummary, SealBounds, State};
 use mojave_types::storage::Partition;
 use mojave_types::{
-    BucketId, BucketMove, CONTROL_SHARD, CommitteeSize, ManifestId, MoveId, MoveTask, Network, Parameters,
-    ProtocolConfig, Receipt, Record, RequestKey, ShardEvent, ShardId, ValidatorIndex, ValidatorSet, encode,
+    AccountId, BucketId, BucketMove, CONTROL_SHARD, CommitteeSize, ManifestId, MoveId, MoveTask, Network,
+    Parameters, ProtocolConfig, Receipt, Record, RequestKey, ShardEvent, ShardId, ValidatorIndex,
+    ValidatorSet, encode,
 };
 
 use crate::block_builder::BlockBuilder;
@@ -22,6 +23,7 @@ const MIN_COPY_BYTES_PER_MS: u64 = 1000;
 pub enum ParkedMessage {
     Receipt(Receipt),
     Outcome(RequestKey, Record),
+    AppliedReturn { buyer: AccountId, seller: AccountId },
 }
 
 /// Its times are those of the `ShardTimer`.
@@ -272,6 +274,9 @@ impl MigrationDestination {
             ParkedMessage::Outcome(key, record) => {
                 (RowKey::for_parked_outcome(id, index), encode(&(key, record)))
             }
+            ParkedMessage::AppliedReturn { buyer, seller } => {
+                (RowKey::for_parked_return(id, index), encode(&(buyer, seller)))
+            }
         };
         let size_bytes = value.len();
         state.write_unversioned_row(key, Some(value));
@@ -292,13 +297,15 @@ impl MigrationDestination {
         (incoming.is_activated() && incoming.applied_count < incoming.parked_count).then(|| {
             let index = incoming.applied_count;
             incoming.applied_count += 1;
-            match state.take_optional_row(RowKey::for_parked_receipt(id, index)) {
-                Some(row) => ParkedMessage::Receipt(decode_row(&row)),
-                None => {
-                    let (key, record) =
-                        decode_row(&state.take_unversioned_row(RowKey::for_parked_outcome(id, index)));
-                    ParkedMessage::Outcome(key, record)
-                }
+            if let Some(row) = state.take_optional_row(RowKey::for_parked_receipt(id, index)) {
+                ParkedMessage::Receipt(decode_row(&row))
+            } else if let Some(row) = state.take_optional_row(RowKey::for_parked_outcome(id, index)) {
+                let (key, record) = decode_row(&row);
+                ParkedMessage::Outcome(key, record)
+            } else {
+                let (buyer, seller) =
+                    decode_row(&state.take_unversioned_row(RowKey::for_parked_return(id, index)));
+                ParkedMessage::AppliedReturn { buyer, seller }
             }
         })
     }

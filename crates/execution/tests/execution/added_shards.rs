@@ -1,5 +1,6 @@
 //! Adding a shard, and draining one.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use mojave_types::testing::{build_genesis, build_handover, certify_header, derive_key, replace_member};
@@ -202,6 +203,10 @@ fn governance_stores_only_the_approvals_that_count() {
 
 #[test]
 fn drained_shard_sends_the_timeout_of_its_cart_before_it_retires() {
+    [ProtocolVersion::V5, ProtocolVersion::V6].into_iter().for_each(retire_shard_with_undecided_cart);
+}
+
+fn retire_shard_with_undecided_cart(protocol_version: ProtocolVersion) {
     let parameters = Parameters {
         max_concurrent_moves: 4096,
         record_retention_ms: CART_TIMEOUT_MS / 4,
@@ -209,7 +214,8 @@ fn drained_shard_sends_the_timeout_of_its_cart_before_it_retires() {
         snapshot_interval_ms: 1000,
         ..Parameters::default()
     };
-    let mut test = TestNetwork::with_parameters(3, parameters);
+    let mut test =
+        TestNetwork::from_genesis(Genesis { protocol_version, parameters, ..build_test_genesis(3, 24) });
     let [_, payee, buyer] = test.get_wallets();
     let cart = test.sign(buyer, Operation::Cart { legs: vec![CartLeg::Payment { to: payee, amount: 7 }] });
     assert_eq!(test.submit(&cart).unwrap().status, Status::Saved);
@@ -279,5 +285,51 @@ fn key_of_a_retired_shard_announces_no_address_from_protocol_6() {
             result if protocol_version == ProtocolVersion::V5 => assert_eq!(result, Ok(())),
             result => assert_refused(result, "belongs to a retired shard"),
         }
+    }
+}
+
+#[test]
+fn shard_is_added_beside_a_governance_that_exceeds_a_segment() {
+    for protocol_version in [ProtocolVersion::V5, ProtocolVersion::V6] {
+        let mut test = TestNetwork::with_protocol(2, protocol_version);
+        // Each former operator key keeps its list of credentials, so the governance grows faster than by additions.
+        let client_keys =
+            BTreeSet::from_iter((0..1800).map(|index| derive_key(&format!("client {index}")).public_key()));
+        let former_names = Vec::from_iter((0..6).map(|index| format!("former operator {index}")));
+        let list_keys =
+            |names: &[String]| Vec::from_iter(names.iter().map(|name| derive_key(name).public_key()));
+        let all_names = [vec!["operator".to_owned()], former_names.clone()].concat();
+        let approvers = Vec::from_iter(all_names.iter().map(String::as_str));
+        for keys in [list_keys(&all_names), list_keys(&all_names[..1])] {
+            test.propose_change(Change::SetOperatorKeys { keys, threshold: 1 }, &approvers, 3).unwrap();
+        }
+        for issuer in list_keys(&former_names) {
+            let change = Change::LimitCredentials { issuer, client_keys: client_keys.clone() };
+            test.propose_change(change, &["operator"], 0).unwrap();
+        }
+        test.drain();
+        assert!(encode(&**test.get_executor(0).get_governance()).len() > MAX_BUNDLE_SEGMENT_BYTES);
+        if protocol_version == ProtocolVersion::V5 {
+            let signed = test.build_addition(|_| {});
+            assert_refused(test.decide_proposal(&signed), "activate protocol 6");
+            continue;
+        }
+        let added = test.add_shard();
+        test.drain_shards(&[0, 1]);
+        // The parts of two introductions interleave, and a snapshot has the first ones.
+        for source in [0, 1] {
+            let bundle = test.build_bundle(source, added, 0, 1);
+            test.now_ms += test.network.genesis.parameters.snapshot_interval_ms;
+            test.commit(added, vec![bundle]);
+        }
+        test.sync_secondary(added);
+        assert_eq!(test.get_executor(added).get_header().epoch, Epoch::default());
+        test.drain();
+        let governance = test.get_executor(0).get_governance().clone();
+        assert_eq!(*test.get_executor(added).get_governance(), governance);
+        let [alice] = test.get_wallets();
+        test.move_bucket(alice.bucket(), added);
+        test.buy_ticket(alice, 3);
+        test.verify_history();
     }
 }

@@ -235,7 +235,7 @@ fn pending_cart_survives_moves_freezes_and_a_recall() {
     assert_eq!(test.get_ticket_state(buyer, ticket), Some(TicketState::Held));
     assert_eq!(test.get_balance(payee), INITIAL_BALANCE + 700);
 
-    // The buyer's former shard still sends the timeout.
+    // A decided cart has no timeout.
     let entry_count = test.list_entries(signed.request.key).len();
     test.now_ms += CART_TIMEOUT_MS;
     test.drain();
@@ -428,6 +428,135 @@ fn retry_follows_the_return_of_a_rejected_cart() {
         assert_eq!(test.get_final_entry(unrelated.request.key).status, Settled);
         test.drain();
         assert_eq!(test.settle(&retry).status, Settled, "{retry_kind}");
+        test.verify_history();
+    }
+}
+
+#[test]
+fn cart_of_a_moved_buyer_times_out_while_the_former_shard_is_down() {
+    for (protocol_version, expected_amount) in
+        [(ProtocolVersion::V5, 2 * PRICE + 700), (ProtocolVersion::V6, 0)]
+    {
+        let mut test = TestNetwork::with_protocol(4, protocol_version);
+        let ([_, _, payee, buyer], event) = (test.get_wallets(), test.get_genesis_event());
+        test.commit(2, vec![Item::Tick]);
+        let cart = build_cart([build_seat_leg(event, 7), build_payment(payee)]);
+        assert_eq!(submit_operation(&mut test, buyer, cart), Saved);
+        test.now_ms += CART_TIMEOUT_MS / 2;
+        test.start_move(buyer.bucket(), 1);
+        test.drain_shards(&[0, 1, 3]);
+        assert_eq!(test.find_active_shard(buyer.bucket()), Some(1));
+        for (duration_ms, expected_amount) in
+            [(CART_TIMEOUT_MS / 4, 2 * PRICE + 700), (CART_TIMEOUT_MS / 4, expected_amount)]
+        {
+            test.now_ms += duration_ms;
+            test.drain_shards(&[0, 1]);
+            test.restart_secondary(1);
+            assert_eq!(get_reserved_amount(&mut test, buyer), expected_amount);
+        }
+        test.verify_history();
+    }
+}
+
+#[test]
+fn leg_of_a_timed_out_cart_counts_as_a_hold_only_for_a_cooldown() {
+    for (protocol_version, expected) in
+        [(ProtocolVersion::V5, Rejected(HoldLimitExceeded)), (ProtocolVersion::V6, Settled)]
+    {
+        let mut test = TestNetwork::with_protocol(3, protocol_version);
+        let ([buyer], event) = (test.get_wallets(), test.get_genesis_event());
+        let limits = OrderLimits { orders_per_s: None, max_holds_per_account: Some(1) };
+        assert_eq!(test.run(event.issuer, Operation::SetOrderLimits { event_number: 0, limits }), Settled);
+        let signed = start_stalled_cart(&mut test, event);
+        test.now_ms += CART_TIMEOUT_MS;
+        test.drain_shards(&[0, 1]);
+        assert_eq!(test.get_final_entry(signed.request.key).status, Rejected(LegTimedOut));
+        test.move_bucket(event.issuer.bucket(), 2);
+        test.now_ms += 29_000;
+        assert_eq!(test.run(buyer, build_cart([build_seat_leg(event, 7)])), Rejected(HoldLimitExceeded));
+        test.now_ms += 1000;
+        assert_eq!(test.run(buyer, build_cart([build_seat_leg(event, 7)])), expected);
+        test.now_ms += 60_000;
+        assert_eq!(test.run(buyer, build_cart([build_seat_leg(event, 8)])), Rejected(HoldLimitExceeded));
+        test.verify_history();
+    }
+}
+
+/// Lets 20 bots send a failing cart for `leg` whenever a cooldown ends, just before wallet 0 tries a valid one. Returns the
+/// number of cooldowns for which that waits, up to 60.
+fn count_lost_cooldowns(test: &mut TestNetwork, leg: &CartLeg) -> usize {
+    let [buyer, _, payee, bots @ ..] = test.get_wallets::<23>();
+    let failing_cart = build_cart([leg.clone(), build_payment(get_unknown_account(2))]);
+    let is_lost = |_: &usize| {
+        test.now_ms += 30_000;
+        bots.iter().for_each(|bot| assert_ne!(test.run(*bot, failing_cart.clone()), Settled));
+        test.run(buyer, build_cart([leg.clone(), build_payment(payee)])) != Settled
+    };
+    (0..60).take_while(is_lost).count()
+}
+
+fn list_contested_ticket() -> (TestNetwork, CartLeg) {
+    let (mut test, _) = create_network(3);
+    let [_, holder] = test.get_wallets();
+    let ticket = test.buy_ticket(holder, 40);
+    assert_eq!(test.run(holder, Operation::ListTicket { ticket, price: 8000 }), Settled);
+    (test, build_resale_leg(holder, ticket))
+}
+
+#[test]
+fn bots_that_take_turns_keep_other_carts_out_only_until_each_has_failed_twice() {
+    let (mut test, event) = create_network(3);
+    let escrow_until_ms = Some(test.now_ms);
+    set_rules(&mut test, event, SaleRules { escrow_until_ms, ..SaleRules::default() });
+    for (mut test, leg) in [list_contested_ticket(), (test, build_seat_leg(event, 7))] {
+        // The first four returns have no cooldown.
+        assert_eq!(count_lost_cooldowns(&mut test, &leg), 2 * 20 - 3);
+        test.verify_history();
+    }
+}
+
+#[test]
+#[should_panic(expected = "failing carts have kept a valid one out")]
+fn valid_cart_gets_a_listed_ticket_beside_failing_ones() {
+    let (mut test, leg) = list_contested_ticket();
+    assert_eq!(count_lost_cooldowns(&mut test, &leg), 0, "failing carts have kept a valid one out");
+}
+
+#[test]
+fn retry_waits_for_a_return_that_is_in_another_channel_after_a_move() {
+    for (moves_buyer, parks_confirmation) in [(true, false), (true, true), (false, false)] {
+        let (mut test, event) = create_network(4);
+        let [payee, _, _, buyer] = test.get_wallets();
+        set_rules(&mut test, event, SaleRules { hold_ms: Some(600_000), ..SaleRules::default() });
+        let hold = Operation::HoldSeats { event, seats: SeatChoice::Named(vec![7]), max_total: PRICE };
+        assert_eq!(test.run(buyer, hold), Settled);
+        let leg = build_leg(event, SeatChoice::Held(vec![7]));
+        let rejected = test.sign(buyer, build_cart([leg.clone(), build_payment(get_unknown_account(0))]));
+        test.submit(&rejected).unwrap();
+        assert!(test.relay(3, 1) && test.relay(1, 3) && test.relay(3, 0) && test.relay(0, 3));
+        assert_eq!(test.get_final_entry(rejected.request.key).status, Rejected(UnknownRecipient));
+
+        // The return stays in the channel from shard 3 to shard 1.
+        let bucket = if moves_buyer { buyer.bucket() } else { event.issuer.bucket() };
+        test.start_move(bucket, 2);
+        if parks_confirmation {
+            while test.get_executor(2).get_header().epoch == Epoch::default() {
+                let _ =
+                    (test.relay(0, 3), test.relay(3, 2), test.attest(2), test.relay(2, 0), test.relay(0, 2));
+            }
+            assert!(test.relay(0, 1) && test.relay(3, 1) && test.relay(1, 2));
+            assert!(test.get_executor(2).check_route(bucket).is_err());
+        } else {
+            test.drain_shards(&[0, 2, if moves_buyer { 3 } else { 1 }]);
+            test.drain_shards(&[0, 2, 3]);
+            assert_eq!(test.find_active_shard(bucket), Some(2));
+        }
+        let retry = test.sign(buyer, build_cart([leg, build_payment(payee)]));
+        if !parks_confirmation {
+            assert!(matches!(test.submit(&retry), Err(Refusal::Overloaded { .. })), "{moves_buyer}");
+        }
+        test.drain();
+        assert_eq!(test.settle(&retry).status, Settled);
         test.verify_history();
     }
 }

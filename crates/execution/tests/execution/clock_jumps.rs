@@ -1,5 +1,7 @@
 //! Requests between shards whose ledger times differ by more than the retention period.
 
+use mojave_execution::{CacheConfig, Executor};
+use mojave_sync::RowStore;
 use mojave_types::RejectCode::*;
 use mojave_types::Status::{Rejected, Saved, Settled};
 use mojave_types::*;
@@ -219,7 +221,10 @@ fn account_that_leaves_a_shard_that_is_two_days_ahead_can_send_a_request() {
             panic!("expected inherited times with a certificate, got {answer:?}")
         };
         assert_eq!(times_ms, [(sender.bucket(), time_ms)]);
-        assert_eq!((certificate.header.shard, certificate.header.ledger_time_ms), (ShardId(1), time_ms));
+        // Shard 1's time has gained 1 ms per snapshot interval since the move.
+        let BlockHeader { shard, ledger_time_ms, .. } = *test.get_executor(1).get_header();
+        assert_eq!(certificate.header.shard, shard);
+        assert!((time_ms..=ledger_time_ms).contains(&certificate.header.ledger_time_ms));
     }
     assert_eq!(
         read_inherited_times(&mut test, 2),
@@ -457,4 +462,29 @@ fn move_completes_if_a_stale_timestamp_hides_a_lead() {
     test.drain();
     assert_eq!(test.find_active_shard(bucket), Some(2));
     test.verify_history();
+}
+
+#[test]
+fn restore_by_execution_keeps_the_certificate_of_an_inherited_time_unless_it_discards_that_block() {
+    for is_discarded in [false, true] {
+        let mut test = create_network_after_jump();
+        test.move_bucket(test.get_wallet(1).bucket(), 2);
+        let mut restore = test.replay_blocks(&[usize::MAX; 3], |count| count - 1).build_restore();
+        if is_discarded {
+            restore.heights[1] = Height(0);
+        }
+        let network =
+            Network::new(Genesis { restores: vec![restore], ..test.network.genesis.clone() }).unwrap();
+        let replica = &mut test.shards[2].primary;
+        let changes = replica.executor.begin_generation(&network, encode(&0_u64));
+        replica.store.ingest(vec![changes.rows]);
+        let mut executor =
+            Executor::open(network.into(), ShardId(2), replica.store.clone(), CacheConfig::default());
+        let Some(Answer::InheritedTimes { times_ms, certificate }) =
+            executor.read(changes.height, &Query::INHERITED_TIMES)
+        else {
+            panic!("expected inherited times")
+        };
+        assert_eq!((times_ms.len(), certificate.is_none()), (1, is_discarded));
+    }
 }

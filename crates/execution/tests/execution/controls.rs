@@ -381,3 +381,52 @@ fn cart_obeys_restrictions_and_is_rejected_by_a_closed_payee() {
     }
     scene.test.verify_history();
 }
+
+#[test]
+fn resend_and_look_up_of_a_partial_debit_have_the_amount_taken() {
+    for is_local in [false, true] {
+        let Scene { mut test, fan, controller, .. } = Scene::new();
+        if is_local {
+            test.move_bucket(fan.bucket(), 0);
+        }
+        let debit = Operation::DebitAccount { account: fan, amount: 3 * BALANCE, allows_partial: true };
+        let signed = test.sign(controller, debit);
+        assert_eq!(test.settle(&signed).get_debited_amount(), Some(BALANCE));
+        test.move_bucket(controller.bucket(), 1);
+        test.wait_for_snapshots();
+        test.restart_secondary(1);
+        let replay = test.submit(&signed).unwrap();
+        let record = test.get_record(signed.request.key, controller).unwrap();
+        assert_eq!(replay.step, Step::Replay);
+        assert_eq!([replay.get_debited_amount(), record.get_debited_amount()], [Some(BALANCE); 2]);
+        assert!(replay.get_seats().is_empty() && record.get_seats().is_empty());
+        let seats = encode_debited_amount(Amount::MAX - 1);
+        assert_eq!(Record { seats, ..record }.get_debited_amount(), Some(Amount::MAX - 1));
+        test.verify_history();
+    }
+}
+
+#[test]
+fn holders_reclaim_the_locked_escrow_of_a_closed_issuer_without_a_cancellation() {
+    let mut scene = Scene::new();
+    let [ticket, released, unescrowed] =
+        [(1, true), (2, true), (3, false)].map(|(number, has_escrow)| scene.sell_ticket(number, has_escrow));
+    let claim_refund =
+        |scene: &mut Scene, ticket| scene.test.run(scene.other, Operation::RefundTicket { ticket });
+    assert_eq!(scene.run_action(Freeze), Settled);
+    assert_eq!(claim_refund(&mut scene, ticket), Rejected(EventNotCancelled));
+    assert_eq!(scene.run_action(Close), Settled);
+    let balance = scene.test.get_balance(scene.other);
+    assert_eq!(claim_refund(&mut scene, unescrowed), Rejected(EventNotCancelled));
+    assert_eq!(claim_refund(&mut scene, ticket), Settled);
+    assert_eq!(scene.test.get_balance(scene.other), balance + PRICE);
+
+    scene.test.now_ms += ESCROW_DURATION_MS;
+    assert_eq!(claim_refund(&mut scene, released), Rejected(EventNotCancelled));
+    for event_number in [1, 2] {
+        assert_eq!(scene.run_action(ReleaseEscrow { event_number }), Settled);
+    }
+    assert_eq!(scene.debit(Amount::MAX, true), Settled);
+    assert_eq!(scene.test.get_balance(scene.fan), 0);
+    scene.test.verify_history();
+}

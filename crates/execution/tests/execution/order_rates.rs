@@ -436,3 +436,44 @@ fn issuer_rate_lasts_until_a_postponed_opening() {
         assert_eq!(count_status(&sale.commit_purchases(0..100), Saved), 10, "{kind}");
     }
 }
+
+impl LimitedSale {
+    /// Lets the issuer's shard execute 800 orders/s for `duration_ms`, while the validators in `reporters` refuse 4,000 more.
+    /// Returns the rate of each shard in the newest announcement.
+    fn run_slow_sale(&mut self, duration_ms: u64, reporters: std::ops::Range<u8>) -> Option<u32> {
+        let refused_costs = vec![(self.event.issuer.bucket(), 1000 * 2 * RECEIPT_COST)];
+        let report = Item::Demand(Box::new(DemandReport { refused_costs, ..DemandReport::default() }));
+        let purchase = self.build_purchase(SeatChoice::Named(vec![0]), PRICE);
+        let start_ms = self.test.now_ms;
+        for index in 0..duration_ms / 250 {
+            self.test.now_ms = start_ms + index * 250;
+            let mut items =
+                Vec::from_iter(reporters.clone().map(|index| (ValidatorIndex(index), report.clone())));
+            for wallet_index in 0..200 {
+                let buyer = self.test.get_wallet(1 + 2 * (index as u32 % 10 * 200 + wallet_index));
+                items.push((ValidatorIndex(0), Item::Request(self.test.sign(buyer, purchase.clone()))));
+            }
+            self.test.commit_from(1, items);
+            self.test.restart_secondary(1);
+        }
+        self.test.drain();
+        self.test.shards[0].blocks.iter().flat_map(|block| &block.events).rev().find_map(
+            |event| match event {
+                ShardEvent::OrderRateReceived { rate, .. } => Some(rate.shard_orders_per_s),
+                _ => None,
+            },
+        )
+    }
+}
+
+#[test]
+fn refused_orders_start_a_rate_that_a_slow_shard_can_execute() {
+    let mut sale = LimitedSale::new(Parameters::default());
+    assert_eq!(sale.run_slow_sale(3000, 0..1), None, "f validators must not start a rate");
+    assert_eq!(sale.run_slow_sale(1500, 0..4), None);
+    assert_eq!(sale.run_slow_sale(4000, 0..4).map(|rate| rate.div_ceil(50)), Some(7));
+    assert!(count_status(&sale.commit_purchases(0..400), Rejected(Oversubscribed)) > 200);
+    // Without refusals, the rate grows again.
+    assert!(sale.run_slow_sale(5000, 0..0) > Some(400));
+    sale.test.verify_history();
+}

@@ -90,3 +90,22 @@ fn gifts_beyond_the_quota_of_their_recipient_return_and_purchases_go_on() {
         test.verify_history();
     }
 }
+
+#[test]
+fn spammer_that_uses_up_a_gift_quota_leaves_other_senders_their_share() {
+    const MAX_GIFT_COUNT: u32 = 1000 + (INITIAL_BALANCE / 10_000) as u32;
+    let mut test = TestNetwork::new(2);
+    let [spammer, victim, friend] = test.get_wallets();
+    let event = EventId { issuer: spammer, number: 0 };
+    let build_gift = |seat| Operation::TransferTicket { ticket: TicketId { event, seat }, to: victim };
+    assert_eq!(test.run(spammer, build_issue(0, 2000)), Settled);
+    for (sender, seats) in [(spammer, 0..MAX_GIFT_COUNT + 20), (friend, 1900..1909)] {
+        commit_operations(&mut test, sender, seats.map(|seat| build_purchase(spammer, event, &[seat], 0)));
+    }
+    commit_operations(&mut test, spammer, (1..MAX_GIFT_COUNT + 20).map(build_gift));
+    test.move_bucket(victim.bucket(), 0);
+    assert_eq!(test.run(spammer, build_gift(0)), Rejected(QuotaExceeded));
+    (1900..1908).for_each(|seat| assert_eq!(test.run(friend, build_gift(seat)), Settled));
+    assert_eq!(test.run(friend, build_gift(1908)), Rejected(QuotaExceeded));
+    test.verify_history();
+}

@@ -3,6 +3,7 @@
 use mojave_types::*;
 
 use crate::harness::*;
+use crate::seals::SealingNetwork;
 
 const LEAD_MS: u64 = 3_600_000;
 
@@ -105,4 +106,37 @@ fn announced_sale_is_forecast_after_a_restore() {
     let expected =
         DemandView { upcoming_seat_counts: vec![(issuer.bucket(), 6000)], ..DemandView::default() };
     assert_eq!(test.read(Query::Demand { sale_time_ms: test.now_ms }), Answer::Demand(expected));
+}
+
+#[test]
+fn new_records_are_sealed_while_ledger_time_stands_still() {
+    for (protocol_version, expected_count) in [(ProtocolVersion::V5, 0), (ProtocolVersion::V6, 3)] {
+        let mut sealing = SealingNetwork::from_network(correct_fast_clocks(
+            TestNetwork::with_protocol(1, protocol_version),
+            0,
+        ));
+        let first_time_ms = sealing.test.get_executor(0).get_header().ledger_time_ms;
+        let mut requests = Vec::new();
+        for _ in 0..30 {
+            let test = &mut sealing.test;
+            let [sender] = test.get_wallets();
+            let mut request = test.build_request(sender, Operation::Transfer { to: sender, amount: 1 });
+            request.key.id =
+                RequestId::new(test.get_executor(0).get_header().ledger_time_ms, requests.len() as _);
+            let signed = test.sign_with(request, &test.get_genesis_key(sender));
+            assert_eq!(test.settle(&signed).status, Status::Settled);
+            requests.push(signed);
+            test.wait_for_snapshots();
+            test.restart_secondary(0);
+            if sealing.has_pending_seal(0) {
+                sealing.finish_seal(0);
+            }
+        }
+        // Only a sealed record needs a witness.
+        let is_sealed =
+            |index: &usize| sealing.test.submit(&requests[*index]) == Err(Refusal::RecordUnavailable);
+        assert_eq!([0, 8, 16].into_iter().filter(is_sealed).count(), expected_count);
+        assert!(sealing.test.get_executor(0).get_header().ledger_time_ms <= first_time_ms + 31);
+        sealing.test.verify_history();
+    }
 }

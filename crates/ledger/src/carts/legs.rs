@@ -178,6 +178,11 @@ pub(super) fn restore_seats(
     if let Some(returns) = ReturnedOffers::load_for_escrow(state, environment, event, &managed.sale.rules) {
         returns.add_return(state, buyer);
     }
+    if environment.protocol.frees_holds_of_failed_carts
+        && sale.seats.iter().all(|offered| offered.origin == SeatOrigin::Unsold)
+    {
+        managed.return_hold(state, buyer);
+    }
     let numbers: Vec<_> = offer.list_tickets().map(|ticket| ticket.seat).collect();
     managed.set_seats_sold(state, &numbers, false);
     managed.invalidate_seats(state, &numbers);

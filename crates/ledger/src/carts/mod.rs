@@ -10,7 +10,7 @@ use mojave_types::{AccountId, CartLeg, CartReceipt, ReceiptBody, RequestKey};
 pub use self::coordinator::is_cart_undecided;
 pub(crate) use self::coordinator::start_cart;
 use self::coordinator::{PendingCart, settle_cart};
-pub use self::returning_legs::has_returning_seats;
+pub use self::returning_legs::{change_returning_leg_count, has_returning_seats};
 use crate::receipts::ReceiptEffects;
 use crate::state::LedgerState;
 use crate::step::{AddressedReceipt, Environment};

@@ -1,6 +1,7 @@
 //! Limits how often carts that fail, which costs their buyers nothing, can lock a listed ticket or a releasable escrow.
 //!
-//! One account locks it at most twice in a window. All accounts together lock it four times, and then once per cooldown.
+//! One account locks it at most twice in a series of returns. All accounts together lock it four times, and then once per
+//! cooldown. A series ends only with a long pause, so accounts that take turns keep other carts out only until each has had its two.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mojave_types::{AccountId, EventId, RejectCode, SaleRules, TicketId, hash_value};
@@ -9,14 +10,15 @@ use crate::rows::SaleKey;
 use crate::state::LedgerState;
 use crate::step::{Environment, require};
 
-const WINDOW_MS: u64 = 600_000;
+/// A series ends after this time without a return.
+const SERIES_TIMEOUT_MS: u64 = 600_000;
 /// A corrected cart is still accepted.
 const MAX_RETURNS_PER_BUYER: usize = 2;
 const RETURNS_BEFORE_COOLDOWN: usize = 4;
 /// It exceeds the timeout of a cart, so a ticket is mostly with its holder even while another leg's shard is stopped.
 const COOLDOWN_MS: u64 = 30_000;
-/// The returns of a ticket in one window are never more. Those of an escrow are concurrent, and can be.
-const MAX_RETURN_COUNT: usize = 24;
+/// It bounds the row. An endless series needs half as many accounts.
+const MAX_RETURN_COUNT: usize = 512;
 
 #[derive(PartialEq, BorshSerialize, BorshDeserialize)]
 struct ReturnedOffer {
@@ -24,7 +26,7 @@ struct ReturnedOffer {
     time_ms: u64,
 }
 
-/// The newest returns within the window, oldest first.
+/// The newest returns of the series, oldest first.
 pub(super) struct ReturnedOffers {
     key: SaleKey,
     time_ms: u64,
@@ -37,7 +39,9 @@ impl ReturnedOffers {
         environment.protocol.limits_failing_carts.then(|| {
             let time_ms = state.get_account_time_ms(environment, key.get_owner());
             let mut returns: Vec<ReturnedOffer> = state.load_sale_row(key);
-            returns.retain(|returned| time_ms < returned.time_ms + WINDOW_MS);
+            if returns.last().is_some_and(|returned| returned.time_ms + SERIES_TIMEOUT_MS <= time_ms) {
+                returns.clear();
+            }
             Self { key, time_ms, returns }
         })
     }

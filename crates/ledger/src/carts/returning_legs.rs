@@ -1,7 +1,7 @@
 //! Orders a buyer's retry after the returns of its rejected carts.
 //!
-//! A cart can be rejected before a seller's offer arrives, and only that offer causes the `LegReturn`. A retry that
-//! left earlier would find the buyer's own seats sold. One that leaves later follows the return in the same channel.
+//! A retry that overtook a `LegReturn` would find the buyer's own seats sold. So each purchase leg of a rejected cart counts
+//! until its seller has refused it or has confirmed its return. After a move, the retry takes another channel than the return.
 
 use std::io;
 
@@ -50,7 +50,8 @@ impl AwaitedSellers {
     }
 }
 
-pub(super) fn change_returning_leg_count(
+/// A seller also confirms a return that has left before protocol 6, and was not counted.
+pub fn change_returning_leg_count(
     state: &mut impl LedgerState,
     buyer: AccountId,
     seller: AccountId,
@@ -58,11 +59,11 @@ pub(super) fn change_returning_leg_count(
 ) {
     let key = SaleKey::ReturningLegCount(buyer, seller);
     let leg_count: u64 = state.load_sale_row(key);
-    state.write_sale_row(key, &leg_count.strict_add_signed(change));
+    state.write_sale_row(key, &leg_count.saturating_add_signed(change));
 }
 
-/// Returns whether `operation` is a cart or names held seats, and one of its sellers has yet to answer a rejected cart
-/// of `buyer`.
+/// Returns whether `operation` is a cart or names held seats, and one of its sellers may not have its seats back from a
+/// rejected cart of `buyer`.
 #[inline]
 pub fn has_returning_seats(state: &mut impl EventReader, buyer: AccountId, operation: &Operation) -> bool {
     let mut is_awaited = |seller| state.load_sale_row::<u64>(SaleKey::ReturningLegCount(buyer, seller)) > 0;

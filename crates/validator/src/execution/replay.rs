@@ -119,7 +119,7 @@ impl Replay {
     /// have every staged bucket that the next commit needs.
     pub fn begin_generation(&mut self, network: Arc<Network>, cache: CacheConfig) {
         let position = mojave_consensus::encode_first_position(&network);
-        let changes = self.executor.begin_generation(network.get_generation(), position);
+        let changes = self.executor.begin_generation(&network, position);
         let scope = self.write_changes(changes);
         let shard = self.executor.get_header().shard;
         *self = Self { first_scope: Some(scope), ..Self::open(network, shard, self.store.clone(), cache) };
