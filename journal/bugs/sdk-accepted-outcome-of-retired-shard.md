@@ -7,8 +7,7 @@ handed over, but knew nothing of retirements. So 2f+1 of those keys and a dishon
 A shard in `governance.retired_shards` now counts as superseded, and the SDK resends. Reading the code found it. The tests are in `test_handovers.py` and
 `handovers.test.js`; they failed before the change.
 
-Two limits remain, which were found by reading. The second has a test that is expected to fail, `test_addition_that_the_ledger_has_not_applied_is_refused`.
-Its fix needs shard 0's certified event of the addition, but the governance does not store that block's height, so a gateway cannot find it. That was not built.
+Reading found two limits. The second [is fixed](sdk-accepted-abandoned-addition.md), and the first [cannot be](retired-keys-forge-offline-proofs.md).
 
 - The proofs of a retired shard must stay valid offline, so 2f+1 of its keys can forge one. An SDK without the newest `genesis.json` accepts such an answer too.
 - An SDK accepts an added shard on the approvals of 2f+1 of shard 0, and cannot tell whether the ledger has applied that proposal. So the keys of an abandoned addition

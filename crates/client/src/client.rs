@@ -296,6 +296,15 @@ impl Client {
         )
     }
 
+    /// Resolves to the unverified [`mojave_types::ServerMessage::AdditionSignatures`] of `validator`.
+    pub fn get_addition_signatures(&self, validator: ValidatorId) -> Pending<Vec<mojave_crypto::Signature>> {
+        self.start_call(
+            move |core, now| core.get_addition_signatures(validator, now),
+            extract_result!(AdditionSignatures),
+            true,
+        )
+    }
+
     pub fn get_validator_status(&self, validator: ValidatorId) -> Pending<ValidatorStatus> {
         let extract_status = extract_result!(ValidatorStatus);
         let extract =

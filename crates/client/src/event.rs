@@ -70,6 +70,11 @@ pub enum ClientEvent {
         call: CallId,
         result: Result<HeaderPath, ClientError>,
     },
+    /// They are not verified.
+    AdditionSignatures {
+        call: CallId,
+        result: Result<Vec<mojave_crypto::Signature>, ClientError>,
+    },
 }
 
 impl ClientEvent {
@@ -83,6 +88,7 @@ impl ClientEvent {
             | Self::PlanDecided { call, .. }
             | Self::Blocks { call, .. }
             | Self::HeaderPath { call, .. }
+            | Self::AdditionSignatures { call, .. }
             | Self::ValidatorStatus { call, .. } => *call,
         }
     }

@@ -2,6 +2,7 @@
 
 mod access;
 mod admission;
+mod applied_additions;
 mod availability;
 mod call_counts;
 mod call_slots;

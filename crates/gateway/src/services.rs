@@ -15,6 +15,7 @@ use tokio::sync::Semaphore;
 
 use crate::access::CallerId;
 use crate::admission::Admission;
+use crate::applied_additions::AppliedAdditions;
 use crate::availability::AvailabilityCache;
 use crate::call_counts::CallCounts;
 use crate::error::{ApiError, Code};
@@ -52,6 +53,7 @@ pub struct Services {
     pub admission: Arc<Admission>,
     pub confirmation_slots: Arc<ConfirmationSlots>,
     pub availability: AvailabilityCache,
+    pub applied_additions: AppliedAdditions,
     pub call_counts: Arc<CallCounts>,
     pub verifier: Arc<SharedVerifier>,
     /// The counters of `/metrics`.
@@ -83,6 +85,7 @@ impl Services {
             admission: Arc::new(Admission::new(max_connections)),
             confirmation_slots: Arc::default(),
             availability: AvailabilityCache::default(),
+            applied_additions: AppliedAdditions::default(),
             call_counts: Arc::default(),
             verifier: SharedVerifier::new(clients[0].network().clone()),
             status: ServiceStatus::default(),

@@ -273,6 +273,7 @@ impl ClientHost {
             ClientEvent::LookedUp { .. }
             | ClientEvent::PlanDecided { .. }
             | ClientEvent::HeaderPath { .. }
+            | ClientEvent::AdditionSignatures { .. }
             | ClientEvent::ValidatorStatus { .. } => {}
         }
         Ok(None)

@@ -75,6 +75,10 @@ pub enum ClientMessage {
     FollowHandovers {
         counts: Vec<u32>,
     },
+    /// Asks for [`ServerMessage::AdditionSignatures`]. A release before wire version 5 answers [`ServerMessage::Malformed`].
+    SignAdditions {
+        id: u64,
+    },
 }
 
 /// The first wire version in which clients and peers report their clocks.
@@ -145,6 +149,11 @@ pub enum ServerMessage {
     TentativeEntries(Box<TentativeEntries>),
     /// Each precedes every reply that depends on it.
     Handovers(Vec<crate::Handover>),
+    /// For each addition in the validator's certified state, in order: its signature in `Network::create_addition_domain`.
+    AdditionSignatures {
+        id: u64,
+        signatures: Vec<Signature>,
+    },
 }
 
 /// A block with watched entries that its sender has signed. It proves nothing until the client has 2f+1 signatures on

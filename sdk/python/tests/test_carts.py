@@ -50,3 +50,10 @@ def test_seats_of_an_outcome_belong_to_the_legs_in_order():
     expected = [mojave.TicketId(EVENT, 7), mojave.TicketId(EVENT, 8), mojave.TicketId(parking, 1)]
     assert mojave.list_cart_tickets(cart, replace(OUTCOMES[1], seats=[7, 8, 1])) == expected
     assert mojave.list_cart_tickets(cart, OUTCOMES[2]) == []
+
+
+def test_debit_and_its_replay_have_the_amount_taken():
+    expected = [int(entry["debited_amount"]) for entry in VECTORS["entries"] if "debited_amount" in entry]
+    assert [item.debited_amount for item in OUTCOMES if item.debited_amount is not None] == expected
+    assert len(expected) == 2
+    assert OUTCOMES[-1].seats == []

@@ -52,30 +52,28 @@ def test_open_ledger_follows_handovers_and_then_resends_after_a_proof_of_retired
         assert verifier.verify_proof(bytes.fromhex(CURRENT_PROOF)).height == 46
 
 
-def test_added_shard_needs_a_quorum_of_a_control_committee_that_is_not_known_to_be_retired(
+def test_added_shard_needs_a_quorum_of_a_committee_that_is_not_known_to_be_retired(
     gateway: Any, tmp_path: Path
 ) -> None:
     added = VECTORS["added_shard"]
     proof, handovers = bytes.fromhex(added["proof"]), [added["control_handover"], added["own_handover"]]
-    with mojave.Ledger(gateway.url, NETWORK.id) as ledger, mojave.Ledger(gateway.url, NETWORK.id) as informed:
-        gateway.network_fields = {"handovers": handovers, "shard_additions": [added["addition_without_quorum"]]}
-        with pytest.raises(mojave.LedgerError, match="shard 2 is unknown"):
-            informed.verify_proof(proof)
-        gateway.network_fields["shard_additions"] = [added["addition"]]
-        with pytest.raises(mojave.LedgerError, match="shard 2 is unknown"):
-            informed.verify_proof(proof)
+    with mojave.Ledger(gateway.url, NETWORK.id) as ledger:
+        for name in ("applied_addition_without_quorum", "applied_addition_of_former_committee"):
+            gateway.network_fields = {"handovers": handovers, "applied_additions": [added[name]]}
+            with pytest.raises(mojave.LedgerError, match="shard 2 is unknown"):
+                ledger.verify_proof(proof)
+        gateway.network_fields["applied_additions"] = [added["applied_addition"]]
         assert ledger.verify_proof(proof).shard == 2
     restored = load_network(tmp_path, added["restored_genesis_json"])
     assert restored.verify_proof(bytes.fromhex(added["restored_proof"])).shard == 2
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the SDK accepts a shard on its approvals alone")
 def test_addition_that_the_ledger_has_not_applied_is_refused(gateway: Any) -> None:
-    """The gateway shows only the approvals, which an abandoned proposal has too, and no block of shard 0 with it."""
+    """The gateway shows only the approvals, which an abandoned proposal has too."""
     added = VECTORS["added_shard"]
-    handovers = [added["control_handover"], added["own_handover"]]
     with mojave.Ledger(gateway.url, NETWORK.id) as ledger:
-        gateway.network_fields = {"handovers": handovers, "shard_additions": [added["addition"]]}
+        additions = dict.fromkeys(("shard_additions", "applied_additions"), (added["addition"],))
+        gateway.network_fields = {"handovers": [added["own_handover"]], **additions}
         with pytest.raises(mojave.LedgerError, match="shard 2 is unknown"):
             ledger.verify_proof(bytes.fromhex(added["proof"]))
 

@@ -52,6 +52,14 @@ def test_outcome_with_a_later_ledger_time_corrects_the_clock(
     assert get_id_time_ms(ledger, SIGNER) == LEDGER_TIME_MS
 
 
+def test_id_follows_a_lead_that_has_gained_a_millisecond(gateway: Any) -> None:
+    gateway.network_fields = {"ledger_leads": [{**LEAD, "time_ms": LEDGER_TIME_MS - 1}]}
+    with mojave.Ledger(gateway.url, NETWORK) as ledger:
+        gateway.network_fields, gateway.script = {"ledger_leads": [LEAD]}, [[SETTLED]]
+        ledger.submit(TRANSFER)
+        assert get_id_time_ms(ledger, SIGNER) == LEDGER_TIME_MS
+
+
 def test_read_refreshes_old_leads(gateway: Any, ledger: mojave.Ledger, monkeypatch: pytest.MonkeyPatch) -> None:
     gateway.network_fields, gateway.script = {"ledger_leads": [LEAD]}, [answer_read]
     monotonic = time.monotonic

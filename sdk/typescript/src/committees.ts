@@ -126,7 +126,7 @@ function convertAddition({ proposal, approvals }: TrustedAddition, appliedDigest
 export function decodeAddition(data: Buffer): Addition {
   const start = PROPOSAL_HEADER_BYTES + ADD_SHARD_PREFIX.length;
   if (!data.subarray(PROPOSAL_HEADER_BYTES, start).equals(ADD_SHARD_PREFIX)) {
-    throw new RangeError("a proposal in shard_additions adds no shard");
+    throw new RangeError("a proposal in applied_additions adds no shard");
   }
   const reader = new Reader(data.subarray(start));
   const shard = wire.shardAddition.read(reader);
@@ -134,8 +134,9 @@ export function decodeAddition(data: Buffer): Addition {
   return { digest, shard, approvals: defineList(wire.approval).read(reader) };
 }
 
-function isApprovedBy({ digest, approvals }: Addition, { validators }: wire.Committee, networkId: Digest): boolean {
-  const message = buildSignedMessage("mojave/proposal", networkId, digest);
+/** The approvals of the proposal do not count, since an abandoned one has them too. */
+function isAppliedBy({ digest, approvals }: Addition, { validators }: wire.Committee, networkId: Digest): boolean {
+  const message = buildSignedMessage("mojave/applied-addition", networkId, digest);
   const hasApproved = ({ public_key }: wire.ValidatorInfo) => {
     const approval = approvals.find(({ key }) => key === public_key);
     return approval && verifySignature(public_key, message, Buffer.from(approval.signature, "hex"));
@@ -236,14 +237,15 @@ export class Committees {
 
   /** Verifies and adds what a gateway lists. */
   addLinks(handovers: readonly wire.Handover[], additions: readonly Addition[]): void {
-    const controlTerms = this.#getTerms(0, this.#terms.length - 1);
-    // Keys that are known to be retired must not add a shard.
-    const firstIndex = controlTerms.length - 1;
     for (const handover of handovers) this.#addHandover(handover);
+    // Keys that are known to be retired must not add a shard.
+    const newestTerms = (this.#terms.at(-1) ?? [])
+      .slice(0, this.#genesisShardCount)
+      .flatMap((terms, shard) => (this.#retiredShards.has(shard) ? [] : terms.slice(-1)));
     for (const addition of additions) {
-      // Its approvers may be yet to take over, so a later call tries again.
-      const hasApproved = ({ committee }: Term) => isApprovedBy(addition, committee, this.#networkId);
-      if (this.#isNextShard(addition) && controlTerms.slice(firstIndex).some(hasApproved)) this.#addShard(addition);
+      // Its signers may have handed over just now, so a later call tries again.
+      const hasApplied = ({ committee }: Term) => isAppliedBy(addition, committee, this.#networkId);
+      if (this.#isNextShard(addition) && newestTerms.some(hasApplied)) this.#addShard(addition);
     }
     for (const handover of handovers) this.#addHandover(handover);
   }

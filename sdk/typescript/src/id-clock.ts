@@ -88,12 +88,17 @@ export class IdClock {
     }
     const outcome = result instanceof RejectedError ? result.outcome : result;
     if (outcome) this.#observeCertifiedTime(outcome.ledger_time_ms);
-    // A gateway reports no smaller lead.
-    const toleranceMs = this.network.maxIdLeadMs;
-    if (!outcome || outcome.ledger_time_ms <= this.getTimeMs(outcome.sender) + toleranceMs) return false;
+    if (!outcome || outcome.ledger_time_ms <= this.#getMaxExpectedTimeMs(outcome.sender)) return false;
     if (performance.now() - this.#outcomeRefreshedAt < MIN_OUTCOME_REFRESH_INTERVAL_MS) return false;
     this.#outcomeRefreshedAt = performance.now();
     return true;
+  }
+
+  /** A gateway reports no lead below `max_id_lead_ms`. A known one gains milliseconds, which ids must follow. */
+  #getMaxExpectedTimeMs(sender: AccountId): number {
+    const timeMs = this.getTimeMs(sender);
+    const hasLead = this.#timesByBucketMs.size > 0 && this.#timesByBucketMs.get(computeBucket(sender)) === timeMs;
+    return hasLead ? timeMs : timeMs + this.network.maxIdLeadMs;
   }
 
   /** Only a certificate can date an id ahead, since that extends its lifetime. */

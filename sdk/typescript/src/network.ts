@@ -143,7 +143,7 @@ export class Network {
     this.#verifiedSeeds.add(cacheKey);
   }
 
-  /** Verifies and adds the `handovers` and the `shard_additions` of a gateway's /v1/network. */
+  /** Verifies and adds the `handovers` and the `applied_additions` of a gateway's /v1/network. */
   addHandovers(handovers: readonly string[], additions: readonly string[] = []): void {
     try {
       this.#committees.addLinks(
@@ -215,18 +215,23 @@ export class Network {
       // The replay of a cart's rejection has the index of the leg in `seats`.
       const isRejected = status.type === "rejected";
       const legIndex = cartHop?.type === "rejection" ? cartHop.leg_index : isRejected ? seats[0] : undefined;
+      // That of a debit has a marker and the two halves of its amount there.
+      const [marker, low = 0, high = 0] = seats;
+      const replayedAmount = marker === 0xffff_ffff ? (BigInt(high) << 32n) | BigInt(low) : undefined;
+      const amount = step.type === "receipt" && step.value.type === "debited" ? step.value.amount : replayedAmount;
       return {
         sender,
         request_id,
         digest,
         status: status.type,
         rejection: status.type === "rejected" ? status.value : null,
-        seats: isRejected ? [] : seats,
+        seats: isRejected || replayedAmount !== undefined ? [] : seats,
         shard: header.shard,
         height: Number(header.height),
         ledger_time_ms: Number(header.ledger_time_ms),
         proof: certificate + provenEntry,
         ...(legIndex !== undefined && { leg_index: legIndex }),
+        ...(amount !== undefined && { debited_amount: amount }),
       };
     });
   }

@@ -9,6 +9,7 @@ import type { RestoreDocument } from "./restores.js";
 import { computeResponseTimeoutMs, RetryTimer, sleep, TRANSIENT_CODES } from "./retry.js";
 
 const AMOUNT_FIELDS = new Set([
+  "debited_amount",
   "balance",
   "balance_change",
   "face_price",
@@ -209,7 +210,7 @@ export class Transport {
       restores = [],
       committee_records: recordHashes = [],
       handovers = [],
-      shard_additions: additions = [],
+      applied_additions: additions = [],
       ...clock
     } = await repeatCall(timer, TRANSIENT_CODES, () =>
       this.#getDocument<{
@@ -218,7 +219,7 @@ export class Transport {
         restores?: RestoreDocument[];
         committee_records?: string[];
         handovers?: string[];
-        shard_additions?: string[];
+        applied_additions?: string[];
         time_ms?: unknown;
       }>("/v1/network", timer.getRemainingMs()),
     );

@@ -33,6 +33,8 @@ export interface Outcome {
   proof: string;
   /** The leg that has caused the rejection of a cart. */
   leg_index?: number;
+  /** What a settled debit has taken. */
+  debited_amount?: Amount;
 }
 
 export interface Account {
@@ -59,6 +61,8 @@ export interface RequestRecord {
   seats: number[];
   /** The leg that has caused the rejection of a cart. */
   leg_index?: number;
+  /** What a settled debit has taken. */
+  debited_amount?: Amount;
 }
 
 export interface Scan {

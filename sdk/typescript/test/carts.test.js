@@ -41,3 +41,10 @@ test("the seats of an outcome belong to the legs in order", () => {
   ]);
   assert.deepEqual(listCartTickets(cart, outcomes[2]), []);
 });
+
+test("a debit and its replay have the amount taken", () => {
+  const listAmounts = (items) => items.flatMap(({ debited_amount: amount }) => (amount ? [BigInt(amount)] : []));
+  assert.deepEqual(listAmounts(outcomes), listAmounts(vectors.entries));
+  assert.equal(listAmounts(outcomes).length, 2);
+  assert.deepEqual(outcomes.at(-1).seats, []);
+});

@@ -54,14 +54,21 @@ test("open ledger follows handovers, and then resends after a proof of retired k
   assert.equal((await verifier.verifyProof(currentProof)).height, 46);
 });
 
-test("added shard needs a quorum of a control committee that is not known to be retired", async (context) => {
+test("added shard needs the word of a current committee that the ledger has applied it", async (context) => {
   const { added_shard: added } = vectors;
   const gateway = await startGateway(context, []);
-  const informed = await Ledger.connect(gateway.url, network.id);
-  for (const addition of [added.addition_without_quorum, added.addition]) {
-    gateway.networkFields = { handovers: [added.control_handover, added.own_handover], shard_additions: [addition] };
-    await assert.rejects(informed.verifyProof(added.proof), /shard 2 is unknown/);
+  const handovers = [added.own_handover, added.control_handover];
+  // The first has only the approvals, which an abandoned proposal has too.
+  for (const [addition, handoverCount] of [
+    [added.addition, 1],
+    [added.applied_addition_without_quorum, 1],
+    [added.applied_addition_of_former_committee, 2],
+  ]) {
+    const additions = { shard_additions: [addition], applied_additions: [addition] };
+    gateway.networkFields = { handovers: handovers.slice(0, handoverCount), ...additions };
+    await assert.rejects(gateway.ledger.verifyProof(added.proof), /shard 2 is unknown/);
   }
+  gateway.networkFields = { handovers, applied_additions: [added.applied_addition] };
   assert.equal((await gateway.ledger.verifyProof(added.proof)).shard, 2);
   assert.equal(loadNetwork(context, added.restored_genesis_json).verifyProof(added.restored_proof).shard, 2);
 });

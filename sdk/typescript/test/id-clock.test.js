@@ -27,6 +27,17 @@ test("id has the certified time of the sender's shard, after a connection or a r
   }
 });
 
+test("id follows a lead that has gained a millisecond", async (context) => {
+  context.mock.method(Date, "now", () => WALL_TIME_MS);
+  const settled = { outcome: { certificate_index: 0, proven_entry: vectors.entries[1].proven_entry } };
+  const gateway = await startGateway(context, [[settled]]);
+  gateway.networkFields = { ledger_leads: [{ ...lead, time_ms: LEDGER_TIME_MS - 1 }] };
+  const ledger = await Ledger.connect(gateway.url, network);
+  gateway.networkFields = { ledger_leads: [lead] };
+  await ledger.submit(new SignedRequest(Buffer.from(vectors.requests[1].signed, "hex")));
+  assert.equal(getIdTimeMs(ledger, signer.account), LEDGER_TIME_MS);
+});
+
 test("outcome with a later ledger time, or a read after 30 s, corrects the clock", async (context) => {
   context.mock.method(Date, "now", () => WALL_TIME_MS);
   const transfer = new SignedRequest(Buffer.from(vectors.requests[1].signed, "hex"));

@@ -36,6 +36,7 @@ test("every kind of entry verifies", () => {
   for (const { proven_entry, ...expected } of vectors.entries) {
     const proof = vectors.certificate + proven_entry;
     const block = { shard: 1, height: 42, ledger_time_ms: 1_800_000_000_123 };
+    if (expected.debited_amount) expected.debited_amount = BigInt(expected.debited_amount);
     assert.deepEqual(network.verifyProof(proof), { ...expected, ...block, sender: signer.account, proof });
   }
 });

@@ -188,6 +188,20 @@ impl ClientCore {
         Ok(call)
     }
 
+    /// Asks `validator`, once, to sign the additions that it has applied. The call has no timeout.
+    pub fn get_addition_signatures(
+        &mut self,
+        validator: ValidatorId,
+        now: Micros,
+    ) -> Result<CallId, ClientError> {
+        let is_known = self.context.network.get_validator(validator).is_some();
+        require(is_known, || format!("validator {validator} is not in genesis"))?;
+        let call = self.allocate_call(now)?;
+        self.context.send(validator, &ClientMessage::SignAdditions { id: call.0 });
+        self.addition_calls.insert(call, validator);
+        Ok(call)
+    }
+
     /// Ends `call` without a further event, apart from those already queued. A sent request may still execute.
     pub fn cancel(&mut self, call: CallId) {
         self.submissions.cancel(call, &mut self.context);
@@ -196,6 +210,7 @@ impl ClientCore {
         self.followers.remove(&call);
         self.header_path_calls.remove(&call);
         self.status_calls.remove(&call);
+        self.addition_calls.remove(&call);
     }
 
     /// Sends `frame` as it is, and ignores any answer.

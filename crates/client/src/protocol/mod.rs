@@ -71,6 +71,8 @@ pub struct ClientCore {
     header_path_calls: BTreeMap<CallId, HeaderPathCall>,
     /// The validator and the start time of each call. Start times ascend with the id.
     status_calls: BTreeMap<CallId, (ValidatorId, Micros)>,
+    /// The validator that each call has asked for its signatures.
+    addition_calls: BTreeMap<CallId, ValidatorId>,
     /// The internal read of a header for the id clock.
     ledger_time_reads: Vec<CallId>,
     /// For each shard, the deadline that `start_rerouting` has set, and the time of its last call.
@@ -98,6 +100,7 @@ impl ClientCore {
             followers: BTreeMap::new(),
             header_path_calls: BTreeMap::new(),
             status_calls: BTreeMap::new(),
+            addition_calls: BTreeMap::new(),
             ledger_time_reads: Vec::new(),
             rerouting_deadlines: BTreeMap::new(),
             refusing_shards: BTreeSet::new(),
@@ -123,6 +126,7 @@ impl ClientCore {
             + self.reads.calls.len()
             + self.followers.len()
             + self.status_calls.len()
+            + self.addition_calls.len()
             + self.header_path_calls.len()
             - internal_count
     }
@@ -295,6 +299,15 @@ impl ClientCore {
                     context.events.push_back(ClientEvent::ValidatorStatus { call, result: Ok(status) });
                 }
             }
+            ServerMessage::AdditionSignatures { id, signatures } => {
+                let call = CallId(id);
+                if self.addition_calls.get(&call) == Some(&from) {
+                    self.addition_calls.remove(&call);
+                    context
+                        .events
+                        .push_back(ClientEvent::AdditionSignatures { call, result: Ok(signatures) });
+                }
+            }
             ServerMessage::ReadDropped { id } => self.reads.handle_dropped(from, id),
             ServerMessage::Archive(ArchiveReply::HeaderPath { id, path }) => {
                 let call = CallId(id);
@@ -331,6 +344,10 @@ impl ClientCore {
         self.reads.handle_disconnect(validator, context);
         for follower in self.followers.values_mut() {
             follower.handle_failure(validator, context);
+        }
+        for (call, _) in self.addition_calls.extract_if(.., |_, asked| *asked == validator) {
+            let result = Err(ClientError::Unreachable { shard: validator.shard });
+            context.events.push_back(ClientEvent::AdditionSignatures { call, result });
         }
         for (call, _) in self.status_calls.extract_if(.., |_, (asked, _)| *asked == validator) {
             let result = Err(ClientError::Unreachable { shard: validator.shard });

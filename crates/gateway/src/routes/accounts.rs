@@ -101,6 +101,9 @@ pub struct RequestRecord {
     /// The leg that has caused the rejection of a cart.
     #[serde(skip_serializing_if = "Option::is_none")]
     leg_index: Option<u8>,
+    /// What a settled debit has taken. A record from before protocol 6 lacks it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    debited_amount: Option<Decimal>,
 }
 
 /// Look up a request
@@ -129,5 +132,6 @@ pub async fn get_request(
         state: record.status.into(),
         seats: record.get_seats().to_vec(),
         leg_index: record.get_rejected_leg_index(),
+        debited_amount: record.get_debited_amount().map(Decimal::from),
     }))
 }

@@ -29,8 +29,11 @@ pub struct Network {
     committee_records: Vec<Digest>,
     /// An encoded `Handover` for each committee that has ended since the last restore, each shard's in order. They verify by themselves.
     handovers: Vec<Encoded>,
-    /// An encoded `SignedProposal` for each shard that has been added, in order. The control shard's approvals prove it.
+    /// An encoded `SignedProposal` for each shard that has been added, in order, with its approvals. The SDKs of 0.2.0 use it.
     shard_additions: Vec<Encoded>,
+    /// The same proposals, each with the signatures by which a current committee states that the ledger has applied it. It lacks
+    /// those for which no committee has answered yet.
+    applied_additions: Vec<Encoded>,
     /// The gateway's clock, in milliseconds since the Unix epoch.
     time_ms: u64,
     /// The certificate of a recent block, whose ledger time shows a caller's clock to be slow.
@@ -65,7 +68,7 @@ fn has_earlier_additions(network: &types::Network, handover: &Handover) -> bool 
 
 /// Read the network's identity
 ///
-/// It needs no validator. The gateway's health check is `/ready`.
+/// It answers without any validator. The gateway's health check is `/ready`.
 #[utoipa::path(get, path = "/v1/network", tag = "network",
     responses((status = OK, description = "The network", body = Network), ErrorResponses))]
 pub async fn get_network(services: State) -> Json<Network> {
@@ -79,6 +82,7 @@ pub async fn get_network(services: State) -> Json<Network> {
             }
         }
     }
+    let applied_additions = services.applied_additions.list_additions(&services.client).await;
     let handovers = network.iter_handovers(&[]).filter(|handover| has_earlier_additions(network, handover));
     let handovers = handovers.map(Encoded::new).collect();
     let (genesis, governance) = (&network.genesis, network.get_known_governance());
@@ -100,6 +104,7 @@ pub async fn get_network(services: State) -> Json<Network> {
         genesis: Encoded::new(genesis),
         handovers,
         shard_additions: governance.additions.iter().map(Encoded::new).collect(),
+        applied_additions: applied_additions.iter().map(Encoded::new).collect(),
         time_ms: SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64,
         newest_certificate: services.monitor.newest_certificate.get().as_ref().map(Encoded::new),
         ledger_leads: leads.collect(),

@@ -20,7 +20,7 @@ use crate::error::{ApiError, Code, ErrorCode, ErrorResponses};
 use crate::extract::JsonBody;
 use crate::guard::STREAM_TYPE;
 use crate::services::State;
-use crate::text::{AccountId, Encoded, RequestId, require_range};
+use crate::text::{AccountId, Decimal, Encoded, RequestId, require_range};
 
 pub const MAX_BATCH_SIZE: u64 = 1000;
 const RESULT_CAPACITY_BYTES: usize = 4 << 10;
@@ -95,6 +95,9 @@ struct Outcome {
     /// The leg that has caused the rejection of a cart.
     #[serde(skip_serializing_if = "Option::is_none")]
     leg_index: Option<u8>,
+    /// What a settled debit has taken. A record from before protocol 6 lacks it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    debited_amount: Option<Decimal>,
     /// The index in `certificates`. That certificate followed by `proven_entry` is an encoded `OutcomeProof`.
     certificate_index: usize,
     proven_entry: Encoded,
@@ -150,6 +153,7 @@ impl CertificateTable {
             state: entry.status.into(),
             seats: entry.get_seats().to_vec(),
             leg_index: entry.get_rejected_leg_index(),
+            debited_amount: entry.get_debited_amount().map(Decimal::from),
             certificate_index,
             proven_entry: Encoded::new(&outcome.to_proven_entry()),
         }

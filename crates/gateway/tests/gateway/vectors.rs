@@ -256,6 +256,8 @@ fn list_entries(requests: &[Request]) -> Vec<Entry> {
         seats: vec![3, 17],
         ..build_entry(purchase, Step::Receipt(body), Status::Settled)
     }));
+    let seats = mojave_types::encode_debited_amount(AMOUNT);
+    entries.push(Entry { seats, ..build_entry(purchase, Step::Replay, Status::Settled) });
     entries
 }
 
@@ -400,8 +402,6 @@ fn describe_added_shard(original: &Network, old: &OutcomeProof) -> Json {
             .for_each(|index| signed.add_approval(&derive_member_key(CONTROL_SHARD, index)));
         signed
     };
-    let mut short = approve(size.quorum() - 1);
-    short.approvals.extend(short.approvals.clone());
     let governance =
         Governance { additions: vec![approve(size.quorum())], ..Governance::for_genesis(&original.genesis) };
     let network = Network::new(Genesis { governance: Some(governance), ..original.genesis.clone() }).unwrap();
@@ -414,6 +414,19 @@ fn describe_added_shard(original: &Network, old: &OutcomeProof) -> Json {
         encode_hex(&handover)
     };
     let (own_handover, control_handover) = (hand_over(shard), hand_over(CONTROL_SHARD));
+    let sign_applied = |shard, count| {
+        let mut signed = approve(0);
+        let (domain, digest) = (network.create_addition_domain(), signed.proposal.compute_digest());
+        for key in size.members().iter().take(count).map(|index| derive_member_key(shard, index)) {
+            signed.approvals.push(mojave_types::Approval {
+                key: key.public_key(),
+                signature: key.sign(&domain, &digest),
+            });
+        }
+        // A repeated signature counts once.
+        signed.approvals.extend(signed.approvals.clone());
+        encode_hex(&signed)
+    };
     let restores = vec![build_restore(&[0, 0, header.height.0 - 1], 1)];
     let restored = Network::new(Genesis { restores, ..network.build_current_genesis() }).unwrap();
     let encode_proof = |network: &Network| {
@@ -423,7 +436,9 @@ fn describe_added_shard(original: &Network, old: &OutcomeProof) -> Json {
     };
     json!({
         "addition": encode_hex(&approve(size.quorum())),
-        "addition_without_quorum": encode_hex(&short),
+        "applied_addition": sign_applied(ShardId(1), size.quorum()),
+        "applied_addition_without_quorum": sign_applied(ShardId(1), size.quorum() - 1),
+        "applied_addition_of_former_committee": sign_applied(CONTROL_SHARD, size.quorum()),
         "own_handover": own_handover,
         "control_handover": control_handover,
         "proof": encode_proof(&network),
@@ -540,6 +555,9 @@ fn build_vectors() -> Json {
             "status": status, "rejection": rejection, "seats": entry.get_seats()});
         if let Some(leg_index) = entry.get_rejected_leg_index() {
             vector["leg_index"] = json!(leg_index);
+        }
+        if let Some(amount) = entry.get_debited_amount() {
+            vector["debited_amount"] = json!(amount.to_string());
         }
         vector
     };

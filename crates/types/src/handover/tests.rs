@@ -162,3 +162,14 @@ fn item_of_an_unknown_generation_is_equally_valid_before_and_after_a_handover() 
     });
     assert_eq!(after, before);
 }
+
+/// The forged certificate differs from a true one only in data that its signers choose.
+#[test]
+#[should_panic(expected = "retired keys have forged a certificate")]
+fn retired_keys_certify_no_block_from_before_their_handover() {
+    let network = create_network();
+    replace_members(&network, 4);
+    let header = BlockHeader { entries_root: Digest([1; 32]), ..create_header(5) };
+    let forged = certify_in_term(&network, network.get_first_term(SHARD), header);
+    assert!(forged.verify(&network, &mut create_rng()).is_err(), "retired keys have forged a certificate");
+}

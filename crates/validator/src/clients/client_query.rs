@@ -57,6 +57,9 @@ pub(crate) enum ClientQuery {
     Status {
         id: u64,
     },
+    AdditionSignatures {
+        id: u64,
+    },
     Backlog,
     Volumes,
     /// A plan or a proposal, whose signatures are not verified yet.
@@ -90,7 +93,7 @@ impl ClientQuery {
                 MESSAGE_WEIGHT + weights.sum::<usize>()
             }
             Self::Resumed(query, reads) => query.get_weight() + reads.get_size_bytes() / ROW_BYTES_PER_WEIGHT,
-            Self::Blocks { .. } => SCAN_WEIGHT,
+            Self::Blocks { .. } | Self::AdditionSignatures { .. } => SCAN_WEIGHT,
             Self::ControlItem(item) => MESSAGE_WEIGHT + borsh::object_length(item).unwrap_or(0),
             Self::Status { .. } | Self::Backlog | Self::Volumes => MESSAGE_WEIGHT,
         }
@@ -109,9 +112,12 @@ impl ClientQuery {
             Self::ReadFrom { id, height, .. } => Some((QueryId::ReadFrom(id), height)),
             Self::Blocks { id, height } => Some((QueryId::Blocks(height, id), height)),
             Self::Resumed(ref query, _) => query.get_precondition(),
-            Self::Watch(..) | Self::Status { .. } | Self::Backlog | Self::Volumes | Self::ControlItem(_) => {
-                None
-            }
+            Self::Watch(..)
+            | Self::Status { .. }
+            | Self::AdditionSignatures { .. }
+            | Self::Backlog
+            | Self::Volumes
+            | Self::ControlItem(_) => None,
         }
     }
 }

@@ -33,7 +33,7 @@ pub(crate) use self::archive_queries::ArchiveQuery;
 use self::archive_queries::{ArchiveQueries, read_pages};
 pub(crate) use self::client_query::{ClientClass, ClientQuery};
 pub(crate) use self::context::ClientContext;
-use self::queries::{collect_page, read_answers};
+use self::queries::{collect_page, read_answers, sign_additions};
 use self::query_queue::QueryQueue;
 use self::subscription::ChainTime;
 use self::watches::{Watch, Watches};
@@ -82,6 +82,7 @@ fn refuse_query(client: ClientId, query: ClientQuery, outbox: &mut Outbox) {
         ClientQuery::Resumed(query, _) => refuse_query(client, *query, outbox),
         ClientQuery::Blocks { .. }
         | ClientQuery::Status { .. }
+        | ClientQuery::AdditionSignatures { .. }
         | ClientQuery::Backlog
         | ClientQuery::Volumes
         | ClientQuery::ControlItem(_) => {}
@@ -198,6 +199,9 @@ impl ClientService {
                     context.mempool.protocol_queue.push_tick();
                     context.outbox.schedule_poll(Some(context.now));
                 }
+            }
+            ClientMessage::SignAdditions { id } => {
+                self.queries.push(client, ClientQuery::AdditionSignatures { id }, now);
             }
             ClientMessage::GetStatus { id } => {
                 self.queries.push(client, ClientQuery::Status { id }, now);
@@ -385,6 +389,11 @@ impl ClientService {
                 None
             }
             ClientQuery::Resumed(ref mut query, _) => self.build_reply(client, query, (reads, work), context),
+            ClientQuery::AdditionSignatures { id } => {
+                let signatures = sign_additions(&self.config, reads, context)?;
+                *work += cost::SINGLE_SIGNATURE * (1 + signatures.len() as Cost);
+                Some(ServerMessage::AdditionSignatures { id, signatures })
+            }
             ClientQuery::Status { id } => {
                 *work += cost::STATUS;
                 self.status_requests.push(StatusRequest { client, id });

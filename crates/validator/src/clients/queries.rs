@@ -1,10 +1,12 @@
 //! The replies to queries.
 
+use mojave_crypto::Signature;
 use mojave_execution::StoreReads;
 use mojave_types::{Answer, Height, Query, RequestKey, ServerMessage, Status};
 
 use super::context::ClientContext;
 use crate::chain::RecentBlock;
+use crate::config::Config;
 use crate::cost::{self, Cost};
 
 /// A reply to `GetBlocks` takes no further block above this size.
@@ -29,6 +31,19 @@ pub(super) fn read_answers(
         context.refresh_ledger_time();
     }
     Some(answers)
+}
+
+/// Signs the additions at the certified height, since a tentative block may be refuted. It signs none if it cannot read that.
+pub(super) fn sign_additions(
+    config: &Config,
+    reads: &mut StoreReads,
+    context: &mut ClientContext<'_>,
+) -> Option<Vec<Signature>> {
+    let answers = read_answers(context.chain.get_height(), &[Query::GOVERNANCE], reads, context)?;
+    let Some([Answer::Governance(view)]) = answers.as_deref() else { return Some(Vec::new()) };
+    let domain = config.network.create_addition_domain();
+    let digests = view.governance.additions.iter().map(|signed| signed.proposal.compute_digest());
+    Some(digests.map(|digest| config.secret_key.sign(&domain, &digest)).collect())
 }
 
 /// Returns the consecutive blocks from `first_height` that `get_block` has and that fit in one reply.

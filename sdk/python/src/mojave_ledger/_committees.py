@@ -112,14 +112,15 @@ class Addition:
         """Reads a `SignedProposal`."""
         reader = Reader(data)
         if not reader.read_bytes(_PROPOSAL_HEADER_BYTES + len(_ADD_SHARD_PREFIX)).endswith(_ADD_SHARD_PREFIX):
-            raise ValueError("a proposal in shard_additions adds no shard")
+            raise ValueError("a proposal in applied_additions adds no shard")
         shard = read_value(_wire.ShardAddition, reader)
         digest = _hash_tagged(b"mojave/proposal:", data[: reader.offset])
         count = int.from_bytes(reader.read_bytes(4), "little")
         return cls(digest, shard, [read_value(_wire.Approval, reader) for _ in range(count)])
 
-    def is_approved_by(self, committee: _wire.Committee, network_id: Digest) -> bool:
-        message = build_signed_message(b"mojave/proposal", network_id, bytes.fromhex(self.digest))
+    def is_applied_by(self, committee: _wire.Committee, network_id: Digest) -> bool:
+        """The approvals of the proposal do not count, since an abandoned one has them too."""
+        message = build_signed_message(b"mojave/applied-addition", network_id, bytes.fromhex(self.digest))
         signatures = {approval.key: bytes.fromhex(approval.signature) for approval in self.approvals}
         keys = {member.public_key for member in committee.validators} & signatures.keys()
         return sum(verify_signature(bytes.fromhex(key), message, signatures[key]) for key in keys) >= _get_quorum(
@@ -190,13 +191,13 @@ class Committees:
 
     def add_links(self, handovers: Sequence[_wire.Handover], additions: Sequence[Addition]) -> bool:
         """Verifies and adds what a gateway lists. Returns whether a handover was new."""
-        control_terms = self._terms[-1][0]
-        # Keys that are known to be retired must not add a shard.
-        first_index = len(control_terms) - 1
         results = [self._add_handover(handover) for handover in handovers]
+        # Keys that are known to be retired must not add a shard.
+        shards = set(range(self._genesis_shard_count)) - self._retired_shards
+        committees = [self._terms[-1][shard][-1].committee for shard in shards]
         for addition in filter(self._is_next_shard, additions):
-            # Its approvers may be yet to take over, so a later call tries again.
-            if any(addition.is_approved_by(term.committee, self._network_id) for term in control_terms[first_index:]):
+            # Its signers may have handed over just now, so a later call tries again.
+            if any(addition.is_applied_by(committee, self._network_id) for committee in committees):
                 self._add_shard(addition)
         return any(results + [self._add_handover(handover) for handover in handovers])
 

@@ -76,8 +76,6 @@ class IdClock:
 
     def claim_refresh(self, results: Iterable[SubmitResult]) -> bool:
         """Returns whether the caller must refresh the leads because `results` contradict them."""
-        # A gateway reports no smaller lead.
-        tolerance_ms = self._network.parameters.max_id_lead_ms
         for result in results:
             if isinstance(result, UnresolvedError):
                 # The sender has a lower lead after a move, or an id that is current here is too old for the ledger.
@@ -88,11 +86,17 @@ class IdClock:
             outcome = result.outcome if isinstance(result, RejectedError) else result
             if outcome and self._gateway_offset_ms:
                 self._observe_certified_time(outcome.ledger_time_ms)
-            is_ahead = outcome and outcome.ledger_time_ms > self.get_time_ms(outcome.sender) + tolerance_ms
+            is_ahead = outcome and outcome.ledger_time_ms > self._get_max_expected_time_ms(outcome.sender)
             if is_ahead and time.monotonic() - self._outcome_refreshed_at >= _MIN_OUTCOME_REFRESH_INTERVAL_S:
                 self._outcome_refreshed_at = time.monotonic()
                 return True
         return False
+
+    def _get_max_expected_time_ms(self, sender: AccountId) -> int:
+        """A gateway reports no lead below `max_id_lead_ms`. A known one gains milliseconds, which ids must follow."""
+        time_ms = self.get_time_ms(sender)
+        has_lead = bool(self._times_by_bucket_ms) and self._times_by_bucket_ms.get(_compute_bucket(sender)) == time_ms
+        return time_ms if has_lead else time_ms + self._network.parameters.max_id_lead_ms
 
     def update_leads(self, document: dict[str, Any]) -> None:
         """Takes a response to /v1/network. Only a certificate can date an id ahead, since that extends its lifetime."""

@@ -56,6 +56,16 @@ def _find_rejected_leg_index(entry: _wire.Entry) -> int | None:
     return entry.seats[0] if entry.seats else None
 
 
+def _split_debited_amount(entry: _wire.Entry) -> tuple[list[int], int | None]:
+    """Returns the seats and the amount that a debit has taken. Its replay has a marker and two halves in `seats`."""
+    match entry.step, entry.seats:
+        case _wire.ReceiptStep(_wire.DebitedReceiptBody(amount)), seats:
+            return seats, amount
+        case _, [0xFFFF_FFFF, low, high]:
+            return [], high << 32 | low
+    return entry.seats, None
+
+
 class Network:
     """Built from an encoded genesis. Its `id` is the hash of those bytes.
 
@@ -102,7 +112,7 @@ class Network:
         """Verifies and adds the handovers and the new shards in a response to /v1/network."""
         try:
             handovers = [decode_value(_wire.Handover, bytes.fromhex(text)) for text in document.get("handovers", [])]
-            additions = [Addition.decode(bytes.fromhex(text)) for text in document.get("shard_additions", [])]
+            additions = [Addition.decode(bytes.fromhex(text)) for text in document.get("applied_additions", [])]
             if self._committees.add_links(handovers, additions):
                 self._get_signed_header.cache_clear()
         except (TypeError, ValueError) as error:
@@ -188,16 +198,18 @@ class Network:
             raise LedgerError("invalid_proof", str(error)) from None
         rejection = entry.status.value if isinstance(entry.status, _wire.RejectedStatus) else None
         is_saved = isinstance(entry.status, _wire.SavedStatus)
+        seats, debited_amount = _split_debited_amount(entry)
         return Outcome(
             sender=entry.sender,
             request_id=entry.request_id,
             digest=entry.digest,
             status="rejected" if rejection else "saved" if is_saved else "settled",
             rejection=rejection,
-            seats=[] if rejection else entry.seats,
+            seats=[] if rejection else seats,
             shard=header.shard,
             height=header.height,
             ledger_time_ms=header.ledger_time_ms,
             proof=certificate + proven_entry,
             leg_index=_find_rejected_leg_index(entry) if rejection else None,
+            debited_amount=debited_amount,
         )

@@ -26,7 +26,7 @@ Status = Literal["saved", "settled", "rejected"]
 class Outcome:
     """A verified entry of a certified block. `proof.hex()` is what `mojave verify` reads.
 
-    `leg_index` is the leg that has caused the rejection of a cart.
+    `leg_index` is the leg that has caused the rejection of a cart. `debited_amount` is what a settled debit has taken.
     """
 
     sender: AccountId
@@ -40,6 +40,7 @@ class Outcome:
     ledger_time_ms: int
     proof: bytes = field(repr=False)
     leg_index: int | None = None
+    debited_amount: Amount | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -69,6 +70,7 @@ class RequestRecord:
     rejection: RejectCode | None
     seats: list[int]
     leg_index: int | None = None
+    debited_amount: Amount | None = None
 
 
 @dataclass(frozen=True, slots=True)
