@@ -13,4 +13,6 @@ A restore uses the same function with all members. Clearing every tally would ha
 **Not changed.** A download counts f+1 equal replies by index too, in memory. A validator that has not yet passed a handover also still trusts f+1 members of the former committee for a snapshot, and must: the leaving member may be one of the few that have the last block.
 So the former committee must keep at most f faults until every member that stays has passed the handover, and a replaced index counts as one of the f faults while a download spans it.
 
+A [later fix](lagging-member-trusted-retired-keys.md) narrows that.
+
 **Tests.** Four in `crates/execution/tests/execution/handovers.rs`, whose names contain `former_member`.

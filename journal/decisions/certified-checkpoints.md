@@ -28,7 +28,7 @@ A bucket that is being staged at the activation has no root. The first checkpoin
   but one of its batches could be fetched later. It now also waits for its batches.
 - **A validator that could not get one batch never synced**, since its peers had a later snapshot but no later checkpoint. A peer that is asked for an offer now orders `CheckpointNeeded`.
   A faulty validator can thus cause one checkpoint per snapshot. It could already have each snapshot scanned.
-- **A validator that gets no batch at all stays behind by the commit with the attestations,** which follow the checkpoint. Its requests made an idle shard order 10 blocks in 10 minutes. It catches up with its first batches.
+- **A validator that gets no batch at all stays behind by the commit with the attestations,** which follow the checkpoint. Its requests made an idle shard order 10 blocks in 10 minutes, until a [later fix](../bugs/lagging-validator-kept-idle-shard-busy.md). It catches up with its first batches.
 - **One missing batch was enough for that, if it was a tick.** All ticks have the same bytes. The validator attested to the checkpoint that it had just installed, whose state lists it as pending. That commit took
   the snapshot that was due, so the next request for a checkpoint had to wait an interval for a tick, and other validators' ticks followed that checkpoint. The cycle repeated for ever. A validator no longer
   attests to a checkpoint whose proof it has. Peers also ordered a checkpoint only if they had a later snapshot, which an idle shard may never take; a later block now suffices.

@@ -37,6 +37,7 @@ mod store;
 mod stored_inputs;
 mod writes;
 
+pub use chunk::parts::{PartVerdict, PartialChunks, select_part, split_tag};
 pub use chunk::{RowCursor, decode_chunks};
 pub use config::{Config, Tuning};
 pub use download::DiskBudget;

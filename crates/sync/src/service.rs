@@ -13,6 +13,7 @@ use mojave_types::{Certificate, Height, Micros, MoveId, MoveTask, ShardEvent, Sh
 
 use crate::catalog::{Catalog, RootedRows};
 use crate::checkpoint::Snapshot;
+use crate::chunk::parts::{select_part, split_tag};
 use crate::config::Config;
 use crate::download::{DiskBudget, Downloader};
 use crate::flusher::{FlushRequest, Flusher};
@@ -26,6 +27,10 @@ use crate::server::Server;
 use crate::staging::Stager;
 use crate::state_sync::StateSync;
 use crate::store::StateStore;
+
+/// The checkpoints that peers may cause while the shard is idle. The request for one and its attestations are commits too,
+/// so a peer that gets no batch would need another for ever. It has all that matters from the first one on.
+const MAX_IDLE_CHECKPOINT_COUNT: u32 = 2;
 
 /// Inputs only record what has happened. [`Self::poll`] acts on them, once for all inputs of a turn.
 pub struct SyncService {
@@ -53,6 +58,8 @@ pub struct SyncService {
     needs_release: bool,
     /// Whether the last release of copies may have kept some for a lease.
     has_leased_copies: bool,
+    /// The checkpoints that were certified since the last call of [`Self::observe_activity`].
+    idle_checkpoint_count: u32,
 }
 
 impl SyncService {
@@ -80,6 +87,7 @@ impl SyncService {
             spare_disk_bytes: u64::MAX,
             needs_release: false,
             has_leased_copies: false,
+            idle_checkpoint_count: 0,
             config,
         }
     }
@@ -198,11 +206,17 @@ impl SyncService {
     /// Must be called for each certified block, before its flush.
     pub fn observe_certified_block(&mut self, certificate: &Certificate, events: &[ShardEvent], now: Micros) {
         if find_certified_root(events).is_some() {
+            self.idle_checkpoint_count = self.idle_checkpoint_count.saturating_add(1);
             self.catalog
                 .roots
                 .insert_proof(RootProof { certificate: certificate.clone(), events: events.to_vec() });
             self.outbox.schedule_poll(now);
         }
+    }
+
+    /// Must be called for each certified block that has an entry, a segment or an event besides that of a checkpoint.
+    pub fn observe_activity(&mut self) {
+        self.idle_checkpoint_count = 0;
     }
 
     /// Must precede each call of [`Self::set_move_tasks`].
@@ -273,17 +287,24 @@ impl SyncService {
         self.server.hasher.request_rooted_manifest(rows, &self.catalog)?.get_page(page_index)
     }
 
-    /// Like [`Self::get_manifest_page`], for a chunk. The caller must queue the job on [`crate::JobQueue::Bulk`] at once, and
+    /// Like [`Self::get_manifest_page`], for the chunk or the part that `tag` names. The caller must queue the job on [`crate::JobQueue::Bulk`] at once, and
     /// limit how many wait there.
     pub fn start_chunk_read(
         &mut self,
         manifest_root: Digest,
-        index: usize,
+        tag: usize,
         now: Micros,
     ) -> Option<Job<Option<Vec<u8>>>> {
         let rows = self.lease_rooted_rows(manifest_root, now)?;
         let manifest = self.server.hasher.request_rooted_manifest(rows, &self.catalog)?;
-        self.catalog.select_rooted_rows(rows)?.prepare_chunk_read(manifest, index)
+        let tag = u32::try_from(tag).ok()?;
+        let (index, part_index) = split_tag(tag);
+        let read_chunk =
+            self.catalog.select_rooted_rows(rows)?.prepare_chunk_read(manifest, index as usize)?;
+        Some(match part_index {
+            None => read_chunk,
+            Some(_) => Box::new(move || Some(select_part(&read_chunk()?, tag).to_vec())),
+        })
     }
 
     /// Returns the exports that an archiver should copy while their destinations stage them.
@@ -401,6 +422,7 @@ impl SyncService {
                 // An idle shard would otherwise take no checkpoint, and the peer would never pass a batch that it cannot get.
                 if let Message::GetOffer { above, .. } = message
                     && above < self.executed_height
+                    && self.idle_checkpoint_count < MAX_IDLE_CHECKPOINT_COUNT
                 {
                     self.server.request_checkpoint(above, &self.catalog, &mut self.outbox);
                 }

@@ -3,11 +3,12 @@
 //! Each is written at once, because the log can recompute a block but not its certificate. With an archive, a block
 //! stays until it has been read back from there twice.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use mojave_types::storage::{BlockArchive, BlockReader, Job};
-use mojave_types::{BlockHeader, Height};
+use mojave_types::{BlockHeader, Height, Micros};
 
 /// Peers that replay the log need certificates, so those of archived blocks stay for this time and this many flushes.
 const MIN_RETENTION_MS: u64 = 60_000;
@@ -28,13 +29,30 @@ pub(crate) struct LocalBlocks {
     pub lost_height: Option<Height>,
     /// The ledger time of the oldest archived block that must not be deleted yet.
     retained_from_ms: Option<u64>,
-    /// The ledger times of the last flushes, oldest first.
-    flush_times_ms: [u64; MIN_RETAINED_FLUSHES],
+    flushes: RecentFlushes,
+}
+
+/// The local time and the ledger time of each, oldest first. Only the first is older than the minimum retention.
+#[derive(Default)]
+struct RecentFlushes(VecDeque<(Micros, u64)>);
+
+impl RecentFlushes {
+    /// Returns the ledger time from which blocks must stay. The local time counts too, since ledger time may stand still.
+    fn add_flush(&mut self, ledger_time_ms: u64, now: Micros) -> u64 {
+        let is_expired = |(time, _): &(Micros, u64)| time.abs_diff(now) >= MIN_RETENTION_MS * 1000;
+        while self.0.len() > MIN_RETAINED_FLUSHES && is_expired(&self.0[1]) {
+            self.0.pop_front();
+        }
+        let expired_time_ms = self.0.front().filter(|flush| is_expired(flush)).map_or(0, |flush| flush.1);
+        let counted_time_ms = self.0.iter().nth_back(MIN_RETAINED_FLUSHES - 1).map_or(0, |flush| flush.1);
+        self.0.push_back((now, ledger_time_ms));
+        counted_time_ms.min(expired_time_ms.max(ledger_time_ms.saturating_sub(MIN_RETENTION_MS)))
+    }
 }
 
 impl LocalBlocks {
     pub fn new(disk: Box<dyn BlockArchive>, has_entries: bool) -> Self {
-        let (archived_height, confirmed_height, missing_height, retained_from_ms, flush_times_ms) =
+        let (archived_height, confirmed_height, missing_height, retained_from_ms, flushes) =
             Default::default();
         Self {
             disk,
@@ -45,7 +63,7 @@ impl LocalBlocks {
             missing_height,
             lost_height: None,
             retained_from_ms,
-            flush_times_ms,
+            flushes,
         }
     }
 
@@ -114,15 +132,33 @@ impl LocalBlocks {
         ledger_time_ms: u64,
         retention_ms: u64,
         replay_time_ms: Option<u64>,
+        now: Micros,
     ) -> Job<()> {
         let mut oldest_time_ms = ledger_time_ms.saturating_sub(retention_ms);
         if self.has_archive {
-            let needed_from_ms = std::mem::replace(&mut self.flush_times_ms[0], ledger_time_ms)
-                .min(ledger_time_ms.saturating_sub(MIN_RETENTION_MS));
-            self.flush_times_ms.rotate_left(1);
+            let needed_from_ms = self.flushes.add_flush(ledger_time_ms, now);
             oldest_time_ms =
                 needed_from_ms.min(self.retained_from_ms.unwrap_or_else(|| self.find_archived_time_ms()));
         }
         self.disk.prepare_sync(oldest_time_ms.min(replay_time_ms.unwrap_or(u64::MAX)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn blocks_stay_for_a_minute_and_four_flushes_even_if_ledger_time_gains_only_milliseconds() {
+        const START_MS: u64 = 1_000_000;
+        for (interval_s, step_ms, retained_count) in
+            [(5, 5000, 12), (5, 1, 12), (100, 100_000, 4), (100, 1, 4)]
+        {
+            let mut flushes = RecentFlushes::default();
+            let add_flush =
+                |index: u64| flushes.add_flush(START_MS + index * step_ms, index * interval_s * 1_000_000);
+            let times_ms = Vec::from_iter((0..=30).map(add_flush));
+            assert_eq!((times_ms[3], times_ms[30]), (0, START_MS + (30 - retained_count) * step_ms));
+        }
     }
 }

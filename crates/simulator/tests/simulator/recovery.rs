@@ -209,7 +209,7 @@ fn validator_that_never_gets_some_batches_of_an_idle_shard_catches_up() -> TestR
 
 /// Only the commit with the attestations of the checkpoint is left to replay, once a batch arrives.
 #[test]
-fn validator_that_gets_no_batch_installs_a_checkpoint_with_every_request() -> TestResult {
+fn validator_that_gets_no_batch_installs_a_checkpoint_and_keeps_no_shard_busy() -> TestResult {
     let mut scenario = Scenario::create_quiet(1, 4);
     scenario.parameters.snapshot_interval_entries = 1;
     let mut script = Script::start(scenario)?;
@@ -222,7 +222,11 @@ fn validator_that_gets_no_batch_installs_a_checkpoint_with_every_request() -> Te
     script.run_for(SECOND)?;
     let transfer_height = script.get_height(ShardId(0));
     script.run_until("a state sync", |world| world.get_count(Counter::StateSyncs) > 0)?;
+    script.run_for(120 * SECOND)?;
+    let height = script.get_height(ShardId(0));
     assert!(script.get_status(3).is_some_and(|status| status.certified_height >= transfer_height));
+    script.run_for(600 * SECOND)?;
+    assert_eq!(script.get_height(ShardId(0)), height);
     script.set_filter(|_, _, _| true);
     script.wait_until_caught_up(3, 0)?;
     script.finish()

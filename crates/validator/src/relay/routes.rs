@@ -6,7 +6,7 @@
 use std::ops::Range;
 
 use mojave_types::{
-    BlockHeader, CommitteeSize, ProtocolConfig, SegmentRun, ShardId, ValidatorIndex, ValidatorSet,
+    BlockHeader, CommitteeSize, Height, ProtocolConfig, SegmentRun, ShardId, ValidatorIndex, ValidatorSet,
 };
 
 /// Relayers change this often in ledger time. With fixed ones, a slow round would have all its bundles in a few vertices.
@@ -24,22 +24,23 @@ pub(super) struct Part {
 pub(super) struct Routes {
     shard: ShardId,
     size: CommitteeSize,
-    /// The reliable validators of each shard, from its newest executed bundle.
-    eligible: Vec<ValidatorSet>,
+    /// The reliable validators of each shard, with the height of the newest header in its executed bundles.
+    eligible: Vec<(Height, ValidatorSet)>,
 }
 
 impl Routes {
     pub fn new(shard: ShardId, size: CommitteeSize, shard_count: usize) -> Self {
-        Self { shard, size, eligible: vec![size.members(); shard_count] }
+        Self { shard, size, eligible: vec![(Height(0), size.members()); shard_count] }
     }
 
-    /// Notes the eligible set in a certified header of another shard.
+    /// Notes the eligible set in a certified header of another shard. Any validator can order an old bundle again.
     pub fn observe_header(&mut self, header: &BlockHeader) {
         // A bundle with a record is valid whatever shard it names.
-        self.eligible
-            .get_mut(header.shard.index())
-            .into_iter()
-            .for_each(|eligible| *eligible = header.eligible);
+        if let Some(newest) = self.eligible.get_mut(header.shard.index())
+            && newest.0 <= header.height
+        {
+            *newest = (header.height, header.eligible);
+        }
     }
 
     /// Returns at least two validators that both shards find reliable.
@@ -47,7 +48,7 @@ impl Routes {
         // Only f+1 are eligible after a stall of the whole shard, and relaying everything would keep their links full.
         let widen =
             |set: ValidatorSet| if set.len() > self.size.weak_quorum() { set } else { self.size.members() };
-        let common = ValidatorSet(widen(eligible).0 & widen(self.eligible[peer.index()]).0);
+        let common = ValidatorSet(widen(eligible).0 & widen(self.eligible[peer.index()].1).0);
         if common.len() >= 2 { common } else { self.size.members() }
     }
 
@@ -172,6 +173,17 @@ mod tests {
                 "{primary} and {backup}"
             );
         }
+    }
+
+    #[test]
+    fn replayed_header_restores_no_older_eligible_set() {
+        let (mut routes, members) = (Routes::new(ShardId(1), CommitteeSize(10), 2), ValidatorSet::full(10));
+        let [older, newer] =
+            [(5, ValidatorSet::full(5)), (6, ValidatorSet(members.0 & !1))].map(|(height, eligible)| {
+                BlockHeader { height: Height(height), eligible, ..BlockHeader::default() }
+            });
+        [&older, &newer, &older].into_iter().for_each(|header| routes.observe_header(header));
+        assert_eq!(routes.list_preferred(ShardId(0), members), newer.eligible);
     }
 
     #[test]

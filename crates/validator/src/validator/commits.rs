@@ -4,7 +4,7 @@ use mojave_consensus::Commit;
 use mojave_execution::ExecutedBlock;
 use mojave_sync::FlushRequest;
 use mojave_types::storage::{Log, allow_blocking_reads};
-use mojave_types::{Certificate, Micros};
+use mojave_types::{Certificate, Micros, ShardEvent};
 
 use super::Validator;
 use crate::chain::{CertifiedTip, RecentBlock};
@@ -262,8 +262,13 @@ impl Validator {
             let (block, executor) = ((&pending.block, &certificate), &mut self.pipeline.state.executor);
             self.relay.push_certified_block(block, pending.is_pushed, executor, &mut self.outbox);
         }
-        let ExecutedBlock { entries, entry_tree, events, channel_states, channel_tree, refusals, .. } =
-            pending.block;
+        let ExecutedBlock {
+            entries, entry_tree, events, channel_states, channel_tree, refusals, sent, ..
+        } = pending.block;
+        let has_other_event = events.iter().any(|event| !matches!(event, ShardEvent::CheckpointCertified(_)));
+        if has_other_event || !entries.is_empty() || !sent.is_empty() {
+            self.sync.observe_activity();
+        }
         let tip = CertifiedTip { certificate: certificate.clone(), channel_states, channel_tree };
         let block = RecentBlock { certificate: certificate.clone(), entries, entry_tree };
         self.mempool.admission.windows.record_block(block.entries.len());
@@ -282,7 +287,7 @@ impl Validator {
             let (blocks, time_ms) = (&mut self.pipeline.chain.blocks, certificate.header.ledger_time_ms);
             // It reads at most one block per snapshot.
             let before_flush = allow_blocking_reads(|| {
-                blocks.prepare_flush(time_ms, retention_ms, self.sync.find_replay_time_ms())
+                blocks.prepare_flush(time_ms, retention_ms, self.sync.find_replay_time_ms(), now)
             });
             let request =
                 FlushRequest { changes, certificate, position, replay_from, pinned_heights, before_flush };

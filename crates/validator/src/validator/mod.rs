@@ -6,6 +6,7 @@ mod input_requests;
 mod offloaded_commits;
 mod reads;
 mod resends;
+mod snapshot_claims;
 mod snapshot_requests;
 mod state_repair;
 mod terms;
@@ -197,7 +198,9 @@ impl Validator {
         match message {
             PeerMessage::Sync(message) => {
                 let work = message.estimate_cost();
-                self.sync.handle_message(from, message, now);
+                if self.may_trust_claim(from, &message) {
+                    self.sync.handle_message(from, message, now);
+                }
                 work
             }
             PeerMessage::Volume(message) => {

@@ -176,6 +176,15 @@ impl Terms {
             && get_key(self.get_peer_term(config)) != get_key(self.get_term(config))
     }
 
+    /// Returns whether `peer` may vouch for a snapshot. A key that is known to be retired may only once both committees have
+    /// been asked in vain, since the next one then needs this validator, and the handover is not complete.
+    pub fn may_trust_peer(&self, config: &Config, peer: ValidatorId) -> bool {
+        let get_key =
+            |term: &Term| term.committee.validators.get(peer.index.index()).map(|info| info.public_key);
+        get_key(self.get_peer_term(config)) == get_key(config.network.get_newest_term(config.id.shard))
+            || self.peer_rotation.as_ref().is_some_and(|rotation| rotation.switch_count >= 2)
+    }
+
     pub fn get_start(&self, config: &Config) -> Option<Height> {
         get_term_start(self.get_term(config))
     }
