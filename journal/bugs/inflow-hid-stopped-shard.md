@@ -6,8 +6,8 @@ them as gone, so it stayed the hottest shard. Release 0.2.0 passes.
 **Cause.** The planner takes a shard without load for a stopped one. Under protocol 6, the [inflows](../decisions/planner-steps.md) that other shards report raise a bucket's load. One merchant on the stopped shard who kept
 getting payments gave it a small load, so it looked like the idlest running shard.
 
-**Fix.** A shard whose own report is outdated has no inflow. Refused requests never had this effect, since they count at most 3 times the executed load.
+**Fix.** A shard whose own report is outdated, while those of most shards are current, has no inflow. Refused requests never had this effect, since they count at most 3 times the executed load.
 
-**Cost.** A step on a shard that was idle for 8 intervals is planned only once that shard has reported, as under protocol 5.
+The first version dropped the inflow of every shard with an outdated report. That also hid a step on an idle network, which two tests of execution showed.
 
 **Test.** `whole_steps::stopped_shard_gets_no_bucket_although_others_send_to_it` in the planner's model failed without the fix.
