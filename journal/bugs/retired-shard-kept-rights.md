@@ -12,7 +12,10 @@ The first version of the third fix missed two cases. A tester, a model, showed t
 Reading showed that a member that was down during its replacement never asked, and counted its refused connections as a quorum. A validator now starts the exchange of handovers on each connection from an unknown key.
 The script `returning_former_member_accepts_revoked_credential` has both cases.
 
-**Not covered.** A former member that returns after all the members that it knows were replaced, and a validator that was down for its shard's whole drain, hear of nothing until they get a current `genesis.json`.
+A validator that was down for the whole drain of its shard never contacted shard 0, and would have dropped its reports. A validator without a connected quorum now dials another shard, keeps those reports, and asks again from f+1 on. The script is `validator_that_missed_drain_accepts_revoked_credential`.
+
+**Not covered.** A former member that returns after all the validators that it knows, of its own shard and of that one, were replaced hears of nothing until it gets a current `genesis.json`. Its inputs equal those of a current member whose peers are all down,
+which must serve its last blocks to the archiver and the indexer. So it cannot refuse them without losing the backup's last blocks in a disaster. The script `isolated_former_member_accepts_revoked_credential` is expected to fail.
 
 **Cost.** The first two need protocol 6. For the third, each validator of a draining or retired shard, and each replaced member, sends one small frame per second to each validator of shard 0, and may write `access-reports.json`.
 It needs this release on both ends. A revocation made while shard 0 is unreachable from such a validator takes effect once it is reachable, as on a live shard.

@@ -70,7 +70,6 @@ pub(super) struct AccessReports {
     /// Whether the endpoint has the rules of `reports`.
     is_applied: bool,
     is_stored: bool,
-    /// Reports are taken only from the first request on.
     next_request_at: Option<Micros>,
 }
 
@@ -95,7 +94,6 @@ impl AccessReports {
         let Some(bytes) = frame.strip_prefix(&[FRAME_MARKER]) else { return false };
         let stored = self.reports.get(&from.index.0);
         if from.shard == CONTROL_SHARD
-            && self.next_request_at.is_some()
             && bytes.len() <= MAX_REPORT_BYTES
             && let Ok(report) = decode::<AccessReport>(bytes)
             && stored.is_none_or(|stored| stored.epoch <= report.epoch && stored.rules != report.rules)
@@ -117,9 +115,12 @@ impl AccessReports {
                 refusals.count() >= network.committee_size.weak_quorum()
             }));
         }
-        // A shard is not told of its retirement, so it asks from the start of its drain.
+        // A shard is not told of its retirement, so it asks from the start of its drain. A validator that has missed that
+        // learns it from f+1 reports, since only a former key gets one.
         if self.next_request_at.is_none_or(|time| time <= now)
-            && (validator.is_retired() || !network.get_known_governance().accepts_buckets(id.shard))
+            && (validator.is_retired()
+                || !network.get_known_governance().accepts_buckets(id.shard)
+                || self.reports.len() >= network.committee_size.weak_quorum())
         {
             self.next_request_at = Some(now + REQUEST_INTERVAL);
             let request = encode(&PeerMessage::Handovers(HandoverExchange::for_request(network).into()));

@@ -11,6 +11,8 @@ use mojave_types::{CommitteeSize, Height, Lane, Micros, Round, ValidatorId};
 use mojave_validator::Validator;
 
 const SAMPLE_INTERVAL: Micros = 1_000_000;
+/// It exceeds the time that a validator needs to connect after its start.
+const ISOLATION_TIMEOUT: Micros = 2_000_000;
 /// A round or a certificate is overdue after the longer of these.
 const MIN_ROUND_TIMEOUT: Micros = 15_000_000;
 const ROUND_TIMEOUT_ROUND_TRIPS: u64 = 16;
@@ -45,6 +47,8 @@ pub(super) struct QuorumWatch {
     certificate_timer: ProgressTimer<Height>,
     /// The executed height and the size of the log, while the validator is not ready.
     catch_up_timer: ProgressTimer<(Height, u64)>,
+    /// It runs while fewer than 2f+1 members are connected.
+    isolation_timer: ProgressTimer<()>,
     due_at: Micros,
 }
 
@@ -56,6 +60,7 @@ impl QuorumWatch {
             round_timer: ProgressTimer::default(),
             certificate_timer: ProgressTimer::default(),
             catch_up_timer: ProgressTimer::default(),
+            isolation_timer: ProgressTimer::default(),
             due_at: 0,
         }
     }
@@ -81,7 +86,20 @@ impl QuorumWatch {
             self.due_at = now.saturating_add(SAMPLE_INTERVAL);
             self.is_progress_overdue(validator, now);
             self.list_disconnected(endpoint).into_iter().for_each(|peer| endpoint.connect(peer, Lane::Data));
+            let isolation = (!self.is_quorum_connected(endpoint)).then_some(());
+            if self.isolation_timer.measure_wait(isolation, now) >= ISOLATION_TIMEOUT {
+                self.dial_other_shard(validator, endpoint);
+            }
         }
+    }
+
+    /// Its peers may be gone because it has missed handovers or the retirement of its shard. A validator of another shard
+    /// tells a former key so, and those of the control shard also report revocations.
+    fn dial_other_shard(&self, validator: &Validator, endpoint: &mut Endpoint) {
+        let network = &validator.get_config().network;
+        let shard = network.live_shards().find(|shard| *shard != self.id.shard);
+        let peers = network.validators().filter(|peer| Some(peer.shard) == shard);
+        peers.for_each(|peer| endpoint.connect(peer, Lane::Data));
     }
 
     pub fn has_quorum(&mut self, validator: &Validator, endpoint: &Endpoint, now: Micros) -> bool {
