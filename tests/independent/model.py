@@ -382,6 +382,7 @@ class Model:
 
     def _start_recall(self, recall: mojave.RecallTicket, entry: mojave.Entry) -> Receipt:
         ticket, amount = recall.ticket, recall.refund + recall.premium
+        reject_if(ticket.event not in self.events, "unknown_event")
         issuer, sale = self.accounts[ticket.event.issuer], self.events[ticket.event].sale
         if ticket.seat in sale.seats_in_recall:
             raise ViolationError(f"{entry} was not refused, although a recall of its seat is in transit")
@@ -473,6 +474,7 @@ class Model:
             self._hold_seats(submission.key, operation, entry.ledger_time_ms)
             return None
         if isinstance(operation, mojave.ReleaseSeats):
+            reject_if(operation.event not in self.events, "unknown_event")
             self.events[operation.event].sale.require_holds(sender, list(operation.seats))
             self.events[operation.event].sale.remove_holds(list(operation.seats))
             return None

@@ -27,6 +27,7 @@ def parse_heights(heights: dict[str, int] | None) -> range:
 def parse_cut(report: dict[str, Any]) -> ShardCut:
     return ShardCut(
         report["height"],
+        report["checkpoint_height"],
         report["known_height"],
         report["is_blocked"],
         report["may_have_later_blocks"],
@@ -39,7 +40,6 @@ class RestoreOperator(FaultInjector):
     def start_backup(self) -> None:
         self._cluster.start_processes(ARCHIVERS)
         self._wait_for_recovery_point(dict.fromkeys(self._cluster.shards, 0))
-        self.verify_archive()
 
     def verify_archive(self) -> None:
         self._cluster.require_command(
@@ -172,6 +172,12 @@ class RestoreOperator(FaultInjector):
         require_equal(report["discarded_block_count"], consented_count, "the number of discarded blocks")
         return report
 
+    def _find_newest_checkpoint(self, shard: int) -> int:
+        """The name of each starts with its height (docs/archive-reference.md)."""
+        paths = self._cluster.archive_directory.glob(f"*/inputs/{shard}/checkpoints/*/*/*")
+        newest = max(paths, default=None)
+        return int(newest.name.partition("-")[0]) if newest else 0
+
     def _read_list(self, generation: int, name: str) -> list[Any]:
         with contextlib.suppress(FileNotFoundError):
             path = self._cluster.directory / f"restore-{generation}-{name}.jsonl"
@@ -197,6 +203,7 @@ class RestoreOperator(FaultInjector):
             if may_lose:
                 # The index has blocks that are lost.
                 cluster.delete_index()
+            restore.checkpoint_heights = {shard: self._find_newest_checkpoint(shard) for shard in cluster.shards}
             report = self._run_restore(may_lose)
             restore.cuts = {item["shard"]: parse_cut(item) for item in report["shards"]}
             for line in self._read_list(report["generation"], "discarded"):

@@ -17,13 +17,15 @@ def is_replay(outcome: mojave.Outcome) -> bool:
 def check_recovery_point(history: History) -> None:
     """A restore loses nothing that f+1 disks had, that `archive verify` has passed, or that an archiver has reported.
 
-    It ends before a shard's reported height only at a block that depends on another shard's lost one.
+    It ends before a shard's reported height only if a block or a checkpoint depends on another shard's lost block.
     """
     for restore in history.restores:
         lost = [answer.outcome for answer in restore.lost_answers if answer.finished_at < restore.durable_until]
         require_equal(lost[:1], [], "durable outcomes that a restore has lost")
         for shard, height in restore.recovery_heights.items():
-            if (cut := restore.cuts[shard]).height < height and not cut.is_blocked:
+            cut = restore.cuts[shard]
+            has_lost_dependency = cut.is_blocked or cut.checkpoint_height < restore.checkpoint_heights[shard] <= height
+            if cut.height < height and not has_lost_dependency:
                 raise ViolationError(f"shard {shard} was restored to {cut}, below its recovery point {height}")
 
 
@@ -52,11 +54,14 @@ def check_declared_losses(history: History) -> None:
 
 
 def check_requests_in_transit(history: History) -> None:
-    """A plan lists each request that has hops on both sides of its cut."""
+    """A plan lists each request that has hops on both sides of its cut. A cancellation has no value in transit."""
     hops = history.group_feed_by_request()
     for restore in history.restores:
         for key in hops.keys() - restore.keys_in_transit:
-            if len({restore.keeps_height(hop.shard, hop.height) for hop in hops[key]}) > 1:
+            if (
+                len({restore.keeps_height(hop.shard, hop.height) for hop in hops[key] if hop.kind != "cancellation"})
+                > 1
+            ):
                 raise ViolationError(f"the cut {restore.cuts} divides {hops[key]}, which is not listed as in transit")
 
 
