@@ -2,6 +2,7 @@
 
 import http.server
 import threading
+import time
 import urllib.parse
 
 HEADERS = {"ETag": '"0"', "Last-Modified": "Fri, 01 Jan 2027 00:00:00 GMT"}
@@ -16,6 +17,8 @@ class S3Server(http.server.ThreadingHTTPServer):
         # Each request waits for this event.
         self.is_answering = threading.Event()
         self.is_answering.set()
+        # Of each GET of an object.
+        self.read_delay_s = 0.0
         threading.Thread(target=self.serve_forever, daemon=True).start()
 
     def handle_error(self, *_: object) -> None:
@@ -82,4 +85,5 @@ class S3Handler(http.server.BaseHTTPRequestHandler):
         elif (body := self.server.objects.get(self.get_key())) is None:
             self.send_reply(404, b"<Error><Code>NoSuchKey</Code></Error>")
         else:
+            time.sleep(self.server.read_delay_s)
             self.send_reply(200, body)
