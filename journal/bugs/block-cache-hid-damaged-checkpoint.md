@@ -14,4 +14,16 @@ The plan verifies each chunk by its digest, so it takes those rows from another 
 
 **Test.** `uncached_reader_finds_a_flipped_bit_in_a_cached_block` shows that the ordinary reader still returns every row.
 With 3 s per start, the tester's probe missed 8 of 16 flipped bits before the fix, and 0 of 48 after it. With its original 1 s on a busy machine, it missed 12 of 16 before and 8 of 16 after,
-all 8 on one set of disks. We did not trace those.
+all 8 on one set of disks.
+
+## The remaining misses
+
+A later probe flipped a bit at each of 14 offsets of one validator's largest table, and waited 5 s.
+
+| The disk | Found | Time from the start |
+|---|---|---|
+| Before any seal | 14 of 14 | 0.1 to 0.3 s |
+| After two seals | 10 of 14 | 0.6 to 1.7 s, which grew with the offset |
+
+So 1 s was too short on an older disk. The other four were all in the first third of the table, which the scan had passed, and the checkpoint still matched its certified root.
+They appear only once the table's records are sealed, so we infer that those blocks hold only rows that the checkpoint no longer has. No restore or state sync reads them.

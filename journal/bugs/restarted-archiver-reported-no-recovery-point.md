@@ -6,7 +6,7 @@ This was a known issue, which the author of [the recovery point](../decisions/re
 
 **Cause.** The archiver knew of no checkpoint until it had stored one.
 
-**Fix.** At its start it verifies the newest checkpoint's manifest, lists the chunks of that and of the buckets, and reads the commits after it. If those reach its own first commit, the recovery point follows at once.
+**Fix.** At its start it verifies the newest checkpoint's manifest, lists the chunks of that and of the buckets, and reads the commits after it. If those reach its own first commit, the recovery point follows as soon as [the other shards cover that checkpoint](recovery-point-counted-dependent-checkpoint.md).
 It waits for one check of the volumes, and still stores a new checkpoint.
 
 Reading the chunks too would take about as long as that checkpoint. So a damaged chunk goes unseen until the new checkpoint replaces it, which is shorter than the hour between a running archiver's checks.

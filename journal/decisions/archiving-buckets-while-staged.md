@@ -29,4 +29,10 @@ When a commit needs the bucket, it compares their digests with the certified man
 - Release 0.2.0 does not follow a link, so its restore treats such a bucket as missing until a later checkpoint.
 - The chunks of an aborted move stay until the next deletion of inputs.
 
-No bucket above 180 MB was run. An archiver that is slower than the move, or starts during it, still falls behind, and its lag shows that.
+## At 1 GB
+
+Two shards of 4 moved a bucket of 1 GB in 9 s, with a round trip of 50 ms, about 600 payments/s and an archive in tmpfs. The lag, sampled four times a second, stayed at or below 2.5 s before, during and for 40 s after the move.
+In other runs, every disk was lost 20 s after that move, and after 256 small moves. The restores lost the last 3.2 s and 3.4 s, at a light load for which the manual promises 8 s. Each is one run.
+3 GB was not run, for lack of memory.
+
+An archiver that is slower than the move, or starts during it, still falls behind, and its lag shows that.

@@ -25,7 +25,7 @@ A host signs before it has the others' signatures, so nobody waits in a circle. 
 |---|---|
 | The host executes the next commit | Nothing else authenticates an archived commit, so the signer could add a bundle to it. |
 | The required shards come from the replayed state | The signer could call a shard retired in its `genesis.json`. |
-| A certificate counts only in a generation that the host knows | With two restores and an uncertified handover, the signer could invent a committee. |
+| A certificate counts only up to the end of the last generation that the host knows | With two restores and an uncertified handover, the signer could invent a committee. |
 | The plan carries the two certificates of a fork | A member that has joined the second chain by a state sync has no block at the heights of the first. |
 
 ## Limits

@@ -42,4 +42,19 @@ directories that it has written. Otherwise copies of the new restore take its nu
 ## Open
 
 - Before protocol 6: if commits are missing or no source shows the fork, a checkpoint may have received an equal amount for another account from a discarded block. Only the totals are checked then. The plan says so if it knows of the fork.
-- An archive with one chain before a gap and another after it shows no fork, unless a survivor or a commit has a block of both heights.
+- An archive with one chain before a gap and another after it shows no fork, unless a survivor or a commit has a block of both heights. See below.
+
+## A fork inside a gap
+
+`gap_hides_second_chain.py` builds such an archive, and is expected to fail. The only link from a block to an earlier one is the chain of parent hashes, so with one block missing, no hash connects the two sides.
+The archiver never stores a second chain next to the first, so this takes a gap at exactly the first chain's end, as well as a start from old disks.
+
+| Option | Why not |
+|---|---|
+| Compare the ledger times and the totals of the two sides | The second chain ran later, and has usually paid more by the end of the gap. |
+| Look up the requests of the last blocks before the gap in the state | Their records are sealed within minutes, and expire after a day. |
+| A hash tree of all headers in the state | The proof that an earlier tree is its prefix needs the hashes in the gap. |
+| Every 256th header hash in the state | It needs a new protocol, grows without a bound, and misses a shorter fork such as the script's. |
+| Consent for every gap | The daily rehearsal would fail for good after any gap, which would hide real losses. |
+
+None was built. The plan names the gap, and refuses the proofs from before it, so no lost payment verifies afterwards.

@@ -2,6 +2,7 @@
 //!
 //! The stored trees follow from the segments. With them, a restore and a path read a few hundred blocks instead of all.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -57,7 +58,7 @@ impl Archive {
     }
 
     /// Archivers may have stored several, which start after different gaps. It prefers the start of the newest restore's tree,
-    /// and otherwise the latest start.
+    /// and otherwise the earliest start after that.
     fn read_stored_tree(&self, shard: ShardId, height: Height) -> Result<Option<HeaderTree>> {
         let (network, directory) = (&self.objects.network, self.get_tree_directory(shard, height));
         let mut trees: Vec<HeaderTree> = Vec::new();
@@ -67,7 +68,9 @@ impl Archive {
             trees.extend(confirmed.map(|confirmed| confirmed.value));
         }
         let first_kept_height = self.get_first_kept_height(shard);
-        Ok(trees.into_iter().max_by_key(|tree| (tree.first_height == first_kept_height, tree.first_height)))
+        Ok(trees
+            .into_iter()
+            .max_by_key(|tree| (tree.first_height >= first_kept_height, Reverse(tree.first_height))))
     }
 
     /// Returns the last stored tree up to `height`, or the empty one.
@@ -93,9 +96,78 @@ impl Archive {
             .collect())
     }
 
+    /// Returns the height and the parent of the next header of `tree`. An empty one starts where that of the newest restore does.
+    fn get_next_link(&self, shard: ShardId, tree: &HeaderTree) -> (Height, Option<Digest>) {
+        match tree.last.height {
+            Height(0) => (self.get_first_kept_height(shard).max(Height(1)), None),
+            height => (height + 1, Some(tree.last.header_hash)),
+        }
+    }
+
+    /// Appends the archived headers up to `last_height`, and passes each result to `observe`. Returns false at a block that is
+    /// missing, damaged, offline or of another chain.
+    fn extend_tree(
+        &self,
+        (shard, last_height): (ShardId, Height),
+        tree: &mut HeaderTree,
+        mut observe: impl FnMut(&HeaderTree) -> Result<()>,
+    ) -> Result<bool> {
+        let mut headers = Vec::new().into_iter();
+        while tree.last.height < last_height {
+            let (height, parent) = self.get_next_link(shard, tree);
+            if headers.len() == 0 {
+                headers = self.read_online_headers(shard, height)?.into_iter();
+            }
+            let header = headers.next().filter(|header| parent.is_none_or(|parent| parent == header.parent));
+            let Some(header) = header else { return Ok(false) };
+            tree.push(&header);
+            observe(tree)?;
+        }
+        Ok(true)
+    }
+
+    fn read_online_headers(&self, shard: ShardId, height: Height) -> Result<Vec<BlockHeader>> {
+        match self.read_headers(shard, height) {
+            Err(error) if error.is::<OfflineObject>() => Ok(Vec::new()),
+            result => result,
+        }
+    }
+
+    /// If `tree` starts after a gap whose last block has returned, returns the stored tree before that.
+    fn find_tree_before_repaired_gap(&self, shard: ShardId, tree: &HeaderTree) -> Result<Option<HeaderTree>> {
+        let first_kept_height = self.get_first_kept_height(shard);
+        if tree.first_height <= first_kept_height.max(Height(1))
+            || self.read_online_headers(shard, tree.first_height - 1)?.is_empty()
+        {
+            return Ok(None);
+        }
+        let earlier = self.find_stored_tree(shard, tree.first_height - 1)?;
+        Ok(Some(if earlier.first_height < first_kept_height { HeaderTree::default() } else { earlier }))
+    }
+
     /// Returns the tree of the longest known hash chain that ends with `newest_headers`, which are consecutive and need not be
     /// archived.
     pub fn build_header_tree(&self, newest_headers: &[BlockHeader]) -> Result<HeaderTree> {
+        let mut tree = self.continue_stored_tree(newest_headers)?;
+        let BlockHeader { shard, height: first_new_height, .. } = newest_headers[0];
+        while let Some(mut earlier) = self.find_tree_before_repaired_gap(shard, &tree)?
+            && self.extend_tree((shard, first_new_height.saturating_sub(1)), &mut earlier, |_| Ok(()))?
+        {
+            let end_height = earlier.last.height;
+            newest_headers
+                .iter()
+                .filter(|header| header.height > end_height)
+                .for_each(|header| earlier.push(header));
+            if earlier.first_height >= tree.first_height || earlier.last.header_hash != tree.last.header_hash
+            {
+                break;
+            }
+            tree = earlier;
+        }
+        Ok(tree)
+    }
+
+    fn continue_stored_tree(&self, newest_headers: &[BlockHeader]) -> Result<HeaderTree> {
         let BlockHeader { shard, height: end_height, .. } =
             *newest_headers.first().context("no header is given")?;
         // Older segments may be offline, so it starts at the newest tree that is of this chain.
@@ -190,27 +262,43 @@ pub(crate) struct HeaderTreeWriter {
     shard: ShardId,
     tree: Option<HeaderTree>,
     gap_found_at: Option<Instant>,
+    gap_timeout: Duration,
     repair_at: Instant,
+    /// How far a tree from before a gap has been extended, with the first height of the tree that it is to replace.
+    earlier_tree: Option<(Height, HeaderTree)>,
 }
 
 impl HeaderTreeWriter {
-    pub fn new(archive: Arc<Archive>, credential: ClientCredential, shard: ShardId) -> Self {
-        Self { archive, credential, shard, tree: None, gap_found_at: None, repair_at: Instant::now() }
+    /// Makes it start a new tree at the next gap.
+    #[cfg(test)]
+    pub fn expire_gap_timeout(&mut self) {
+        self.gap_timeout = Duration::ZERO;
     }
 
-    /// Adds `header` to `tree`, and stores that if one is due at its height.
-    fn push_header(&self, tree: &mut HeaderTree, header: &BlockHeader) -> Result<()> {
-        tree.push(header);
-        if header.height.0 % INTERVAL_BLOCKS == INTERVAL_BLOCKS - 1 {
+    pub fn new(archive: Arc<Archive>, credential: ClientCredential, shard: ShardId) -> Self {
+        Self {
+            archive,
+            credential,
+            shard,
+            tree: None,
+            gap_found_at: None,
+            gap_timeout: GAP_TIMEOUT,
+            repair_at: Instant::now(),
+            earlier_tree: None,
+        }
+    }
+
+    fn store_tree_if_due(&self, tree: &HeaderTree) -> Result<()> {
+        if tree.last.height.0 % INTERVAL_BLOCKS == INTERVAL_BLOCKS - 1 {
             let (objects, directory) =
-                (&self.archive.objects, self.archive.get_tree_directory(self.shard, header.height));
-            let (digest, pieces) = encode_confirmed(&objects.network, &self.credential, &directory, &*tree);
+                (&self.archive.objects, self.archive.get_tree_directory(self.shard, tree.last.height));
+            let (digest, pieces) = encode_confirmed(&objects.network, &self.credential, &directory, tree);
             objects.write(&format!("{directory}/{digest}"), pieces.into_iter().collect())?;
         }
         Ok(())
     }
 
-    /// Stores the trees from `first_height` to `last_height` again, up to a block that is missing, damaged or offline.
+    /// Stores the trees from `first_height` to `last_height` again, as far as the archive has their blocks.
     fn rebuild_trees(&self, first_height: Height, last_height: Height) -> Result<()> {
         let (archive, first_kept_height) = (&self.archive, self.archive.get_first_kept_height(self.shard));
         let previous_height = first_height.saturating_sub(INTERVAL_BLOCKS);
@@ -219,18 +307,28 @@ impl HeaderTreeWriter {
             _ if previous_height < first_kept_height.max(Height(1)) => HeaderTree::default(),
             _ => return Ok(()),
         };
-        while tree.last.height < last_height {
-            let headers = match archive.read_headers(self.shard, first_kept_height.max(tree.last.height + 1))
-            {
-                Err(error) if error.is::<OfflineObject>() => Vec::new(),
-                result => result?,
-            };
-            if headers.is_empty() {
-                break;
-            }
-            headers.iter().try_for_each(|header| self.push_header(&mut tree, header))?;
+        archive
+            .extend_tree((self.shard, last_height), &mut tree, |tree| self.store_tree_if_due(tree))
+            .map(drop)
+    }
+
+    /// Replaces `tree` by one that starts before it, if the gap between them has been repaired. Returns whether it has.
+    fn rejoin_earlier_tree(&mut self, tree: &mut HeaderTree) -> Result<bool> {
+        let earlier = self.earlier_tree.take().filter(|(first_height, _)| *first_height == tree.first_height);
+        let earlier = match earlier {
+            Some((_, earlier)) => Some(earlier),
+            None => self.archive.find_tree_before_repaired_gap(self.shard, tree)?,
+        };
+        let Some(mut earlier) = earlier else { return Ok(false) };
+        let result = self
+            .archive
+            .extend_tree((self.shard, tree.last.height), &mut earlier, |tree| self.store_tree_if_due(tree));
+        if !matches!(result, Ok(true)) {
+            self.earlier_tree = Some((tree.first_height, earlier));
+            return result;
         }
-        Ok(())
+        *tree = earlier;
+        Ok(true)
     }
 
     /// Rebuilds the trees below `end_height` that the listing of `group` lacks.
@@ -253,12 +351,15 @@ impl HeaderTreeWriter {
 
     /// Reads one segment, if a tree is due before `end_height`, which no archived block has reached. Returns whether it has.
     pub fn run_step(&mut self, end_height: Height) -> Result<bool> {
-        let (archive, shard) = (&self.archive, self.shard);
+        let (archive, shard) = (self.archive.clone(), self.shard);
         let mut tree = self.tree.clone().map_or_else(|| archive.find_stored_tree(shard, end_height), Ok)?;
         self.tree = Some(tree.clone());
         let next_height = tree.last.height + 1;
         if self.repair_at <= Instant::now() && tree.last.height > Height(0) {
             self.repair_at = Instant::now() + REPAIR_INTERVAL;
+            while self.rejoin_earlier_tree(&mut tree)? {
+                self.tree = Some(tree.clone());
+            }
             let last_group = tree.last.height.0 / GROUP_BLOCKS;
             let groups = BTreeSet::from([rand::random_range(0..=last_group), last_group]);
             groups.into_iter().try_for_each(|group| self.repair_group(group, next_height))?;
@@ -275,7 +376,7 @@ impl HeaderTreeWriter {
         let mut headers = archive.read_headers(shard, next_height)?;
         if headers.is_empty() {
             let mut start_height = next_height;
-            let is_overdue = self.gap_found_at.get_or_insert_with(Instant::now).elapsed() >= GAP_TIMEOUT;
+            let is_overdue = self.gap_found_at.get_or_insert_with(Instant::now).elapsed() >= self.gap_timeout;
             while is_overdue
                 && headers.is_empty()
                 && let Some(height) = archive.get_segments(shard).find_next_start(start_height)?
@@ -284,7 +385,8 @@ impl HeaderTreeWriter {
             }
         }
         for header in &headers {
-            self.push_header(&mut tree, header)?;
+            tree.push(header);
+            self.store_tree_if_due(&tree)?;
             self.gap_found_at = None;
         }
         self.tree = Some(tree);

@@ -53,6 +53,11 @@ impl Archive {
         Ok(self.confirm_absence(ignore_damage(self.get_volume(root).check()), Option::is_none)?.is_some())
     }
 
+    /// Like [`Self::has_volume`], but it only lists the parts, and so misses a damaged one.
+    pub fn has_listed_volume(&self, root: Digest) -> Result<bool> {
+        self.confirm_absence(self.get_volume(root).has_listed_parts(), |is_listed| !is_listed)
+    }
+
     /// `fetch_pages` must return verified pages, one of which covers its key.
     pub fn store_volume(
         &self,

@@ -2,6 +2,7 @@
 //!
 //! The root determines every byte of both, and readers verify pages against it, so they need no confirmation.
 
+use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::sync::mpsc::{self, Receiver, Sender};
 
@@ -14,7 +15,7 @@ use mojave_types::{decode, encode, hash_value};
 use mojave_volume::{Extent, VolumeWriter, read_pages_with};
 
 use crate::confirmation::decode_confirmed;
-use crate::objects::{DamagedObject, Objects};
+use crate::objects::{DamagedObject, Objects, ignore_damage};
 
 const PART_BYTES: usize = 4 << 20;
 /// It covers the root node.
@@ -83,6 +84,17 @@ impl ArchivedVolume<'_> {
         let Some(manifest) = self.read_manifest()? else { return Ok(None) };
         (0..manifest.part_digests.len()).try_for_each(|index| self.read_part(&manifest, index).map(drop))?;
         Ok(Some(manifest.tail_offset.saturating_add(manifest.tail.len() as u64)))
+    }
+
+    /// Returns whether the manifest is intact, and each of its parts is listed.
+    pub fn has_listed_parts(self) -> Result<bool> {
+        let Some(manifest) = ignore_damage(self.read_manifest())? else { return Ok(false) };
+        let names = self
+            .objects
+            .list_objects(&format!("volumes/{}", self.root), |name, _| Some(self.get_name(name)))?;
+        let names = BTreeSet::from_iter(names);
+        Ok((0..manifest.part_digests.len())
+            .all(|index| names.contains(&self.get_part_name(&manifest, index))))
     }
 
     /// Reads whole parts into `parts`, since some stores ignore ranges.

@@ -107,6 +107,8 @@ pub struct ShardCut {
     pub next_dependencies: Vec<BlockId>,
     /// False if a gap separates the checkpoint from the archived blocks, so that nothing proves them to be of one chain.
     pub is_linked: bool,
+    /// Whether a later checkpoint is unusable, since it depends on a block that is not kept.
+    pub has_dependent_checkpoint: bool,
     pub discarded: DiscardedBlocks,
 }
 

@@ -381,13 +381,14 @@ impl<'a, 's> ShardReplay<'a, 's> {
 
     pub fn into_cut(self) -> Result<ShardCut, PlanError> {
         let is_linked = self.is_linked()?;
-        let Self { chain, start, replay, tentative_blocks, dependencies, hashes, .. } = self;
+        let Self { chain, limits, start, replay, tentative_blocks, dependencies, hashes, .. } = self;
         Ok(ShardCut {
             checkpoint: start.map(|root| (root, chain.checkpoints[&root].clone())),
             replay,
             tentative_blocks,
             next_dependencies: dependencies,
             is_linked,
+            has_dependent_checkpoint: limits.starts.has_excluded_start(),
             discarded: chain.find_discarded_blocks(&hashes)?,
         })
     }

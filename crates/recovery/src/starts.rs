@@ -106,6 +106,11 @@ impl StartLimits {
         self.excluded_height = Some(height.saturating_add(1));
     }
 
+    /// Returns whether a checkpoint has given way to an earlier start.
+    pub fn has_excluded_start(&self) -> bool {
+        self.excluded_height.is_some()
+    }
+
     pub fn mark_unusable(&mut self, start: Start) {
         self.unusable_starts.insert(start);
     }

@@ -48,19 +48,25 @@ pub struct ShardInputs {
     pub deleted_root: Option<Digest>,
     /// The complete checkpoints since the last gap, each with the time at which it was stored.
     pub checkpoints: VecDeque<(Instant, Height)>,
-    /// Every block that was certified by this time is restorable.
+    /// [`Self::get_stored_reach`] includes every block that was certified by this time.
     pub covered_at: Option<Instant>,
     /// The recovery height at the last gap.
     min_recovery_height: Height,
     /// Whether this process's commits continue those of an earlier one, without a gap since.
     continues_previous_process: bool,
-    has_lost_input: bool,
+    /// When the checkpoint after the last gap was stored, while other shards may lack a block on which it depends.
+    unconfirmed_since: Option<Instant>,
 }
 
 impl ShardInputs {
-    /// Returns the last block that a restore reaches with this shard's stored inputs: a complete checkpoint, every commit
-    /// after it, and each bucket that those need.
+    /// Returns the last block that a restore reaches, unless another shard's recovery point is earlier.
     pub fn get_recovery_height(&self) -> Height {
+        if self.unconfirmed_since.is_some() { self.min_recovery_height } else { self.get_stored_reach() }
+    }
+
+    /// Returns the last block that this shard's stored inputs reach: a complete checkpoint, every commit after it, and each
+    /// bucket that those need.
+    pub fn get_stored_reach(&self) -> Height {
         let bucket_height = self.pending_buckets.values().map(|heights| *heights.start() - 1).min();
         let height = self
             .base_height
@@ -82,13 +88,17 @@ impl ShardInputs {
         self.continues_previous_process = height.is_some();
     }
 
-    /// The inputs of an earlier process reach block `height`. `base_height` is their start, if that is of this generation.
-    pub fn record_previous_inputs(&mut self, base_height: Option<Height>, height: Height) {
-        if !self.has_lost_input {
-            self.min_recovery_height = self.min_recovery_height.max(height);
+    /// The checkpoint at `height` is complete since `stored_at`, and no gap follows it.
+    pub fn record_base(&mut self, height: Height, stored_at: Instant) {
+        if self.base_height.replace(height).is_none() {
+            self.unconfirmed_since = Some(stored_at);
         }
-        if self.continues_previous_process && Some(height) >= self.start_height {
-            self.base_height = self.base_height.or(base_height);
+    }
+
+    /// The inputs of an earlier process lead from the checkpoint at `height` to `start_height`.
+    pub fn record_previous_inputs(&mut self, height: Height, started_at: Instant) {
+        if self.continues_previous_process && self.base_height.is_none() {
+            self.record_base(height, started_at);
         }
     }
 
@@ -97,6 +107,7 @@ impl ShardInputs {
         self.min_recovery_height = self.get_recovery_height();
         self.gap_height = self.gap_height.max(Some(height));
         (self.base_height, self.continues_previous_process) = (None, false);
+        (self.unconfirmed_since, self.covered_at) = (None, None);
         self.checkpoints.clear();
     }
 
@@ -105,7 +116,6 @@ impl ShardInputs {
         // The loss may include later inputs.
         self.record_gap(self.stored_height.max(height) - 1);
         self.min_recovery_height = self.min_recovery_height.min(height - 1);
-        self.has_lost_input = true;
         self.stored_buckets.clear();
         self.exports.clear();
     }
@@ -177,6 +187,21 @@ impl InputProgress {
 
     pub fn lock_shard(&self, shard: ShardId) -> MutexGuard<'_, ShardInputs> {
         self.shards[shard.index()].lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    /// Lets the checkpoints after gaps count, once every other shard has the blocks on which they may depend. A restore would
+    /// otherwise end before the gap, which can be earlier than any shard's recovery point.
+    pub fn confirm_checkpoints(&self) {
+        let mut shards =
+            Vec::from_iter((0..self.shards.len()).map(|index| self.lock_shard(ShardId(index as u16))));
+        shards.retain(|inputs| !inputs.is_retired);
+        let is_confirmed = |(index, inputs): (usize, &MutexGuard<'_, ShardInputs>)| {
+            let mut others = shards.iter().enumerate().filter(|(other_index, _)| *other_index != index);
+            others.all(|(_, other)| other.covered_at >= inputs.unconfirmed_since)
+        };
+        if shards.iter().enumerate().all(is_confirmed) {
+            shards.iter_mut().for_each(|inputs| inputs.unconfirmed_since = None);
+        }
     }
 
     /// Returns whether a restore by execution finds a consistent cut. A checkpoint may depend on any block that was certified
@@ -256,6 +281,32 @@ mod tests {
         }
         progress.lock_shard(ShardId(1)).record_gap(Height(7));
         assert!(!progress.has_consistent_cut());
+    }
+
+    #[test]
+    fn checkpoint_after_a_gap_counts_once_the_other_shards_reach_its_time() {
+        let progress = InputProgress {
+            shards: vec![Mutex::default(), Mutex::default()],
+            contradiction: OnceLock::new(),
+        };
+        let started_at = Instant::now();
+        let get_time = |seconds| started_at + Duration::from_secs(seconds);
+        let shards = [ShardId(0), ShardId(1)];
+        let cover_until = |index: usize, seconds| {
+            progress.lock_shard(shards[index]).covered_at = Some(get_time(seconds));
+            progress.confirm_checkpoints();
+            shards.map(|shard| progress.lock_shard(shard).get_recovery_height().0)
+        };
+        for shard in shards {
+            let mut inputs = progress.lock_shard(shard);
+            (inputs.base_height, inputs.stored_height) = (Some(Height(0)), Height(5));
+            inputs.record_gap(Height(8));
+        }
+        progress.lock_shard(shards[0]).record_base(Height(9), get_time(10));
+        assert_eq!([cover_until(0, 12), cover_until(1, 3)], [[5, 5]; 2]);
+        // The second checkpoint covers the first, but is itself of a later time than the first shard's commits.
+        progress.lock_shard(shards[1]).record_base(Height(20), get_time(15));
+        assert_eq!([cover_until(1, 16), cover_until(0, 15)], [[5, 5], [9, 20]]);
     }
 
     #[test]

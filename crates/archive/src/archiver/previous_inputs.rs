@@ -2,7 +2,7 @@
 //! until it has stored its own checkpoint.
 
 use std::sync::atomic::Ordering;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use mojave_types::Height;
@@ -14,6 +14,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// It reads the commits, but only lists the chunks of rows. The checkpoint that each start stores replaces those.
 pub fn check_previous_inputs(context: &ShardContext) -> Result<()> {
+    let started_at = Instant::now();
     let start_height = loop {
         let inputs = context.lock_inputs();
         if inputs.base_height.is_some() {
@@ -33,8 +34,10 @@ pub fn check_previous_inputs(context: &ShardContext) -> Result<()> {
     let Some(height) = checkpoint_height.or(network.is_genesis_checkpoint().then_some(Height(0))) else {
         return Ok(());
     };
-    let reached_height = check.follow_commits(height, start_height)?;
-    let is_current = network.find_generation(context.shard, height) == network.get_generation();
-    context.lock_inputs().record_previous_inputs(is_current.then_some(height), reached_height);
+    if network.find_generation(context.shard, height) == network.get_generation()
+        && check.follow_commits(height, start_height)? >= start_height
+    {
+        context.lock_inputs().record_previous_inputs(height, started_at);
+    }
     Ok(())
 }

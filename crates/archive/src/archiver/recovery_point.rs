@@ -45,13 +45,21 @@ impl WaitingBlocks {
         }
     }
 
-    /// Forgets the blocks up to `recovery_height`, and returns how long the oldest other one has waited. Ledger times also
-    /// show how long the blocks above `start_height` had waited before this process began.
+    /// Forgets the blocks up to `recovery_height`, and returns how long the oldest other one has waited.
     fn measure_lag(&mut self, recovery_height: Height, start_height: Height, now: Instant) -> Duration {
         self.0 = self.0.split_off(&recovery_height.saturating_add(1));
-        let seen_at = self.0.values().map(|observation| observation.seen_at).min().unwrap_or(now);
-        let mut times_ms =
-            self.0.range(start_height.saturating_add(1)..).filter_map(|(_, block)| block.ledger_time_ms);
+        self.measure_wait(recovery_height, start_height, now)
+    }
+
+    /// Returns how long the oldest block above `height` has waited. Ledger times also show how long the blocks above
+    /// `start_height` had waited before this process began.
+    fn measure_wait(&self, height: Height, start_height: Height, now: Instant) -> Duration {
+        let waiting = self.0.range(height.saturating_add(1)..);
+        let seen_at = waiting.map(|(_, observation)| observation.seen_at).min().unwrap_or(now);
+        let mut times_ms = self
+            .0
+            .range(start_height.max(height).saturating_add(1)..)
+            .filter_map(|(_, block)| block.ledger_time_ms);
         let span_ms =
             times_ms.next().zip(times_ms.next_back()).map_or(0, |(first, last)| last.saturating_sub(first));
         now.saturating_duration_since(seen_at).max(Duration::from_millis(span_ms))
@@ -170,18 +178,22 @@ impl RecoveryMonitor {
         if ![0, u64::MAX].contains(&end_height) {
             self.block_height = Height(end_height - 1);
         }
-        let (height, start_height) = match self.context.lock_inputs() {
+        let (needs_only_blocks, stored_reach, start_height) = {
+            let inputs = self.context.lock_inputs();
             // No restore executes a retired shard, once the others have executed its retirement.
-            inputs
-                if inputs.is_retired
-                    || self.has_checkpoints == Some(false) && inputs.base_height.is_none() =>
-            {
-                (self.block_height, Height(0))
-            }
-            inputs => (inputs.get_recovery_height(), inputs.start_height.unwrap_or(Height::MAX)),
+            let needs_only_blocks =
+                inputs.is_retired || self.has_checkpoints == Some(false) && inputs.base_height.is_none();
+            (needs_only_blocks, inputs.get_stored_reach(), inputs.start_height.unwrap_or(Height::MAX))
+        };
+        let wait = self.context.lock_waiting_blocks().measure_wait(stored_reach, start_height, now);
+        let has_heights = self.statuses.len() >= self.context.get_network().committee_size.weak_quorum();
+        self.context.lock_inputs().covered_at = now.checked_sub(wait.max(status_age)).filter(|_| has_heights);
+        self.context.input_progress.confirm_checkpoints();
+        let (height, start_height) = match needs_only_blocks {
+            true => (self.block_height, Height(0)),
+            false => (self.context.lock_inputs().get_recovery_height(), start_height),
         };
         let lag = self.context.lock_waiting_blocks().measure_lag(height, start_height, now);
-        self.context.lock_inputs().covered_at = now.checked_sub(lag.max(status_age));
         let lag = if status_age > MAX_STATUS_AGE { lag.max(status_age) } else { lag };
         let fork_height =
             self.context.input_progress.contradiction.get().filter(|(other, _)| *other == shard);

@@ -94,7 +94,7 @@ impl RowCopies {
             self.volume_round_count = None;
             let mut inputs = self.context.lock_inputs();
             if inputs.gap_height.is_none() {
-                inputs.base_height = Some(height);
+                inputs.record_base(height, Instant::now());
                 inputs.checkpoints.push_back((Instant::now(), height));
             }
         }
@@ -191,7 +191,7 @@ impl RowCopies {
     fn check_inputs_if_due(&mut self) -> Result<()> {
         let (base_height, last_height) = {
             let inputs = self.context.lock_inputs();
-            (inputs.base_height, inputs.get_recovery_height())
+            (inputs.base_height, inputs.get_stored_reach())
         };
         // A store that has lost blocks has probably lost inputs too.
         if self.context.has_lost_blocks.swap(false, Ordering::Relaxed) {
@@ -225,7 +225,7 @@ impl RowCopies {
             return Ok(());
         };
         if !InputCheck::new(&context.archive, context.shard).has_checkpoint(height)? {
-            let last_height = context.lock_inputs().get_recovery_height();
+            let last_height = context.lock_inputs().get_stored_reach();
             if !self.adopt_later_checkpoint(height, last_height)? {
                 self.record_loss(height);
             }

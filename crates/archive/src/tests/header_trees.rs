@@ -117,3 +117,23 @@ fn lost_trees_are_rebuilt_for_a_path_and_stored_again() {
     fixture.store_trees(restored.clone(), 3401);
     [1, 3000].into_iter().for_each(|height| assert_path_verifies(&restored, &headers[height - 1]));
 }
+
+#[test]
+fn gap_that_is_repaired_late_voids_no_earlier_path() {
+    let fixture = Fixture::new();
+    let (headers, segments) = fixture.store_chain(3400);
+    let expected = fixture.archive.build_header_tree(&headers[3399..]).unwrap();
+    let paths = [3, 8].map(|index| fixture.get_segment_path(segments[index]));
+    paths.iter().for_each(|path| std::fs::rename(path, path.with_extension("lost")).unwrap());
+    let credential = create_credential(&fixture.network, "operator", true);
+    let mut writer = HeaderTreeWriter::new(fixture.open_restored(None), credential, SHARD);
+    writer.expire_gap_timeout();
+    while writer.run_step(Height(3401)).unwrap() {}
+    assert_eq!(fixture.archive.build_header_tree(&headers[3399..]).unwrap().first_height, Height(901));
+
+    paths.iter().for_each(|path| std::fs::rename(path.with_extension("lost"), path).unwrap());
+    assert_eq!(fixture.archive.build_header_tree(&headers[3399..]).unwrap(), expected);
+    let restored = fixture.open_restored(Some(expected));
+    fixture.store_trees(restored.clone(), 3401);
+    [1, 350, 900, 3000].into_iter().for_each(|height| assert_path_verifies(&restored, &headers[height - 1]));
+}

@@ -59,7 +59,9 @@ fn archived_volume_has_the_pages_of_its_file_and_every_lost_or_damaged_object_sh
         assert_volume_is_readable(archive, &volumes, root);
         let objects = store.lock().objects.clone();
         for (name, bytes) in objects {
+            assert!(archive.get_volume(root).has_listed_parts().unwrap());
             store.lock().objects.remove(&name);
+            assert!(!archive.get_volume(root).has_listed_parts().unwrap(), "{name}");
             assert!(!matches!(archive.get_volume(root).check(), Ok(Some(_))), "{name}");
             store.lock().objects.insert(name.clone(), [&[bytes[0] ^ 1], &bytes[1..]].concat().into());
             assert!(archive.get_volume(root).check().is_err(), "{name}");
@@ -67,6 +69,7 @@ fn archived_volume_has_the_pages_of_its_file_and_every_lost_or_damaged_object_sh
         }
         assert_eq!(store.lock().conflicting_names.len(), 0);
         convert_to_format_1(&fixture, &store, root);
+        assert!(archive.get_volume(root).has_listed_parts().unwrap());
         assert_volume_is_readable(archive, &volumes, root);
     }
 }

@@ -61,12 +61,17 @@ pub struct OwnBlocks<'a> {
 }
 
 impl OwnBlocks<'_> {
-    /// The signer could invent a generation with any committee, so a certificate counts only in one that the host knows.
+    /// Returns the last generation that the plan and the host agree on. A later one may be that of a drill with the same keys.
+    fn find_common_generation(&self) -> usize {
+        let is_common = |generation: &usize| {
+            self.own.compute_earlier_generation_id(*generation)
+                == self.network.compute_earlier_generation_id(*generation)
+        };
+        (0..=self.own.get_generation().min(self.network.get_generation())).rfind(is_common).unwrap_or(0)
+    }
+
     fn is_of_own_generation(&self, header: &BlockHeader) -> bool {
-        let generation = header.epoch.get_generation();
-        generation <= self.own.get_generation().min(self.network.get_generation())
-            && self.own.compute_earlier_generation_id(generation)
-                == self.network.compute_earlier_generation_id(generation)
+        header.epoch.get_generation() <= self.find_common_generation()
     }
 
     /// A directory that a restore has written has the state of that cut, and none of its blocks.
@@ -94,9 +99,14 @@ impl OwnBlocks<'_> {
     /// Returns the number of certified blocks on `disk` that the cut lacks.
     pub fn count_discarded_blocks(&self, kept: &KeptBlocks, disk: &Mutex<SurvivingDisk>) -> u64 {
         let shard = kept.last_header.shard;
-        let header = kept.certified_header.as_ref().filter(|header| self.is_of_own_generation(header));
-        let (generation, height) =
-            header.map(|header| (header.epoch.get_generation(), header.height)).unwrap_or_default();
+        // The certificate of a later generation covers the cut that has ended the common one.
+        let get_position = |header: &BlockHeader| match self.find_common_generation() {
+            generation if generation < header.epoch.get_generation() => {
+                (generation, self.network.get_last_kept_height(shard, generation))
+            }
+            _ => (header.epoch.get_generation(), header.height),
+        };
+        let (generation, height) = kept.certified_header.as_ref().map(get_position).unwrap_or_default();
         let common_height = height.min(self.own.get_last_kept_height(shard, generation));
         let tips = self.list_tips(shard, &lock(disk)).into_iter();
         tips.filter(|tip| {

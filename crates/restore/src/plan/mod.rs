@@ -161,11 +161,13 @@ fn run_rehearsal(
         progress.set_stage("Reading the headers and the volumes")?;
         // A plan reads the same objects.
         for publication in create_publications(&generations, (&cuts, &recorder), &survivors) {
-            publication.build_header_tree()?;
+            report.shards[publication.shard.index()].first_provable_height =
+                publication.build_header_tree()?.first_height;
             report.shards[publication.shard.index()].missing_volumes = publication.store_volumes(None)?;
         }
         for cut in retired_cuts {
-            cut.build_header_tree(generations.get_newest(), &archive)?;
+            report.shards[cut.retirement.shard.index()].first_provable_height =
+                cut.build_header_tree(generations.get_newest(), &archive)?.first_height;
         }
         Ok(PlanReport { generation: find_unused_generation(&archive, &lost)?, ..report })
     })
@@ -404,6 +406,11 @@ fn run_plan(
             )?;
         }
         let restore = build_restore((lost, &archive), (&mut publications, &retired_cuts), &hosts, recording)?;
+        for (shard, manifest) in
+            report.shards.iter_mut().zip(&restore.manifest).filter(|_| recording != Recording::Copy)
+        {
+            shard.first_provable_height = manifest.kept_headers.first_height;
+        }
         let restores = list_restores(&generations, restore, generation);
         let mut genesis = Genesis { restores: restores.clone(), ..lost.build_current_genesis() }
             .with_governance(&kept_network.governance);

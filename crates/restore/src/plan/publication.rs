@@ -246,16 +246,19 @@ impl ShardPublication<'_> {
                 }
                 anyhow::Ok(nodes.pop_front().ok_or(MissingPages)?)
             };
+            let is_built =
+                self.volumes.as_ref().is_some_and(|volumes| volumes.get_size_bytes(&root).is_some());
+            let has_other_copy =
+                is_built || self.survivors.iter().any(|survivor| survivor.summary.disk.is_some());
+            // The volumes grow for a whole record retention, so a restore reads only those that it could repair.
+            let is_stored = match destination {
+                Some(destination) if !has_other_copy => destination.has_listed_volume(root)?,
+                _ => destination.unwrap_or(self.source).has_volume(root)?,
+            };
             let result = match destination {
-                _ if destination.unwrap_or(self.source).has_volume(root)? => Ok(()),
+                _ if is_stored => Ok(()),
                 Some(destination) => destination.store_volume(root, fetch_pages),
-                None if self
-                    .volumes
-                    .as_ref()
-                    .is_some_and(|volumes| volumes.get_size_bytes(&root).is_some()) =>
-                {
-                    Ok(())
-                }
+                None if is_built => Ok(()),
                 None => Err(MissingPages.into()),
             };
             match result {

@@ -38,10 +38,14 @@ pub struct PlannedShard {
     pub unlisted_heights: Vec<RangeInclusive<Height>>,
     /// The kept blocks that the plan has found in no source.
     pub missing_heights: Vec<RangeInclusive<Height>>,
+    /// The proofs of earlier blocks no longer verify, since a gap separates those from the cut. It is 0 until the plan knows it.
+    pub first_provable_height: Height,
     /// The last blocks of committees that the restore discards, with their handovers.
     pub undone_handovers: Vec<Height>,
     /// Whether a source has the next commit, which depends on a block that another shard has lost.
     pub is_blocked: bool,
+    /// Whether a later checkpoint is unusable, since it depends on a block that is not kept.
+    pub has_dependent_checkpoint: bool,
     /// The validators whose directories have everything that they have signed.
     pub intact_validators: Vec<ValidatorId>,
     /// Whether the shard may have certified blocks after `known_height`. Each has 2f+1 signers, so it takes f+1 intact
@@ -123,8 +127,10 @@ impl PlannedShard {
             discarded_block_count: discarded.count_blocks(header.height),
             unlisted_heights: Vec::new(),
             missing_heights: Vec::new(),
+            first_provable_height: Height(0),
             undone_handovers: undone_ids.map(|id| id.height).collect(),
             is_blocked: !cut.next_dependencies.is_empty(),
+            has_dependent_checkpoint: cut.has_dependent_checkpoint,
             may_have_later_blocks: intact_validators.len() < network.committee_size.weak_quorum()
                 && !network.is_retired(header.shard),
             intact_validators,

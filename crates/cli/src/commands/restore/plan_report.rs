@@ -36,11 +36,23 @@ fn describe_shard(report: &PlannedShard) -> Vec<String> {
             describe_heights(&(height + 1..=known_height)),
             height + 1
         ));
+        if report.has_dependent_checkpoint && !report.is_blocked {
+            lines.push(
+                "  cannot use a later checkpoint, which depends on a block that another shard has lost"
+                    .to_owned(),
+            );
+        }
     }
     if report.has_fork {
         let blocks = report.fork_heights.as_ref().map_or("blocks".to_owned(), describe_heights);
         lines.push(format!(
             "  discards {blocks} of a second chain, as validators certify after a start from old disks"
+        ));
+    }
+    if report.first_provable_height > Height(1) {
+        lines.push(format!(
+            "  the proofs of the blocks before {} no longer verify, since the archive has a gap there",
+            report.first_provable_height
         ));
     }
     let describe_handover =

@@ -63,7 +63,7 @@ impl Operator {
     fn build_plan(&self, fixture: &Fixture, headers: [BlockHeader; 2], shard_ends: Vec<ShardEnd>) -> Plan {
         let build_manifest = |(id, header): (&ValidatorId, &BlockHeader)| {
             let read_nonce = || match self.call_host(*id, &HostRequest::GetSummary) {
-                HostReply::Summary(summary) => summary.nonce,
+                HostReply::Summary(summary) | HostReply::OutdatedSummary(summary) => summary.nonce,
                 _ => panic!("no summary"),
             };
             let own_nonce = fixture.get_path(&format!("h1/validators/{id}")).exists().then(read_nonce);
