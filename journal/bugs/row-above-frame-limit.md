@@ -16,6 +16,9 @@ Under any protocol, a chunk above the frame limit is requested in parts, so an e
 | Larger frames | It moves the threshold, and lets a faulty peer use more memory |
 | A source that sends all parts for one request | Each timeout would repeat the whole chunk |
 
-**Cost.** A source reads an oversized chunk again for each part. A checkpoint of protocol 5 with a row above 64 MiB, which is about 370,000 carts, still cannot be archived; the next one can.
+**Cost.** A source reads an oversized chunk again for each part.
 
-**Tests.** `crates/execution/tests/execution/row_sizes.rs`, `checkpoint_with_a_row_above_the_frame_limit_is_downloaded`
+A checkpoint of protocol 5 with a row above 64 MiB, which is about 370,000 carts, at first could not be archived. The archiver now requests such a chunk in the same parts, all from one member at a time, and up to 1 GiB.
+A restore still reads that chunk only from the archive, and not from a survivor.
+
+**Tests.** `crates/execution/tests/execution/row_sizes.rs`, `checkpoint_with_a_row_above_the_frame_limit_is_downloaded`, `chunk_above_the_reply_limit_is_archived_while_one_member_withholds_it`

@@ -9,9 +9,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Result, anyhow};
 use mojave_crypto::Digest;
-use mojave_types::ValidatorId;
+use mojave_sync::{PartVerdict, PartialChunks};
 use mojave_types::checkpoint::{ChunkInfo, ManifestPage, ManifestVerifier};
 use mojave_types::inputs::{InputReply, InputRequest};
+use mojave_types::{MAX_REPLY_FRAME_BYTES, ValidatorId};
 use rand::seq::SliceRandom;
 
 use super::input_client::{CallGroup, InputClient, REPLY_TIMEOUT, RESEND_INTERVAL, SourceRanking};
@@ -26,6 +27,10 @@ const POLL_TIMEOUT: Duration = Duration::from_millis(50);
 const RETRY_DELAY: Duration = Duration::from_millis(250);
 /// Without a reply, a request goes to a further member after this time, which then doubles.
 const FIRST_EXTENSION_DELAY: Duration = Duration::from_secs(1);
+/// Only a row of protocol 5 makes a larger chunk. The other fields of a reply are far smaller than the rest of its frame.
+const MAX_WHOLE_CHUNK_BYTES: usize = MAX_REPLY_FRAME_BYTES - (1 << 10);
+/// It doubles whenever all members have failed.
+const FIRST_PART_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// What the downloads of one committee share.
 pub struct RowDownloader {
@@ -150,6 +155,37 @@ impl<'a> RowDownload<'a> {
         None
     }
 
+    /// Asks each member in turn for all parts of a chunk that exceeds a reply, since only the whole can be verified.
+    fn fetch_large_chunk(
+        &self,
+        index: u32,
+        chunk: &ChunkInfo,
+        build_request: impl Fn(u32) -> InputRequest,
+    ) -> Option<Vec<u8>> {
+        let fetch_from = |source: &ValidatorId, timeout| {
+            let (mut parts, size_bytes) = (PartialChunks::default(), chunk.size_bytes as usize);
+            loop {
+                let (calls, (tag, _)) =
+                    (CallGroup::new(self.downloader.client.clone()), parts.plan_request(index, size_bytes));
+                calls.send_request([*source], build_request(tag));
+                let (_, InputReply::Chunk(part)) = calls.receive_reply(timeout)? else { return None };
+                if let PartVerdict::Complete(bytes) = parts.add_part(tag, part, size_bytes) {
+                    return chunk.matches(&bytes).then_some(bytes);
+                }
+            }
+        };
+        let (deadline, mut timeout) =
+            (Instant::now() + self.absence_timeout + REPLY_TIMEOUT, FIRST_PART_TIMEOUT);
+        while Instant::now() < deadline {
+            if let Some(bytes) = self.members.iter().find_map(|source| fetch_from(source, timeout)) {
+                return Some(bytes);
+            }
+            timeout = REPLY_TIMEOUT.min(2 * timeout);
+            std::thread::sleep(RETRY_DELAY);
+        }
+        None
+    }
+
     /// Stores `chunks`, which are those from `first_index` on. Returns false if one is unobtainable.
     pub fn copy_chunks(
         &self,
@@ -168,7 +204,10 @@ impl<'a> RowDownload<'a> {
                     _ => None,
                 };
                 let request = build_request(index as u32);
-                let bytes = self.downloader.run_within_limit(|| self.fetch_part(request, verify_reply));
+                let bytes = self.downloader.run_within_limit(|| match chunk.size_bytes as usize {
+                    ..=MAX_WHOLE_CHUNK_BYTES => self.fetch_part(request, verify_reply),
+                    _ => self.fetch_large_chunk(index as u32, chunk, &build_request),
+                });
                 let result =
                     bytes.map(|bytes| inputs.store_chunk_with_retries(self.root, index, &bytes)).transpose();
                 if !matches!(result, Ok(Some(()))) {

@@ -77,7 +77,10 @@ impl MockLedger {
 
     /// Returns the root of new rows with `chunk_count` chunks.
     pub fn add_rows(&mut self, chunk_count: usize) -> Digest {
-        let chunks = Vec::from_iter((0..chunk_count).map(|_| rand::random::<[u8; 16]>().to_vec()));
+        self.add_chunks(Vec::from_iter((0..chunk_count).map(|_| rand::random::<[u8; 16]>().to_vec())))
+    }
+
+    pub fn add_chunks(&mut self, chunks: Vec<Vec<u8>>) -> Digest {
         let root = build_manifest(&chunks).get_root();
         self.rows.insert(root, chunks);
         root
@@ -169,11 +172,13 @@ impl MockLedger {
             InputRequest::GetPage { root, index } => (self.rows.get(&root))
                 .and_then(|chunks| build_manifest(chunks).get_page(index as usize))
                 .map(InputReply::Page),
-            InputRequest::GetChunk { root, index } => self
+            InputRequest::GetChunk { root, index: tag } => self
                 .rows
                 .get(&root)
-                .and_then(|chunks| chunks.get(index as usize).cloned())
-                .map(InputReply::Chunk),
+                .and_then(|chunks| chunks.get(mojave_sync::split_tag(tag).0 as usize))
+                .map(|chunk| mojave_sync::select_part(chunk, tag))
+                .filter(|bytes| bytes.len() < mojave_types::MAX_REPLY_FRAME_BYTES)
+                .map(|bytes| InputReply::Chunk(bytes.to_vec())),
         };
         Some(reply.unwrap_or(InputReply::Unavailable))
     }

@@ -1,5 +1,6 @@
 //! The copies of staged buckets and checkpoints.
 
+use mojave_types::MAX_REPLY_FRAME_BYTES;
 use mojave_types::inputs::InputRequest;
 
 use super::input_committee::InputFixture;
@@ -77,5 +78,19 @@ fn bucket_is_copied_from_its_export_before_a_commit_needs_it() {
     fixture.wait_for_recovery_height(1);
     let is_repeated = |_, request| matches!(request, InputRequest::GetChunk { index: ..299, .. });
     assert_eq!(fixture.count_requests(is_repeated), 0);
+    assert_eq!(fixture.verify_archive().recovery_height.map(|height| height.0), Some(1));
+}
+
+#[test]
+fn chunk_above_the_reply_limit_is_archived_while_one_member_withholds_it() {
+    let fixture = InputFixture::new(4);
+    let mut ledger = fixture.lock_ledger();
+    ledger.withholding_indexes.insert(0);
+    let large_chunk = Vec::from_iter((0..MAX_REPLY_FRAME_BYTES + 1000).map(|offset| (offset % 251) as u8));
+    let root = ledger.add_chunks(vec![vec![1], large_chunk]);
+    ledger.add_commit(vec![root]);
+    drop(ledger);
+    fixture.start_archiver();
+    fixture.wait_for_recovery_height(1);
     assert_eq!(fixture.verify_archive().recovery_height.map(|height| height.0), Some(1));
 }
