@@ -450,6 +450,23 @@ fn draw_keeps_its_seed_after_a_discarded_handover() {
     assert_eq!(seed.value, discarded_seed.value, "the draw has two seeds");
 }
 
+/// An open bug: after a restore that has discarded the schedule, nothing shows that the event's seed is public.
+#[test]
+#[should_panic(expected = "the seed was public before the close")]
+fn later_close_after_a_discarded_schedule_does_not_reuse_the_public_seed() {
+    let public_seed = DrawnSale::with_seed().read_seed().unwrap();
+    let (mut restored, closes_at_ms) = (DrawnSale::new(), SCHEDULE.closes_at_ms + 60_000);
+    restored.advance_time(SCHEDULE.closes_at_ms + 1000);
+    assert_eq!(restored.schedule_draw(DrawSchedule { closes_at_ms, ..SCHEDULE }), Settled);
+    restored.advance_time(closes_at_ms);
+    restored.commit_shares(0, &[0, 1, 2]);
+    assert_ne!(
+        restored.read_seed().unwrap().value,
+        public_seed.value,
+        "the seed was public before the close"
+    );
+}
+
 /// Every fifth wallet is a bot, which orders in every step. A fan orders once: in the step after its admission, or without a
 /// draw at a uniform time. There are seats for 250 accounts. Returns the number of bots among them.
 fn count_winning_bots(mut sale: DrawnSale, draw: Option<Draw>) -> usize {
