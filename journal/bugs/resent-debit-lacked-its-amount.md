@@ -11,4 +11,4 @@ A new field would have changed the encoding of every entry, which released SDKs 
 
 **Cost.** 12 bytes per debit's record. An SDK of 0.2.0 shows those three numbers as the `seats` of a resent debit.
 
-**Tests.** `resend_and_look_up_of_a_partial_debit_have_the_amount_taken`, and an entry in the SDKs' test vectors.
+**Tests.** `resend_and_look_up_of_a_partial_debit_have_the_amount_taken`, an entry in the SDKs' test vectors, and the script `resent_debit_lacks_amount`.
