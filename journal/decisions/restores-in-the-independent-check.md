@@ -25,6 +25,6 @@ Between two restores, the check waits until the archive has a block of the new g
 ## Wrong guesses
 
 - The check first required a plan to count every block of a second chain. With no disk left, no source has them, and the plan says only that it cannot rule out later blocks. That is what the manual promises, so the check now accepts it if every disk is lost.
-- It required each shard to reach its recovery height unless a block depends on a lost one. A checkpoint can depend on one too, and the shard then falls back to an older checkpoint. The check now allows that, and the bound by time still holds.
+- It required each shard to reach its recovery height unless a block depends on a lost one. A checkpoint can depend on one too, and the shard then falls back to an older checkpoint. The plan now says so, the check allows it, and the bound by time still holds.
 - It required a divided cancellation in the list of requests in transit, which is for requests with a debit.
 - The model had no rule for a recall or a release of seats whose event a restore has lost. The manual says `unknown_event`.

@@ -80,8 +80,9 @@ class Cluster:
         self.processes: dict[str, subprocess.Popen[bytes]] = {}
         # Each validator's host directory, which a replacement changes.
         self.host_directories = dict.fromkeys(self.list_validators(), directory)
+        # Whether the index may lack blocks of a retired shard.
+        self.needs_archive_for_index = False
         self._executable = executable
-        self._is_index_newer_than_retirement = False
         self._environment = {**os.environ, "MOJAVE_NETWORK": str(directory), "NO_COLOR": "1"}
         for variable in ("MOJAVE_DATABASE", "MOJAVE_ARCHIVE"):
             self._environment.pop(variable, None)
@@ -163,7 +164,7 @@ class Cluster:
             return ["archiver", *archive_option, *options]
         if name == SECOND_INDEXER:
             return ["indexer", "--listen", address, "--database", f"{name}.sqlite", *archive_option]
-        if name == "indexer" and self._is_index_newer_than_retirement:
+        if name == "indexer" and self.needs_archive_for_index:
             # A new index gets the blocks of a retired shard only from the archive.
             return [name, "--listen", address, *archive_option]
         if name in SERVERS:
@@ -252,7 +253,7 @@ class Cluster:
     def delete_index(self) -> None:
         for path in self.directory.glob("index.sqlite*"):
             path.unlink()
-        self._is_index_newer_than_retirement = len(self.shards) <= max(self.shards)
+        self.needs_archive_for_index = len(self.shards) <= max(self.shards)
 
     def wait_until_zero(self, name: str, metric: str) -> None:
         self.wait_until_ready([name])

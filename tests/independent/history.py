@@ -115,9 +115,9 @@ class ShardCut:
     """What a restore's plan has reported for one shard. `height` is the last kept block."""
 
     height: int
-    checkpoint_height: int
     known_height: int
-    is_blocked: bool
+    # Whether the next block, or a later checkpoint, depends on a block that another shard has lost.
+    has_lost_dependency: bool
     may_have_later_blocks: bool
     fork_heights: range
     unlisted_heights: list[range]
@@ -130,8 +130,6 @@ class Restore:
     durable_until: float
     # As the archivers reported them before the failure.
     recovery_heights: dict[int, int] = field(default_factory=dict)
-    # The newest checkpoint in the archive at the failure.
-    checkpoint_heights: dict[int, int] = field(default_factory=dict)
     # When committees started from old disks.
     forked_at: float = math.inf
     # Whether any validator's disk was left.

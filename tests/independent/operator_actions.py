@@ -174,7 +174,8 @@ class Operator(RestoreOperator):
         cluster.wait_until(has_retired, f"the retirement of shard {DRAINED_SHARD}")
         self.verify_archive()
         self._recorder.wait_for_index()
-        cluster.kill_processes(cluster.list_committee(DRAINED_SHARD))
-        cluster.shards.remove(DRAINED_SHARD)
+        if DRAINED_SHARD in cluster.shards:
+            cluster.kill_processes(cluster.list_committee(DRAINED_SHARD))
+            cluster.shards.remove(DRAINED_SHARD)
         cluster.require_command("proposal", "install", *TIMEOUT_OPTION)
         self._wait_for_progress()

@@ -27,9 +27,8 @@ def parse_heights(heights: dict[str, int] | None) -> range:
 def parse_cut(report: dict[str, Any]) -> ShardCut:
     return ShardCut(
         report["height"],
-        report["checkpoint_height"],
         report["known_height"],
-        report["is_blocked"],
+        report["is_blocked"] or report["has_dependent_checkpoint"],
         report["may_have_later_blocks"],
         parse_heights(report["fork_heights"]),
         [parse_heights(heights) for heights in report["unlisted_heights"]],
@@ -172,12 +171,6 @@ class RestoreOperator(FaultInjector):
         require_equal(report["discarded_block_count"], consented_count, "the number of discarded blocks")
         return report
 
-    def _find_newest_checkpoint(self, shard: int) -> int:
-        """The name of each starts with its height (docs/archive-reference.md)."""
-        paths = self._cluster.archive_directory.glob(f"*/inputs/{shard}/checkpoints/*/*/*")
-        newest = max(paths, default=None)
-        return int(newest.name.partition("-")[0]) if newest else 0
-
     def _read_list(self, generation: int, name: str) -> list[Any]:
         with contextlib.suppress(FileNotFoundError):
             path = self._cluster.directory / f"restore-{generation}-{name}.jsonl"
@@ -203,7 +196,6 @@ class RestoreOperator(FaultInjector):
             if may_lose:
                 # The index has blocks that are lost.
                 cluster.delete_index()
-            restore.checkpoint_heights = {shard: self._find_newest_checkpoint(shard) for shard in cluster.shards}
             report = self._run_restore(may_lose)
             restore.cuts = {item["shard"]: parse_cut(item) for item in report["shards"]}
             for line in self._read_list(report["generation"], "discarded"):
@@ -211,6 +203,12 @@ class RestoreOperator(FaultInjector):
                 restore.discarded_hops.add((line["shard"], line["height"], (key["account"], key["id"])))
             for line in self._read_list(report["generation"], "in-transit"):
                 restore.keys_in_transit.add((line["key"]["account"], line["key"]["id"]))
+            for item in report["shards"]:
+                # On a slow machine, a draining shard retires before its step. A restore leaves its validators out.
+                if item["is_retired"] and item["shard"] in cluster.shards:
+                    cluster.shards.remove(item["shard"])
+                    cluster.needs_archive_for_index = True
+            validators = cluster.list_validators()
             cluster.start_processes(ARCHIVERS + validators + SERVERS)
             cluster.wait_until_ready(validators + SERVERS)
             self._recorder.record_restore(restore)

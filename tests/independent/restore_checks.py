@@ -23,9 +23,7 @@ def check_recovery_point(history: History) -> None:
         lost = [answer.outcome for answer in restore.lost_answers if answer.finished_at < restore.durable_until]
         require_equal(lost[:1], [], "durable outcomes that a restore has lost")
         for shard, height in restore.recovery_heights.items():
-            cut = restore.cuts[shard]
-            has_lost_dependency = cut.is_blocked or cut.checkpoint_height < restore.checkpoint_heights[shard] <= height
-            if cut.height < height and not has_lost_dependency:
+            if (cut := restore.cuts[shard]).height < height and not cut.has_lost_dependency:
                 raise ViolationError(f"shard {shard} was restored to {cut}, below its recovery point {height}")
 
 

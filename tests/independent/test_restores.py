@@ -55,8 +55,7 @@ def lose_the_last_durable_answer(history: History) -> None:
 def end_below_the_recovery_point(history: History) -> None:
     restore = history.restores[0]
     restore.recovery_heights = {0: restore.cuts[0].height + 1}
-    restore.checkpoint_heights = {0: restore.cuts[0].checkpoint_height}
-    restore.cuts = {**restore.cuts, 0: replace(restore.cuts[0], is_blocked=False)}
+    restore.cuts = {**restore.cuts, 0: replace(restore.cuts[0], has_lost_dependency=False)}
 
 
 def report_no_loss(history: History) -> None:
