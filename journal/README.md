@@ -168,6 +168,9 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [unfinished-changes](decisions/unfinished-changes.md): Changes that are written but fail a test
 - [release-0.2.0-upgrade](decisions/release-0.2.0-upgrade.md): An upgrade from the previous release under load, and the fixtures of 0.2.0
 - [expected-failures](decisions/expected-failures.md): Open bugs as expected failures
+- [restores-in-the-independent-check](decisions/restores-in-the-independent-check.md): Losing every disk under recorded load
+- [review-of-weakened-tests](decisions/review-of-weakened-tests.md): The tests that were changed after failures
+- [contradictions-in-the-manual](decisions/contradictions-in-the-manual.md): A verdict for each contradiction and narrowed promise
 
 ### Measurements
 
@@ -220,6 +223,10 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [Leads about validators that were tried](bugs/validator-leads.md)
 - [Wasteful connections displaced a busy sender of the same rank](bugs/wasteful-connections-share-rank.md)
 - [The start of a flood inflated the base latency of its lane](bugs/flood-inflated-its-base-latency.md)
+- [A lagging member counted retired keys toward f](bugs/lagging-member-trusted-retired-keys.md)
+- [A validator that got no batch kept an idle shard ordering](bugs/lagging-validator-kept-idle-shard-busy.md)
+- [A replayed bundle chose the relayers](bugs/replayed-bundle-chose-relayers.md)
+- [2f+1 retired keys forge an offline proof](bugs/retired-keys-forge-offline-proofs.md)
 
 ### Storage and state sync
 
@@ -295,6 +302,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A time parameter above its documented bound was accepted](bugs/time-parameter-bounds.md)
 - [One validator could order an item against a hold that had ended during a long stop](bugs/voters-ignored-ended-holds.md)
 - [A request id in the far future confirmed any clock jump](bugs/future-id-confirmed-clock-jump.md)
+- [No record was sealed after fast clocks were corrected](bugs/records-unsealed-after-clock-correction.md)
 
 ### Moves and the planner
 
@@ -318,6 +326,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A clock jump deleted the volumes of buckets that had left](bugs/volumes-of-moved-buckets.md)
 - [The planner moved buckets off slow shards, and too few off a hot one](bugs/planner-moves-off-slow-shards.md)
 - [A saturated source needed 3 to 11 s to serve a few MiB](bugs/saturated-source-exported-slowly.md)
+- [The planner moved a sale's buckets to a stopped shard](bugs/inflow-hid-stopped-shard.md)
 
 ### Restore
 
@@ -393,6 +402,16 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A host installed a cut below its own certified blocks](bugs/host-installed-an-older-cut.md)
 - [A checkpoint kept the credit of a discarded chain](bugs/checkpoint-kept-credit-of-fork.md)
 - [An adopted restore lacked the uncertified handover at its cut](bugs/adopted-restore-lacked-handover.md)
+- [A start that failed deleted the restore nonce](bugs/failed-start-deleted-restore-nonce.md)
+- [The first checkpoints after an activation restored nothing](bugs/first-checkpoints-formed-no-cut.md)
+- [A host that had missed a restore refused the next one](bugs/host-refused-restore-after-missed-one.md)
+- [A host executed any commit that the plan named](bugs/host-trusted-uncertified-commits.md)
+- [Hosts waited for a suspended plan](bugs/hosts-waited-for-suspended-plan.md)
+- [A lost record of a restore hid every later payment](bugs/lost-restore-record-hid-generation.md)
+- [A plan hung on a host of release 0.2.0](bugs/plan-hung-on-host-of-earlier-release.md)
+- [A rehearsal failed while a segment preceded its commits](bugs/rehearsal-failed-before-late-commits.md)
+- [A repeated plan needed a consent that the first had not](bugs/repeated-plan-lost-verified-cause.md)
+- [Does a restore's duration grow with age?](bugs/restore-time-grew-with-volumes.md)
 
 ### Archive
 
@@ -435,6 +454,12 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [Silent validators at consecutive indexes stopped the archiving of commits](bugs/silent-validators-stopped-commits.md)
 - [A stopped archiver exited with 0 before its commits were stored](bugs/stopped-archiver-dropped-commits.md)
 - [`archive verify` always failed at a one-way delay of 2 s](bugs/verify-failed-under-delay.md)
+- [A drill confused three readers of the archive](bugs/drill-confused-readers-of-archive.md)
+- [One of two stores that hung paused the backup, and its return did so again](bugs/hung-store-paused-backup.md)
+- [A lost tree of headers made earlier proofs fail for good](bugs/lost-header-tree-was-not-rebuilt.md)
+- [The recovery point counted a checkpoint that no restore could use](bugs/recovery-point-counted-dependent-checkpoint.md)
+- [A gap that was repaired late voided all earlier proofs](bugs/repaired-gap-voided-earlier-proofs.md)
+- [A restarted archiver reported no recovery point](bugs/restarted-archiver-reported-no-recovery-point.md)
 
 ### Ledger operations
 
@@ -449,6 +474,11 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A corrected cart overtook the return of its own seats](bugs/cart-retry-overtook-return.md)
 - [A postponed sale opened without its order rate](bugs/postponed-sale-lost-its-rate.md)
 - [A blocked channel refused resends](bugs/blocked-channel-refused-resends.md)
+- [A cart was not timed out while its buyer's former shard was down](bugs/cart-timeout-needed-former-shard.md)
+- [A resent partial debit lacked the amount taken](bugs/resent-debit-lacked-its-amount.md)
+- [The automatic order rate never started on a slow shard](bugs/slow-shard-got-no-order-rate.md)
+- [One account could use up another's quota of gifted tickets](bugs/spammer-used-up-gift-quota.md)
+- [Timed-out carts used up `max_holds_per_account` for good](bugs/timed-out-carts-used-up-holds.md)
 
 ### Refunds
 
@@ -470,6 +500,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A skipped delivery hid a ticket's holder and face price](bugs/skipped-delivery-hides-face-price.md)
 - [With a gap and a stopped shard, `refund-event` refunded nobody for four timeouts](bugs/stopped-shard-delayed-refund.md)
 - [A stopped shard without the issuer or a holder blocked `refund-event`](bugs/unrelated-shard-blocks-refund.md)
+- [A closed issuer's escrow waited for up to 1,000 days](bugs/closed-issuers-escrow-was-stuck.md)
 
 ### Payout files and commands
 
@@ -495,6 +526,9 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [Unresolved rows of an old journal were paid twice](bugs/unresolved-journal-rows-paid-twice.md)
 - [A claim in transit was reported as a payment](bugs/claim-in-transit-reported-as-paid.md)
 - [A payout paid a quantity or a house number](bugs/payout-paid-a-quantity.md)
+- [Commands with the first genesis.json failed after reconfigurations](bugs/commands-with-first-genesis.md)
+- [A payout read `CN¥.50` as 50](bugs/currency-point-multiplied-amount.md)
+- [Two spellings of a site hid a warning](bugs/site-spelling-hid-warning.md)
 
 ### Audit
 
@@ -566,6 +600,13 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A cached seat map was older than it said](bugs/cached-seat-map-age.md)
 - [A cart blamed a running shard](bugs/cart-blamed-running-shard.md)
 - [An overload through gateways sustained itself](bugs/gateway-overload-sustained-itself.md)
+- [The dashboard showed wrong states](bugs/dashboard-showed-wrong-states.md)
+- [A claim whose record had expired was confirmed while it was in transit](bugs/expired-claim-confirmed-in-transit.md)
+- [A gateway refused connections or exited when a shard was added](bugs/gateway-restarted-for-added-shard.md)
+- [A dishonest gateway can swap the two results of a duplicate](bugs/gateway-swaps-results-of-duplicate.md)
+- [HTTP/2 connections kept the memory of their largest burst](bugs/http2-stream-tables-unbounded.md)
+- [A gateway replaced its valid certificate with an expired one](bugs/renewal-adopted-expired-certificate.md)
+- [Seat streams took all of a browser's connections](bugs/seat-streams-took-browser-connections.md)
 
 ### Index
 
@@ -611,6 +652,9 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [The ends of statements were not what their callers meant](bugs/statement-ends.md)
 - [A retired shard's tip marked the index as broken](bugs/retired-tip-broke-the-chain.md)
 - [An event's feed omitted hops of carts](bugs/event-feed-omitted-cart-hops.md)
+- [A due partition stopped the indexer, or escaped a publication](bugs/partition-stopped-indexer.md)
+- [A snapshot of the balances stopped the indexer on a slow link](bugs/snapshot-read-exceeded-timeout.md)
+- [SQLite's log grew under reads, and a moved index broke its restore](bugs/sqlite-log-and-orphaned-files.md)
 
 ### SDKs
 
@@ -634,6 +678,10 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [Resends for a stopped shard took a Python ledger's connections](bugs/sdk-submissions-blocked-by-resends.md)
 - [The SDKs took a cart's leg for an allocation](bugs/sdk-took-cart-leg-for-allocation.md)
 - [A device with a wrong clock could not buy or enter](bugs/device-clock-broke-ids-and-tokens.md)
+- [An SDK kept its clock offset after the device's clock was corrected](bugs/clock-offset-outlived-correction.md)
+- [A gateway alone could backdate an SDK's request ids](bugs/gateway-backdated-request-ids.md)
+- [A request in a `memoryview` never got a final error](bugs/memoryview-request-never-final.md)
+- [The SDKs accepted a shard whose addition was abandoned](bugs/sdk-accepted-abandoned-addition.md)
 
 ### Deployment and upgrades
 
@@ -648,6 +696,9 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [The upgrade's check could not tell two releases apart](bugs/upgrade-check-compared-equal-releases.md)
 - [A retired shard kept three rights](bugs/retired-shard-kept-rights.md)
 - [A waiting new member kept the coin share of an abandoned plan](bugs/waiting-member-kept-old-coin-share.md)
+- [Only 55 shards could be added](bugs/added-shards-limited-by-segment.md)
+- [An SDK could not verify a retired shard's proof after a restore](bugs/retired-shard-had-no-header-paths.md)
+- [Services exited for conditions that pass](bugs/services-exited-for-passing-conditions.md)
 
 ### Tests
 
@@ -663,3 +714,5 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [The peers of a split check raced on the report's path](bugs/check-peers-raced-on-report-path.md)
 - [The dashboard's test lost its hover](bugs/dashboard-test-lost-its-hover.md)
 - [The observers of a benchmark stopped before its generators](bugs/observers-stopped-before-generators.md)
+- [The benchmark's generator refused the proofs of an added shard](bugs/generator-missed-added-shard.md)
+- [The simulator's restore failed during the addition of a shard](bugs/simulated-restore-lacked-added-shard.md)

@@ -53,12 +53,35 @@ in both builds and also with the promoter spread. Through the gateway it was 0.8
 
 In the sudden sale and with bots, the loss is in the window of the step; later windows are alike. The sudden sale's CPUs are shared and at most 83% busy, so a move adds no capacity there.
 The new planner moves about 105 buckets within two seconds, and the old one about 94 in two to four groups. These runs do not separate that from the [limit for a hot shard](hot-shard-limit.md), which was doubled afterwards.
-The bots' promoter has only 8 accounts; we did not trace why hundreds of buckets move. The two slower oversubscribed runs had up to 6% and 3% of stolen CPU time in a second.
+The bots' promoter has only 8 accounts; [the last series](#the-cause) shows why hundreds of buckets move. The two slower oversubscribed runs had up to 6% and 3% of stolen CPU time in a second.
 
 ## With the doubled limit
 
 `5607f08d` ran the sudden sale three times, without the old build in between. **The doubled limit did not help:** the latency was 1,666, 2,052 and 1,854, and 963, 1,060 and 903 for unrelated transfers.
-Each run had 105 moves and 56,000 to 64,000 refusals. Later windows had 706 to 1,097 ms, and I/O pressure reached 19 to 40%. The cause of the regression on 32 CPUs remains untraced.
+Each run had 105 moves and 56,000 to 64,000 refusals. Later windows had 706 to 1,097 ms, and I/O pressure reached 19 to 40%.
+
+## The cause
+
+One executable with switches ran each variant three times, alternately with `8094d70`. The phases were 3, 10 and 1 s for the sudden sale, and 3 and 12 s for the bots. The second series is a later run on `b09b3575`.
+
+| Variant | Sudden sale | The same, second series | Bots | Buckets moved with bots |
+|---|---|---|---|---|
+| `8094d70` | 1,047, 960, 872 | 1,024, 1,006, 951 | 1,185, 1,025, 1,076 | 6, 7, 7 |
+| `77bc56e0` | 1,676, 1,583, 1,626 | | 1,321, 1,429, 1,794 | 26, 389, 370 |
+| **No limit for a hot shard** | **1,212, 1,071, 1,138** | | **1,213, 1,126, 1,169** | 6, 64, 68 |
+| The same without the plan for the whole step | 1,284, 1,141, 1,104 | | | |
+| The limit, without a planner | 2,068, 1,472, 1,539 | | | |
+| An initial size of 3 | | 1,871, 2,329, 2,025 | | |
+| An initial size of 4 | 1,596, 1,139, 1,165 | 1,251, 2,140, 1,953 | 1,484, 1,548, 1,446 (second series) | 219, 201, 6 |
+| The same, with a target of at least the other shards' latency | 1,612, 1,312, 1,281 | | | |
+
+**The limit causes about three quarters of the regression, and the larger plan nothing measurable.** Our reading: at ten times the load, this shard's median latency rises from about 400 to 570 ms although it keeps up. The limit's
+target is 1.5 times the latency before the step, so it stops growing near the demand, and the requests that it has refused in its first round trips wait until the moves end. A larger initial size helped in only some runs.
+
+We kept the limit as it is. Without it, a step beyond the capacity [took 4.8 s instead of 2.4 to 3.1](hot-shard-limit.md#what-it-gains), with moves twice as long. A limit that grows for as long as the throughput does might have both gains; we have not built it.
+
+With bots, the extra moves do not cause the latency: a run with 6 moves had 1,446 ms. A trace of the plans shows their cause. The 2,000 bots raise about a third of every shard's buckets to a cost of 150 to 500, against an ordinary limit of 40, so
+these count as hot. The seller's 8 buckets cost 7,000 to 50,000 and are still rising, and plans level them with 40 to 120 of the bots' buckets each.
 
 ## The manual's figures for 0.2.0
 
