@@ -11,3 +11,5 @@ getting payments gave it a small load, so it looked like the idlest running shar
 The first version dropped the inflow of every shard with an outdated report. That also hid a step on an idle network, which two tests of execution showed.
 
 **Test.** `whole_steps::stopped_shard_gets_no_bucket_although_others_send_to_it` in the planner's model failed without the fix.
+
+**Replaced.** This fix covered one case only. The planner now [asks the validators](stopped-shard-inferred-from-load.md), and inflows count for every shard again.

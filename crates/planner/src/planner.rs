@@ -2,13 +2,17 @@
 
 #![deny(clippy::disallowed_methods)]
 
+mod liveness;
 mod load_plans;
 
 use std::collections::BTreeSet;
 
 use mojave_control::{check_sale_plan, project_shard_loads};
-use mojave_types::{BucketMove, ControlView, DemandView, Network, PlanAction, ShardId, ValidatorId};
+use mojave_types::{
+    BucketMove, ControlView, DemandView, Network, PlanAction, ShardId, ValidatorId, ValidatorStatus,
+};
 
+use self::liveness::Liveness;
 use crate::aborts::AbortDetector;
 use crate::backlog::Backlog;
 use crate::base_levels::BaseLevels;
@@ -34,6 +38,8 @@ const STUCK_DESTINATION_MS: u64 = 60_000;
 #[derive(Clone, Default)]
 struct ShardHistory {
     has_reported: bool,
+    /// From `Liveness::is_ready`.
+    is_ready: bool,
     /// The load in the previous view. A change means that a new report has arrived.
     load: u64,
     /// The time of the `ViewTimer` at which `load` changed.
@@ -42,7 +48,7 @@ struct ShardHistory {
     /// The buckets that it owned in the previous view.
     bucket_count: usize,
     ignored_until_ms: u64,
-    /// From the time in which it reported no load.
+    /// From the time in which it was stopped or reported no load.
     outage: Backlog,
     /// Until then, its remaining buckets get the capacity that its moves have freed, and look hotter than they are.
     draining_until_ms: u64,
@@ -51,6 +57,13 @@ struct ShardHistory {
     /// The destinations of this shard's aborted moves. They expire together, so that retries reach every other shard.
     failed_destinations: BTreeSet<ShardId>,
     failures_expire_at_ms: u64,
+}
+
+impl ShardHistory {
+    /// A shard that is not ready, or works off an outage, only gives buckets.
+    fn can_take_buckets(&self, now_ms: u64) -> bool {
+        self.is_ready && !self.outage.is_present(now_ms)
+    }
 }
 
 /// Ledger time stands still on an idle network. Returns the view that a plan would meet after `idle_ms`.
@@ -69,6 +82,7 @@ pub struct Planner {
     smoothed_costs: BucketCosts,
     settled_costs: SettledCosts,
     saturation: Saturation,
+    liveness: Liveness,
     stalls: StallDetector,
     aborts: AbortDetector,
     shards: Vec<ShardHistory>,
@@ -93,6 +107,7 @@ impl Planner {
             smoothed_costs: BucketCosts::default(),
             settled_costs: SettledCosts::default(),
             saturation: Saturation::default(),
+            liveness: Liveness::default(),
             stalls: StallDetector::default(),
             aborts: AbortDetector::default(),
             shards: Vec::new(),
@@ -156,45 +171,47 @@ impl Planner {
         self.shards[shard.index()].ignored_until_ms = now_ms + STUCK_DESTINATION_MS;
     }
 
-    /// Notes a validator's `ValidatorStatus::moved_bytes`, which shows whether its shard's moves progress.
-    pub fn record_moved_bytes(&mut self, validator: ValidatorId, byte_count: u64) {
-        self.stalls.record_moved_bytes(validator, byte_count);
+    /// Notes the result of a status request, which is `None` if that failed. Call it for each validator about once per second.
+    pub fn record_status(&mut self, validator: ValidatorId, status: Option<&ValidatorStatus>) {
+        let Some(status) = status else { return self.liveness.record_failure(validator) };
+        self.liveness.record_answer(validator, status.is_ready);
+        self.stalls.record_moved_bytes(validator, status.moved_bytes);
     }
 
-    /// Returns the shards that may give or take load. A shard without load is either idle or down. It counts
-    /// as down while most others have load, since accounts are spread over all shards.
+    /// Returns the shards that may give or take load: those that run, and whose load is known. That of a running shard is
+    /// unknown if it reports none while most others do, since accounts are spread over all shards.
     fn list_available_shards(&mut self, network: &Network, view: &ControlView, now_ms: u64) -> Vec<ShardId> {
         let mut loads = vec![0; network.shard_count()];
         for (owner, load) in view.ownership.owners.iter().zip(&view.loads) {
             loads[owner.index()] += u64::from(load.cost_per_s);
         }
-        let is_network_busy =
-            2 * loads.iter().filter(|load| **load >= MIN_BUSY_COST_PER_S).count() > loads.len();
         let is_filling = |shard| {
             let count_buckets = || view.ownership.owners.iter().filter(|owner| **owner == shard).count();
             network.is_added_shard(shard) && count_buckets() < network.compute_bucket_share() / 2
         };
+        let shards =
+            Vec::from_iter(network.shards().filter(|shard| network.governance.accepts_buckets(*shard)));
+        let busy_count = shards.iter().filter(|shard| loads[shard.index()] >= MIN_BUSY_COST_PER_S).count();
+        let is_network_busy = 2 * busy_count > shards.len();
         let is_available = |shard: &ShardId| {
             let history = &mut self.shards[shard.index()];
-            let is_down = is_network_busy && loads[shard.index()] == 0 && !is_filling(*shard);
+            let is_silent = is_network_busy && loads[shard.index()] == 0 && !is_filling(*shard);
+            let is_down = is_silent || !self.liveness.is_running(*shard, network.committee_size);
             if is_down && history.has_reported {
                 history.outage.record_cause(now_ms, now_ms);
             }
             history.has_reported = is_network_busy && (history.has_reported || !is_down);
+            history.is_ready = self.liveness.is_ready(*shard, network.committee_size);
             !is_down && history.ignored_until_ms <= now_ms
         };
-        network
-            .shards()
-            .filter(|shard| network.governance.accepts_buckets(*shard))
-            .filter(is_available)
-            .collect()
+        shards.into_iter().filter(is_available).collect()
     }
 
-    /// Returns those of `available` that may take buckets from `source`. A shard that works off an outage only gives them.
+    /// Returns those of `available` that may take buckets from `source`.
     fn list_destinations(&self, source: ShardId, available: &[ShardId], now_ms: u64) -> Vec<ShardId> {
         let is_allowed = |shard: &ShardId| {
             !self.shards[source.index()].failed_destinations.contains(shard)
-                && !self.shards[shard.index()].outage.is_present(now_ms)
+                && self.shards[shard.index()].can_take_buckets(now_ms)
         };
         available.iter().copied().filter(is_allowed).collect()
     }
@@ -250,8 +267,9 @@ impl Planner {
             return None;
         }
         let mut available = self.list_available_shards(network, view, now_ms);
-        available.retain(|shard| !self.shards[shard.index()].outage.is_present(now_ms));
-        available.extend(&governance.draining_shards);
+        available.retain(|shard| self.shards[shard.index()].can_take_buckets(now_ms));
+        let is_running = |shard: &&ShardId| self.liveness.is_running(**shard, network.committee_size);
+        available.extend(governance.draining_shards.iter().filter(is_running));
         let loads = project_shard_loads(network, view, &[]);
         Some(crate::shard_changes::select_shard_moves(network, view, &available, loads))
             .filter(|routes| !routes.is_empty())

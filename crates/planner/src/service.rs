@@ -1,6 +1,6 @@
 //! The planner's loop against a running network.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -21,38 +21,35 @@ const IDLE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const IDLE_VIEW_COUNT: u32 = 20;
 /// The planner is not ready once its newest view is this old.
 const VIEW_TIMEOUT: Duration = Duration::from_secs(10);
-const PROGRESS_POLL_INTERVAL_MS: u64 = 2000;
+const STATUS_POLL_INTERVAL_MS: u64 = 1000;
 
-/// Asks the validators of moves in progress for their status, without waiting for the answers.
+/// Asks all validators for their status, without waiting for the answers.
 #[derive(Default)]
-struct ProgressPoller {
+struct StatusPoller {
     calls: BTreeMap<ValidatorId, Pending<ValidatorStatus>>,
     next_poll_ms: u64,
 }
 
-impl ProgressPoller {
+impl StatusPoller {
     fn poll_validators(
         &mut self,
         client: &Client,
         network: &mojave_types::Network,
-        view: &ControlView,
         now_ms: u64,
         planner: &mut Planner,
     ) {
         self.calls.retain(|validator, call| {
             let result = call.try_take();
-            if let Some(Ok(status)) = &result {
-                planner.record_moved_bytes(*validator, status.moved_bytes);
+            if let Some(result) = &result {
+                planner.record_status(*validator, result.as_ref().ok());
             }
             result.is_none()
         });
         if now_ms < self.next_poll_ms {
             return;
         }
-        self.next_poll_ms = now_ms + PROGRESS_POLL_INTERVAL_MS;
-        let shards: BTreeSet<_> =
-            view.moves.iter().flat_map(|status| [status.route.source, status.route.destination]).collect();
-        for validator in network.validators().filter(|validator| shards.contains(&validator.shard)) {
+        self.next_poll_ms = now_ms + STATUS_POLL_INTERVAL_MS;
+        for validator in network.validators().filter(|validator| !network.is_retired(validator.shard)) {
             self.calls.entry(validator).or_insert_with(|| client.get_validator_status(validator));
         }
     }
@@ -77,13 +74,15 @@ pub fn run_planner(
     let read_task = status.add_task("read_control_state", VIEW_TIMEOUT);
     let (mut planner, mut submitter) = (Planner::new(config), PlanSubmitter::new(client, secret_key));
     let (started_at, mut timer, mut unchanged_count) = (Instant::now(), ViewTimer::default(), 0_u32);
-    let (mut progress, mut reports_demand) = (ProgressPoller::default(), false);
+    let (mut poller, mut reports_demand) = (StatusPoller::default(), false);
     let mut network = mojave_types::Network::clone(client.network());
     while !should_stop.load(Ordering::Relaxed) {
         let governance = network.get_known_governance();
         if governance.get_version() != network.governance.get_version() {
             network = network.with_governance((*governance).clone());
         }
+        // The answers to the first requests arrive before the first view, so they delay no plan.
+        poller.poll_validators(client, &network, started_at.elapsed().as_millis() as u64, &mut planner);
         unchanged_count = unchanged_count.saturating_add(1);
         let read_started_at = Instant::now();
         let result = read_views(client, reports_demand);
@@ -108,7 +107,7 @@ pub fn run_planner(
                 }
                 // A read takes two round trips.
                 let round_trip_ms = read_started_at.elapsed().as_millis() as u64 / 2;
-                progress.poll_validators(client, &network, &view, now_ms, &mut planner);
+                poller.poll_validators(client, &network, now_ms, &mut planner);
                 if let Some(action) = planner.propose_action(&network, &view, &demand, now_ms, round_trip_ms)
                 {
                     submit_action(&mut submitter, &view, action, status);

@@ -10,6 +10,7 @@ mod shard_changes;
 mod slow_shards;
 mod stalls;
 mod steps;
+mod stopped_shards;
 mod uneven_shards;
 mod whole_steps;
 

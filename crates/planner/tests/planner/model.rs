@@ -5,7 +5,7 @@ use mojave_planner::{Planner, PlannerConfig, build_plan};
 use mojave_types::testing::{build_genesis, derive_key};
 use mojave_types::{
     BUCKET_COUNT, BucketId, BucketLoad, BucketMove, ControlView, DemandReport, MovePhase, Network,
-    ShardEvent, ShardId,
+    ShardEvent, ShardId, ValidatorStatus,
 };
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -27,8 +27,12 @@ pub struct Model {
     pub demands: Vec<DemandReport>,
     /// The time from a plan to its switch.
     pub move_ms: u64,
-    /// A shard that neither reports nor completes moves.
+    /// A shard that neither reports nor completes moves. Only 2f of its validators answer status requests.
     pub down_shard: Option<ShardId>,
+    /// The same, but all of its validators answer, and are not ready.
+    pub partitioned_shard: Option<ShardId>,
+    /// A shard that runs, but whose load reports do not arrive.
+    pub silent_shard: Option<ShardId>,
     /// A shard that reports but never completes a move to it.
     pub stuck_shard: Option<ShardId>,
     /// The shards whose incoming moves are aborted before the next view.
@@ -60,6 +64,8 @@ impl Model {
             demands: vec![DemandReport::default(); shard_count.into()],
             move_ms: 1500,
             down_shard: None,
+            partitioned_shard: None,
+            silent_shard: None,
             stuck_shard: None,
             leading_shards: Vec::new(),
             frozen_time_ms: None,
@@ -228,10 +234,11 @@ impl Model {
         for _ in 0..duration_ms / STEP_MS {
             self.now_ms += STEP_MS;
             self.report_loads();
+            self.report_statuses();
             let mut effects = Vec::new();
             for status in self.build_view().moves {
-                let is_blocked =
-                    [self.down_shard, self.stuck_shard].contains(&Some(status.route.destination));
+                let is_blocked = [self.down_shard, self.partitioned_shard, self.stuck_shard]
+                    .contains(&Some(status.route.destination));
                 match status.phase {
                     MovePhase::Switched => self.state.apply_activated(status.id, self.now_ms),
                     _ if self.leading_shards.contains(&status.route.destination) => {
@@ -273,6 +280,16 @@ impl Model {
         }
     }
 
+    fn report_statuses(&mut self) {
+        for validator in self.network.validators() {
+            let is_stopped = Some(validator.shard) == self.down_shard
+                && usize::from(validator.index.0) <= self.network.committee_size.max_faulty();
+            let is_ready = Some(validator.shard) != self.partitioned_shard;
+            let status = ValidatorStatus { is_ready, ..ValidatorStatus::default() };
+            self.planner.record_status(validator, (!is_stopped).then_some(&status));
+        }
+    }
+
     /// Each shard reports once per interval, at its own phase.
     fn report_loads(&mut self) {
         let owners = self.build_view().ownership.owners;
@@ -285,7 +302,7 @@ impl Model {
         let step_count = self.get_report_interval_ms() / STEP_MS;
         for shard in self.network.shards() {
             if (self.now_ms / STEP_MS + u64::from(shard.0)) % step_count != 1
-                || Some(shard) == self.down_shard
+                || [self.down_shard, self.partitioned_shard, self.silent_shard].contains(&Some(shard))
             {
                 continue;
             }

@@ -27,10 +27,10 @@ fn added_shard_gets_its_share_and_a_draining_one_loses_everything() {
 }
 
 #[test]
-fn added_shard_that_does_not_run_gets_one_move_at_a_time() {
+fn added_shard_that_completes_no_move_gets_one_move_at_a_time() {
     let mut model = Model::new(2, 0.0);
     model.add_shard();
-    model.down_shard = Some(ShardId(2));
+    model.stuck_shard = Some(ShardId(2));
     model.run(120_000);
     assert_eq!(model.max_concurrent_count, 1);
 }

@@ -45,7 +45,8 @@ impl Fixture {
             self.now_ms += 1000;
             let validators = self.network.validators().filter(|validator| validator.shard == ShardId(2));
             for validator in validators.take(self.reporter_count) {
-                self.planner.record_moved_bytes(validator, elapsed_s.min(progress_s));
+                let status = ValidatorStatus { moved_bytes: elapsed_s.min(progress_s), ..Default::default() };
+                self.planner.record_status(validator, Some(&status));
             }
             Some((
                 elapsed_s,

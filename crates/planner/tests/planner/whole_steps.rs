@@ -69,7 +69,7 @@ fn fee_account_stays_and_drives_no_bucket_off_its_shard() {
 fn step_is_planned_from_its_senders_although_its_shard_reports_nothing() {
     let mut model = Model::with_zipf_wallets(6, 16_000.0);
     model.run(10_000);
-    model.down_shard = Some(ShardId(1));
+    model.silent_shard = Some(ShardId(1));
     let buckets = model.list_promoter_buckets(128);
     for cost in [6000, 12_000] {
         assert_eq!(model.plan_count, 0);
