@@ -2,6 +2,7 @@
 
 #![deny(clippy::disallowed_methods)]
 
+mod common_costs;
 mod liveness;
 mod load_plans;
 
@@ -12,6 +13,7 @@ use mojave_types::{
     BucketMove, ControlView, DemandView, Network, PlanAction, ShardId, ValidatorId, ValidatorStatus,
 };
 
+use self::common_costs::CommonCosts;
 use self::liveness::Liveness;
 use crate::aborts::AbortDetector;
 use crate::backlog::Backlog;
@@ -81,6 +83,7 @@ pub struct Planner {
     base_levels: BaseLevels,
     smoothed_costs: BucketCosts,
     settled_costs: SettledCosts,
+    common_costs: CommonCosts,
     saturation: Saturation,
     liveness: Liveness,
     stalls: StallDetector,
@@ -106,6 +109,7 @@ impl Planner {
             base_levels: BaseLevels::default(),
             smoothed_costs: BucketCosts::default(),
             settled_costs: SettledCosts::default(),
+            common_costs: CommonCosts::default(),
             saturation: Saturation::default(),
             liveness: Liveness::default(),
             stalls: StallDetector::default(),

@@ -156,6 +156,9 @@ impl Planner {
         let cold_shards: Vec<_> = available.iter().copied().filter(is_cold).collect();
         self.settled_costs.correct_loads(view, &self.smoothed_costs, &cold_shards, &mut loads);
 
+        let (averages, time_ms) = (&self.smoothed_costs, self.timer.time_ms);
+        let ordinary = self.common_costs.pin_common_buckets(view, averages, ordinary, &available, time_ms);
+
         hot_shards.retain(|(shard, urgency)| {
             let history = &self.shards[shard.index()];
             (self.was_plan_truncated || self.was_plan_gradual || history.draining_until_ms <= now_ms)

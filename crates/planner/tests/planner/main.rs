@@ -2,6 +2,7 @@
 
 #![allow(clippy::unwrap_used)]
 
+mod bots;
 mod model;
 mod overload;
 mod queues;
