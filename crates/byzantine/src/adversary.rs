@@ -57,9 +57,10 @@ impl Adversary {
         }
     }
 
-    /// Returns whether the validator should see `message`. Status requests always pass, for monitoring.
+    /// Returns whether the validator should see `message`. Status requests always pass, for monitoring, and so do the
+    /// reports of a client's clock, without which the status would show a correct clock as unconfirmed.
     pub fn accepts_client_message(&mut self, message: &ClientMessage) -> bool {
-        matches!(message, ClientMessage::GetStatus { .. })
+        matches!(message, ClientMessage::GetStatus { .. } | ClientMessage::ReportClock { .. })
             || self.strategy.accepts_client_message(message, &mut self.context)
     }
 

@@ -59,6 +59,7 @@ impl Strategy for Withhold {
                 | Message::FetchBatches { .. }
                 | Message::FetchVertexBatches { .. }
                 | Message::FenceQuery { .. }
+                | Message::ClockQuery
                 | Message::Progress { needs_reply: true, .. },
             )
             | PeerMessage::GetCertificate { .. }
