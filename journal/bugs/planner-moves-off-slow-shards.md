@@ -13,7 +13,6 @@ looked less loaded than it was.
 
 **Cost.** A step causes about a tenth more moves.
 
-**Open.** During an overload, a sale on all buckets of one shard with less than 3 times their ordinary load is not spread.
-`small_sale_on_every_bucket_of_a_shard_is_spread_during_an_overload` is expected to fail.
+The fix [hid a small sale](small-sale-hidden-by-overload.md) during an overload.
 
 **Tests.** `slow_shards.rs` and `whole_steps.rs` in `crates/planner/tests/planner`.

@@ -92,7 +92,7 @@ Wrong guesses:
 - Scaling a shard's hot buckets down with its level in every case. A shard that is the first to report a general rise then hid its step until the others had reported, which delayed a real plan by 0.2 s.
 - Assuming that every shard always owes 1 s of work removed two false plans, but delayed a ramp's first plan, and its peak rose from 1.20 to 1.32. Both false plans were in the planner's first 5 s, so only those are exempt now.
 - Always equalizing levels, without an account of owed work, would hide a sale on all buckets of a shard and a ramp's first half. Not built.
-- Reserving room on the fee account's shard. A fee takes about 2 µs per replica and a request 42, so its cost of 1 overstates it. The planner divides it by 4, and never moves that bucket.
+- Reserving room on the fee account's shard. A fee takes about 2 µs per replica and a request 42, so its cost of 1 overstates it. The planner divides it by 4, and never moves that bucket. A step's first plan [does need room](../bugs/step-plan-ignored-its-fees.md), at that lower weight.
 
 ## What remains
 
@@ -111,7 +111,7 @@ The goal was a plan within 1 s. These are the ledger times of the first plan, on
 - The limit for a hot shard admits about 5,000 requests/s at first, and its refusals reach shard 0 only after about 1.1 s. So the evidence of 8,000 takes 0.3 to 0.4 s longer to arrive.
 - A small step waits for its evidence. At 6,000 checkouts/s through a gateway, with committees of 10 and a round trip of 100 ms, the planner saw the step after 1.3 s.
   Its excess of about 9,000/s is that of a burst which must cause no plan if it ends after a second.
-- A sale on all buckets of a shard is not relieved during an overload while its demand is below 3 times the ordinary level, unless other shards refuse three quarters of that level. It looks like a slow shard with resends. Earlier, any refusals for most of its buckets sufficed.
+- A sale on all buckets of a shard is not relieved during an overload while its demand is below 3 times the ordinary level and the shard [provably executes](../bugs/small-sale-hidden-by-overload.md) less than 1.5 times that level. It looks like a slow shard with resends.
 - On 32 shared CPUs, `bots.toml` at half its rate made 101 to 374 moves for a promoter with 8 accounts, against 7 to 180 in 0.2.0. Its worst p99 was 1.5 to 1.7 s, against 1.1 to 1.3 s. That was before the last change for slow shards.
   After it, 4 shards of 4 on 8 CPUs made 7 and 8 moves in 15 s, at 0.15 and 0.4 times the rate. The cause is unknown, and these smaller runs do not show that it is gone.
 - Networks on protocol 5, and those of two shards, plan after two load reports.

@@ -2,12 +2,13 @@
 //!
 //! Accounts are hashed to buckets, so an ordinary bucket has the same demand on every shard. The mean cost of a shard's
 //! ordinary buckets is its base level. A level below the median is work that the shard owes, and a level above it is demand
-//! only once that work is done and while no requests are refused. Equal levels leave what a move can change: hot buckets,
-//! and the number of buckets.
+//! only once that work is done. While requests are refused, the same applies to the part that is certainly executed, which no
+//! resend raises. Equal levels leave what a move can change: hot buckets, and the number of buckets.
 
 use mojave_types::{BucketId, ControlView, DemandView, Parameters, ShardId};
 
 use crate::bucket_costs::{BucketCosts, compute_noise, compute_smoothed_noise, compute_variance_per_cost};
+use crate::refusals::list_refusals;
 
 /// An ordinary bucket has at most this multiple of the base level in one report, plus noise.
 const MAX_ORDINARY_RATIO: f64 = 2.0;
@@ -22,6 +23,10 @@ const ITERATION_COUNT: usize = 3;
 const PRIOR_REQUEST_COUNT: f64 = 20.0;
 /// Resends raise the level of a slow shard to less than this multiple of the median level.
 const MAX_RESEND_RATIO: f64 = 3.0;
+/// In an overload, a faster shard executes less than this multiple of the peak of the median level.
+const MAX_FASTER_RATIO: f64 = 1.5;
+/// A higher level counts after this long, since the shard may be the first to report a rise of all traffic.
+const MIN_EXECUTED_EXCESS_MS: u64 = 3000;
 /// The share of an ordinary bucket's cost that comes from other shards.
 const REMOTE_COST_SHARE: f64 = 0.25;
 /// For this long after the first view, any shard may work off a backlog from before it.
@@ -69,15 +74,26 @@ fn list_ordinary_costs(parameters: &Parameters, view: &ControlView, averages: &B
     shards.into_iter().map(list_costs).collect()
 }
 
-/// Returns the median over the buckets of `shard` of what other shards refuse for them.
-fn compute_remote_level(view: &ControlView, demand: &DemandView, shard: ShardId) -> f64 {
-    let refused = demand.remote_refused_costs.iter();
-    let mut costs = Vec::from_iter(
-        refused.filter(|(bucket, _)| view.ownership.get_owner(*bucket) == shard).map(|(_, cost)| *cost),
-    );
-    costs.sort_unstable_by(|left, right| right.cmp(left));
-    let bucket_count = view.ownership.owners.iter().filter(|owner| **owner == shard).count();
-    costs.get(bucket_count / 2).map_or(0.0, |cost| f64::from(*cost))
+/// Compares one shard's level with the median level over time.
+#[derive(Clone, Copy, Default)]
+struct OwedWork {
+    /// In milliseconds at the median level.
+    backlog_ms: f64,
+    /// The part of the level above the median that no backlog explains, as a multiple of the median.
+    excess_ratio: f64,
+}
+
+impl OwedWork {
+    fn add_report(&mut self, ratio: f64, elapsed_ms: f64) {
+        let backlog_ms = (self.backlog_ms - BACKLOG_DECAY * elapsed_ms).max(0.0) + (1.0 - ratio) * elapsed_ms;
+        self.excess_ratio = (-backlog_ms).max(0.0) / elapsed_ms;
+        self.backlog_ms = backlog_ms.clamp(0.0, MAX_BACKLOG_MS);
+    }
+
+    /// Returns `ratio` without the part that pays off the backlog, and at least 1.
+    fn limit_ratio(&self, ratio: f64) -> f64 {
+        ratio.clamp(1.0, 1.0 + self.excess_ratio)
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -85,19 +101,23 @@ struct ShardLevel {
     /// The sum of its ordinary costs. A change means that a new report has arrived.
     total_cost: u64,
     reported_at_ms: u64,
-    /// The work that it owes, in milliseconds at the median level.
-    backlog_ms: f64,
-    /// The part of its level above the median that no backlog explains, as a multiple of the median.
-    excess_ratio: f64,
+    reported: OwedWork,
+    /// By the level without refusals.
+    executed: OwedWork,
+    /// Since when that level is above `MAX_FASTER_RATIO`.
+    exceeded_at_ms: Option<u64>,
 }
 
-impl ShardLevel {
-    /// A report covers the time since the previous one.
-    fn add_report(&mut self, ratio: f64, time_ms: u64) {
-        let elapsed_ms = (time_ms - std::mem::replace(&mut self.reported_at_ms, time_ms)).max(1) as f64;
-        let backlog_ms = (self.backlog_ms - BACKLOG_DECAY * elapsed_ms).max(0.0) + (1.0 - ratio) * elapsed_ms;
-        self.excess_ratio = (-backlog_ms).max(0.0) / elapsed_ms;
-        self.backlog_ms = backlog_ms.clamp(0.0, MAX_BACKLOG_MS);
+/// Why the load of shards may differ from their demand.
+pub struct BacklogCauses {
+    pub is_overloaded: bool,
+    /// The shards that work off an outage.
+    pub recovering_shards: Vec<ShardId>,
+}
+
+impl BacklogCauses {
+    fn has_backlog(&self, shard: ShardId) -> bool {
+        self.is_overloaded || self.recovering_shards.contains(&shard)
     }
 }
 
@@ -119,16 +139,16 @@ pub struct BaseLevels {
 }
 
 impl BaseLevels {
-    /// Scales the costs of the `available` shards to their median base level, except for an excess that is demand. That of
-    /// a `backlogged` shard is demand only if hot accounts fill it, so that it has no ordinary buckets. `settled` are
-    /// the `averages` from before a step.
+    /// Scales the costs of the `available` shards to their median base level, except for an excess that is demand. With
+    /// one of `causes`, it is demand only if it is too high for resends, or in an overload if the shard executes it.
+    /// `settled` are the `averages` from before a step.
     pub fn equalize_levels(
         &mut self,
         parameters: &Parameters,
         view: &mut ControlView,
         demand: &DemandView,
         (averages, settled): (&BucketCosts, &BucketCosts),
-        (available, backlogged): (&[ShardId], &[ShardId]),
+        (available, causes): (&[ShardId], &BacklogCauses),
         time_ms: u64,
     ) -> OrdinaryCosts {
         let costs = list_ordinary_costs(parameters, view, averages);
@@ -148,25 +168,38 @@ impl BaseLevels {
             median_level.max(self.peak_level * PEAK_DECAY_MS / (PEAK_DECAY_MS + elapsed_ms as f64));
 
         let (mut factors, mut limits) = (vec![1.0; costs.len()], vec![f64::INFINITY; costs.len()]);
-        let mut reported_limits = limits.clone();
+        let (mut reported_limits, refusals) = (limits.clone(), list_refusals(view, demand));
         for (shard, level) in available.iter().zip(levels) {
             let (history, costs) = (&mut self.shards[shard.index()], &costs[shard.index()]);
             let prior =
                 PRIOR_REQUEST_COUNT * compute_variance_per_cost(parameters) / costs.len().max(1) as f64;
             let ratio = (level + prior) / (median_level + prior);
+            let refusals = &refusals[shard.index()];
+            let executed_level = refusals.estimate_executed_level(level);
+            let executed_ratio = (executed_level + prior) / (median_level + prior);
             let total_cost = costs.iter().sum::<f64>() as u64;
             if std::mem::replace(&mut history.total_cost, total_cost) != total_cost {
-                history.add_report(ratio, time_ms);
+                // A report covers the time since the previous one.
+                let elapsed_ms = (time_ms - std::mem::replace(&mut history.reported_at_ms, time_ms)).max(1);
+                history.reported.add_report(ratio, elapsed_ms as f64);
+                history.executed.add_report(executed_ratio, elapsed_ms as f64);
             }
-            let demand_ratio = ratio.clamp(1.0, 1.0 + history.excess_ratio);
-            let is_filled = || {
-                // The median level is too low while most shards are saturated, or have finished their backlogs.
-                let resent_level = MAX_RESEND_RATIO * (self.peak_level + prior);
-                let remote_level = compute_remote_level(view, demand, *shard);
-                remote_level > 0.0 && level.max(remote_level / REMOTE_COST_SHARE) >= resent_level
+            // The median level is too low while most shards are saturated, or have finished their backlogs.
+            let (peak_level, remote_level) = (self.peak_level + prior, refusals.remote_level);
+            let is_filled = remote_level > 0.0
+                && level.max(remote_level / REMOTE_COST_SHARE) >= MAX_RESEND_RATIO * peak_level;
+            history.exceeded_at_ms = (executed_level >= MAX_FASTER_RATIO * peak_level)
+                .then(|| history.exceeded_at_ms.unwrap_or(time_ms));
+            let has_lasted =
+                history.exceeded_at_ms.is_some_and(|start_ms| time_ms >= start_ms + MIN_EXECUTED_EXCESS_MS);
+            let is_recovering = is_new || causes.recovering_shards.contains(shard);
+            let demand_ratio = if is_filled || !(is_recovering || causes.is_overloaded) {
+                history.reported.limit_ratio(ratio)
+            } else if !is_recovering && has_lasted {
+                history.executed.limit_ratio(executed_ratio)
+            } else {
+                1.0
             };
-            let demand_ratio =
-                if (is_new || backlogged.contains(shard)) && !is_filled() { 1.0 } else { demand_ratio };
             factors[shard.index()] = demand_ratio / ratio;
             reported_limits[shard.index()] = compute_ordinary_limit(parameters, level, f64::INFINITY);
             limits[shard.index()] =
@@ -180,7 +213,7 @@ impl BaseLevels {
             let factor = if is_step { factor.max(1.0) } else { factor };
             // A low level is no evidence that hot buckets have more demand than they show.
             let mut max_cost = cost;
-            if !is_step && backlogged.contains(owner) {
+            if !is_step && available.contains(owner) && causes.has_backlog(*owner) {
                 max_cost = cost.min(MAX_BACKLOGGED_RISE * averages.get_cost(bucket));
             }
             let max_cost = max_cost.max(limits[owner.index()]);

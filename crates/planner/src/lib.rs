@@ -7,6 +7,7 @@ mod bucket_costs;
 mod buckets;
 mod config;
 mod planner;
+mod refusals;
 mod sales;
 mod saturation;
 mod selection;

@@ -120,6 +120,13 @@ impl StepDemand {
         Some(Self { view: demand, averages: step_averages, hot_cost })
     }
 
+    /// Raises the cost of the fee account's `bucket` to that of the hot buckets, divided by `divisor`. The first reports lack
+    /// those fees, which follow the confirmations.
+    pub fn add_fees(&mut self, bucket: BucketId, divisor: u32) {
+        let cost = &mut self.view.loads[bucket.index()].cost_per_s;
+        *cost = (*cost).max((self.hot_cost / f64::from(divisor)) as u32);
+    }
+
     /// Returns the mean of the `loads` of `shards`, with a tolerance of `target_ratio` on the hot buckets' share alone.
     pub fn compute_target_load(&self, loads: &[u64], shards: &[ShardId], target_ratio: f64) -> u64 {
         let total_load = shards.iter().map(|shard| loads[shard.index()] as f64).sum::<f64>();

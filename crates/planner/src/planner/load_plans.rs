@@ -4,6 +4,7 @@ use mojave_control::{project_shard_loads, retain_comparable_shards};
 use mojave_types::{BucketId, BucketMove, CONTROL_SHARD, ControlView, DemandView, Network, ShardId};
 
 use super::Planner;
+use crate::base_levels::BacklogCauses;
 use crate::buckets::{list_movable_buckets, project_owners};
 use crate::selection::Selection;
 use crate::step_demand::StepDemand;
@@ -19,26 +20,30 @@ const ABSORPTION_INTERVALS: u64 = 20;
 const FEE_COST_DIVISOR: u32 = 4;
 /// The plan check sees the reported loads, and rejects a plan with a destination near the load of its source.
 const MAX_DESTINATION_PERCENT: u64 = 90;
+/// A step's buckets have a cost of 2 per purchase and 4 per checkout, each of which pays one fee.
+const STEP_COST_PER_FEE: u32 = 3;
+
+fn find_fee_bucket(network: &Network) -> Option<BucketId> {
+    (network.settings.parameters.fee_bps > 0).then(|| network.settings.fee_account.bucket())
+}
 
 /// The fee account's bucket stays, since its load follows every sale and would make any shard the peak.
 fn pin_fee_bucket(network: &Network, view: &mut ControlView) {
-    if network.settings.parameters.fee_bps > 0 {
-        let bucket = network.settings.fee_account.bucket();
+    if let Some(bucket) = find_fee_bucket(network) {
         view.loads[bucket.index()].cost_per_s /= FEE_COST_DIVISOR;
         view.pinned.push(bucket);
     }
 }
 
 impl Planner {
-    /// Returns those of `available` whose executed load may differ from their demand. `view` must have something new.
-    fn list_backlogged_shards(
+    /// `view` must have something new.
+    fn find_backlog_causes(
         &mut self,
         network: &Network,
         view: &ControlView,
         demand: &DemandView,
-        available: &[ShardId],
         now_ms: u64,
-    ) -> Vec<ShardId> {
+    ) -> BacklogCauses {
         if let Some(gap_ms) = self.measure_view_gap(network, now_ms) {
             self.control_outage.record_cause(now_ms - gap_ms, now_ms);
         }
@@ -61,12 +66,11 @@ impl Planner {
             self.shards[status.route.destination.index()].absorbing_until_ms =
                 add_intervals(ABSORPTION_INTERVALS);
         }
-        let has_backlog = |shard: &ShardId| {
-            is_overloaded
-                || self.shards[shard.index()].outage.is_present(now_ms)
+        let is_recovering = |shard: &ShardId| {
+            self.shards[shard.index()].outage.is_present(now_ms)
                 || (*shard == CONTROL_SHARD && self.control_outage.is_present(now_ms))
         };
-        available.iter().copied().filter(has_backlog).collect()
+        BacklogCauses { is_overloaded, recovering_shards: network.shards().filter(is_recovering).collect() }
     }
 
     /// `view` must have something new, and `elapsed_ms` is its weight.
@@ -81,7 +85,7 @@ impl Planner {
         let (parameters, reported_loads) =
             (&network.settings.parameters, project_shard_loads(network, view, &[]));
         let mut available = self.list_available_shards(network, view, now_ms);
-        let backlogged = self.list_backlogged_shards(network, view, demand, &available, now_ms);
+        let backlog_causes = self.find_backlog_causes(network, view, demand, now_ms);
         let view = &mut view.clone();
         pin_fee_bucket(network, view);
         let ordinary = self.base_levels.equalize_levels(
@@ -89,7 +93,7 @@ impl Planner {
             view,
             demand,
             (&self.smoothed_costs, self.settled_costs.get_averages().unwrap_or(&self.smoothed_costs)),
-            (&available, &backlogged),
+            (&available, &backlog_causes),
             self.timer.time_ms,
         );
         // Inflows reveal a step over several views, each of which is close to the newest averages.
@@ -174,7 +178,7 @@ impl Planner {
             });
             destinations
         };
-        let step = StepDemand::estimate_demand(
+        let mut step = StepDemand::estimate_demand(
             parameters,
             view,
             &self.smoothed_costs,
@@ -182,6 +186,9 @@ impl Planner {
             &sources,
             mean_load,
         );
+        if let (Some(step), Some(bucket)) = (&mut step, find_fee_bucket(network)) {
+            step.add_fees(bucket, STEP_COST_PER_FEE * FEE_COST_DIVISOR);
+        }
         let mut selection = Selection::new(network, view, loads, &self.smoothed_costs);
         selection.lasting_sources =
             network.shards().filter(|shard| self.shards[shard.index()].trend.is_lasting()).collect();

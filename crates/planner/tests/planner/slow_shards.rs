@@ -129,9 +129,7 @@ fn slow_shard_that_works_off_its_backlog_after_the_others_is_left_alone() {
     assert_eq!(model.started.len(), 0);
 }
 
-/// The bug is open: `journal/bugs/planner-moves-off-slow-shards.md`.
 #[test]
-#[should_panic(expected = "the sale was not spread")]
 fn small_sale_on_every_bucket_of_a_shard_is_spread_during_an_overload() {
     let mut model = Model::new(32, 400_000.0);
     model.set_refusals(&[BucketId(2)], 20_000);
@@ -139,4 +137,39 @@ fn small_sale_on_every_bucket_of_a_shard_is_spread_during_an_overload() {
     model.add_promoter_cost(128, 15_000.0);
     model.run(20_000);
     assert!(model.compute_peak_ratio() < 1.5, "the sale was not spread");
+}
+
+/// Shard 2 is slow throughout, and the other shards refuse requests to all buckets of both.
+#[test]
+fn small_sale_that_saturates_every_bucket_of_a_shard_is_spread() {
+    let run_sale = |resend_factor| {
+        let mut model = Model::new(32, 400_000.0);
+        let mut shards = UnevenShards::new(vec![28_000.0; 32], &model.costs);
+        (shards.capacities[2], shards.resend_factor) = (8000.0, resend_factor);
+        model.uneven_shards = Some(shards);
+        model.run(10_000);
+        model.add_promoter_cost(128, 18_000.0);
+        model.run(30_000);
+        println!(
+            "resend_factor {resend_factor}: {} moves, peak {:.2}",
+            model.started.len(),
+            model.compute_peak_ratio()
+        );
+        model.compute_peak_ratio() < 1.5 && model.started.iter().all(|route| route.source == ShardId(1))
+    };
+    assert_eq!([0.0, 1.0, 2.5].map(run_sale), [true; 3]);
+}
+
+#[test]
+fn shard_that_catches_up_after_resends_during_an_overload_is_left_alone() {
+    for resend_factor in [0.0, 1.0, 2.5] {
+        let mut model = Model::with_zipf_wallets(16, 400_000.0);
+        model.uneven_shards = Some(UnevenShards::new(vec![60_000.0; 16], &model.costs));
+        for (capacity, duration_ms) in [(60_000.0, 10_000), (12_000.0, 30_000), (60_000.0, 40_000)] {
+            let shards = model.uneven_shards.as_mut().unwrap();
+            (shards.capacities[1], shards.resend_factor) = (capacity, resend_factor);
+            model.run(duration_ms);
+        }
+        assert_eq!(model.started.len(), 0, "resend_factor {resend_factor}");
+    }
 }

@@ -65,6 +65,23 @@ fn fee_account_stays_and_drives_no_bucket_off_its_shard() {
     }
 }
 
+/// The first reports of a sale have hardly any of its fees, which follow the confirmations.
+#[test]
+fn first_plan_leaves_room_for_the_fees_of_a_step() {
+    for (shard_count, wallet_cost, expected_counts) in [(6, 60_000.0, 8..=15), (16, 500_000.0, 0..=1)] {
+        let mut model =
+            Model::with_zipf_wallets(shard_count, wallet_cost).with_fees(BucketId(4 + 250 * shard_count));
+        let buckets = model.list_promoter_buckets(128);
+        let counts = run_saturating_step(&mut model, &buckets, 1.0);
+        assert!(expected_counts.contains(&counts[4]), "{counts:?}");
+        let max_count = 128 / usize::from(shard_count - 1) + 4;
+        assert!(counts.iter().all(|count| *count <= max_count), "{counts:?}");
+        // Without fees after all, the division is still even enough.
+        model.run(30_000);
+        assert_eq!(model.plan_count, 1, "{shard_count} shards");
+    }
+}
+
 #[test]
 fn step_is_planned_from_its_senders_although_its_shard_reports_nothing() {
     let mut model = Model::with_zipf_wallets(6, 16_000.0);
