@@ -145,17 +145,16 @@ pub fn charge_received_ticket(
         let max_count = FREE_RECEIVED_TICKETS + balance / BALANCE_PER_RECEIVED_TICKET;
         if usage.received_ticket_count >= max_count && environment.protocol.shares_gift_quotas {
             let mut gifts = load_extra_gifts(state, account, usage.day_index);
+            let is_within_quota = usage.received_ticket_count == max_count;
             let count = gifts.counts_by_sender.entry(sender).or_default();
             // The sender that has used up the quota gets no more.
-            *count = if usage.received_ticket_count == max_count {
-                MAX_EXTRA_GIFTS_PER_SENDER
+            *count = if is_within_quota { MAX_EXTRA_GIFTS_PER_SENDER } else { *count + 1 };
+            // A rising balance lets one sender after another use up the quota, so the bound applies to those too.
+            if *count <= MAX_EXTRA_GIFTS_PER_SENDER && gifts.counts_by_sender.len() <= MAX_EXTRA_SENDERS {
+                state.write_sale_row(SaleKey::ExtraGifts(account), &gifts);
             } else {
-                *count + 1
-            };
-            let is_allowed =
-                *count <= MAX_EXTRA_GIFTS_PER_SENDER && gifts.counts_by_sender.len() <= MAX_EXTRA_SENDERS;
-            require(is_allowed || usage.received_ticket_count == max_count, RejectCode::QuotaExceeded)?;
-            state.write_sale_row(SaleKey::ExtraGifts(account), &gifts);
+                require(is_within_quota, RejectCode::QuotaExceeded)?;
+            }
         } else {
             require(usage.received_ticket_count <= max_count, RejectCode::QuotaExceeded)?;
         }

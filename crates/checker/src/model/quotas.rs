@@ -96,7 +96,9 @@ impl Bucket<'_> {
                 let count = counts.get(&sender).copied().unwrap_or(0);
                 let sender_count = counts.len() + usize::from(count == 0);
                 require(remaining_count == 1 || count < 8 && sender_count <= 256, RejectCode::QuotaExceeded)?;
-                counts.insert(sender, if remaining_count == 1 { 8 } else { count + 1 });
+                if sender_count <= 256 {
+                    counts.insert(sender, if remaining_count == 1 { 8 } else { count + 1 });
+                }
             } else {
                 require(remaining_count > 0, RejectCode::QuotaExceeded)?;
             }

@@ -109,3 +109,36 @@ fn spammer_that_uses_up_a_gift_quota_leaves_other_senders_their_share() {
     assert_eq!(test.run(friend, build_gift(1908)), Rejected(QuotaExceeded));
     test.verify_history();
 }
+
+/// An unbounded row of senders would make its delta in a move exceed a batch.
+#[test]
+fn senders_that_use_up_a_rising_gift_quota_are_not_stored_beyond_the_limit() {
+    const MAX_GIFT_COUNT: u32 = 1000 + (INITIAL_BALANCE / 10_000) as u32;
+    const STORED_SENDER_COUNT: u32 = 255;
+    let mut test = TestNetwork::from_genesis(build_test_genesis(2, 300));
+    let [spammer, victim] = test.get_wallets();
+    let event = EventId { issuer: spammer, number: 0 };
+    let build_gift = |seat| Operation::TransferTicket { ticket: TicketId { event, seat }, to: victim };
+    let give_ticket = |test: &mut TestNetwork, sender_index: u32, seat: u32| {
+        let sender = test.get_wallet(2 + sender_index);
+        assert_eq!(test.run(sender, build_purchase(spammer, event, &[seat], 0)), Settled);
+        test.run(sender, build_gift(seat))
+    };
+    assert_eq!(test.run(spammer, build_issue(0, 3000)), Settled);
+    let purchases = (0..MAX_GIFT_COUNT).map(|seat| build_purchase(spammer, event, &[seat], 0));
+    commit_operations(&mut test, spammer, purchases);
+    commit_operations(&mut test, spammer, (0..MAX_GIFT_COUNT).map(build_gift));
+    for index in 0..STORED_SENDER_COUNT {
+        assert_eq!(give_ticket(&mut test, index, 2000 + index), Settled);
+    }
+    assert_eq!(give_ticket(&mut test, STORED_SENDER_COUNT, 2500), Rejected(QuotaExceeded));
+    // The payments raise the quota to one ticket more than the victim has.
+    for index in 0..=STORED_SENDER_COUNT {
+        let payment = Operation::Transfer { to: victim, amount: 10_000 };
+        assert_eq!(test.run(test.get_wallet(2 + index), payment), Settled);
+    }
+    assert_eq!(give_ticket(&mut test, STORED_SENDER_COUNT, 2501), Settled);
+    // A row with too many senders would admit no gift.
+    assert_eq!(give_ticket(&mut test, 0, 2502), Settled);
+    test.verify_history();
+}
