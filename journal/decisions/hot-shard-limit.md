@@ -89,3 +89,13 @@ Size 2 still costs 60 to 80 ms here. The step on 32 CPUs is over twice as large 
 - **Confirmations pass every limit.** From the third second of the sale they are a large part of the hot shard's work. With the limit at 100 per validator, its channels still took 0.9 s.
 - **The limit overshoots.** It reaches about 500 per validator just as the exports begin, and the latency then peaks at 1.3 s. Through a gateway it peaks at 2 s, from a base of 0.8 s.
 - **When all shards are saturated, none is hot.** The least sizes of the windows are then about a second of a slow shard's work, so channels take 1.5 to 3 s, and a second plan's moves took 6 to 11 s.
+
+## Simulator tests that ran without the limit
+
+| Test | Why it failed with the limit | Now |
+|---|---|---|
+| Two of `late_watches` | Their setup sends 2,000 transfers/s once each, and the first size of the limit refused the start of that step. Since that size was doubled, none of the 30,000 is refused. | They run with the limit. |
+| `cart_takes_one_slot_in_the_window_of_each_channel_of_its_legs` | It expects a channel's window of 1,024 to refuse a burst of 1,200 carts, and the limit of 512 comes first: 609 refusals, exactly as for transfers. Clients resend these. | It stays, and a variant with the limit requires that equality. |
+
+Only a cart's first leg counts toward the limit. If half of the carts have the hot shard in a later leg, 18 are refused instead of 609, by the channel's window. A sale of such carts therefore has the longer queue that
+all sales had before the limit. That was not measured on real processes.

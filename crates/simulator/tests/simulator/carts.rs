@@ -73,32 +73,62 @@ fn cart_over_three_shards_takes_as_many_hops_as_a_purchase() -> TestResult {
     script.finish()
 }
 
-/// The initial window of a channel has 1,024 slots, and that of the pending requests 2,048.
+/// Account i is on shard i modulo 3.
+fn build_cart(payees: &[usize]) -> Operation {
+    let legs = payees.iter().map(|index| CartLeg::Payment { to: get_account_id(*index), amount: 0 });
+    Operation::Cart { legs: legs.collect() }
+}
+
+/// Sends 600 requests with each of `operations` at once, and returns how many are refused for a channel's backlog.
+fn count_channel_refusals(scenario: Scenario, operations: [Operation; 2]) -> Result<usize, String> {
+    let mut script = Script::start(scenario)?;
+    for operation in operations.into_iter().flat_map(|operation| std::iter::repeat_n(operation, 600)) {
+        let request = script.sign(0, operation);
+        script.send_raw(0, get_validator_id(0, 0), &ClientMessage::Submit(request));
+    }
+    script.run_for(5 * SECOND)?;
+    let is_refused = |reply: &&ServerMessage| {
+        matches!(
+            reply,
+            ServerMessage::Refused {
+                refusal: Refusal::Overloaded { cause: OverloadCause::ChannelBacklog, .. },
+                ..
+            }
+        )
+    };
+    let refusal_count = script.list_raw_replies(0).filter(is_refused).count();
+    script.finish().map(|()| refusal_count)
+}
+
+/// The initial window of a channel has 1,024 slots, and that of the pending requests 2,048. The limit for a hot shard
+/// is off, since it is below both. The second half of the carts pays only on shard 2.
 #[test]
 fn cart_takes_one_slot_in_the_window_of_each_channel_of_its_legs() -> TestResult {
-    // Account i is on shard i modulo 3. The second half of the carts pays only on shard 2.
     for payees in [&[2][..], &[3, 2], &[1, 2], &[2, 1, 5]] {
         let scenario = Scenario::create_quiet(3, 4);
-        let mut script =
-            Script::start(Scenario { adjust_tuning: |tuning| tuning.limits_hot_shards = false, ..scenario })?;
-        for payees in [payees, &[2]].into_iter().flat_map(|payees| std::iter::repeat_n(payees, 600)) {
-            let legs = payees.iter().map(|index| CartLeg::Payment { to: get_account_id(*index), amount: 0 });
-            let cart = script.sign(0, Operation::Cart { legs: legs.collect() });
-            script.send_raw(0, get_validator_id(0, 0), &ClientMessage::Submit(cart));
-        }
-        script.run_for(5 * SECOND)?;
-        let is_refused = |reply: &&ServerMessage| {
-            matches!(
-                reply,
-                ServerMessage::Refused {
-                    refusal: Refusal::Overloaded { cause: OverloadCause::ChannelBacklog, .. },
-                    ..
-                }
-            )
-        };
-        let refusal_count = script.list_raw_replies(0).filter(is_refused).count();
+        let scenario = Scenario { adjust_tuning: |tuning| tuning.limits_hot_shards = false, ..scenario };
+        let refusal_count = count_channel_refusals(scenario, [payees, &[2]].map(build_cart))?;
         assert!((1..=1200 - 1024).contains(&refusal_count), "{refusal_count} refusals with {payees:?}");
-        script.finish()?;
+    }
+    Ok(())
+}
+
+/// The first leg of a cart counts toward the limit for a hot shard, whose initial size is 512.
+#[test]
+fn cart_takes_one_slot_of_a_hot_shard_and_one_in_the_window_of_each_channel() -> TestResult {
+    let count_refusals = |operations| count_channel_refusals(Scenario::create_quiet(3, 4), operations);
+    let transfer = Operation::Transfer { to: get_account_id(2), amount: 0 };
+    let transfer_refusal_count = count_refusals([transfer.clone(), transfer])?;
+    assert!(
+        (1200 - 1024 + 1..=1200 - 512).contains(&transfer_refusal_count),
+        "{transfer_refusal_count} refusals"
+    );
+    for payees in [&[2][..], &[2, 1, 5]] {
+        assert_eq!(count_refusals([payees, &[2]].map(build_cart))?, transfer_refusal_count, "{payees:?}");
+    }
+    for payees in [&[3, 2][..], &[1, 2]] {
+        let refusal_count = count_refusals([payees, &[2]].map(build_cart))?;
+        assert!((1..=1200 - 1024).contains(&refusal_count), "{refusal_count} refusals with {payees:?}");
     }
     Ok(())
 }

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeSet;
 
-use mojave_simulator::{Scenario, get_account_id};
+use mojave_simulator::get_account_id;
 use mojave_types::{ClientMessage, RequestKey, ServerMessage, ShardId, Step};
 use mojave_validator::PeerMessage;
 
@@ -24,12 +24,6 @@ fn submit_transfer(script: &mut Script) -> RequestKey {
     let key = request.request.key;
     script.send_raw(WATCHING_CONNECTION_COUNT, get_validator_id(0, 0), &ClientMessage::Submit(request));
     key
-}
-
-/// [`settle_old_transfers`] sends each transfer once, so the limit of a hot shard must not refuse the start of its burst.
-fn start_without_hot_shard_limit() -> Result<Script, String> {
-    let scenario = Scenario::create_quiet(2, 4);
-    Script::start(Scenario { adjust_tuning: |tuning| tuning.limits_hot_shards = false, ..scenario })
 }
 
 /// Returns the keys of settled transfers that are behind the last 64 blocks, so that a watch on one orders a proof.
@@ -60,7 +54,7 @@ fn count_answers_and_proofs(script: &Script, keys: &BTreeSet<RequestKey>) -> (us
 /// Each validator gets a quarter of the watches, and then the client's resends of the other three.
 #[test]
 fn resends_of_a_queued_watch_to_other_validators_order_no_further_proofs() -> TestResult {
-    let mut script = start_without_hot_shard_limit()?;
+    let mut script = Script::start_quiet(2)?;
     let old_keys = settle_old_transfers(&mut script)?;
     for attempt in 0..4 {
         for (index, key) in old_keys.iter().enumerate() {
@@ -79,7 +73,7 @@ fn resends_of_a_queued_watch_to_other_validators_order_no_further_proofs() -> Te
 /// An outage has left late watches whose proofs take 12 s.
 #[test]
 fn backlog_of_late_watches_causes_no_proofs_for_new_requests() -> TestResult {
-    let mut script = start_without_hot_shard_limit()?;
+    let mut script = Script::start_quiet(2)?;
     for key in settle_old_transfers(&mut script)? {
         (0..WATCHING_CONNECTION_COUNT).for_each(|connection| send_watch(&mut script, connection, 0, key));
     }
