@@ -37,7 +37,7 @@ The fixer of validators and restores examined these.
 
 | Report | Attempt | Result |
 |---|---|---|
-| After a [switch to TCP](../bugs/lossy-udp-avoids-tcp.md), an outage of TCP alone never returns the frames to UDP | Four validators and a gateway, with 30% of UDP lost for 14 s and then all TCP for 30 s. One run with the loss of UDP continued, one with it ended, and one without any. | No transfer settled during the outage. Without the switch they settled for 8 s more, until the connections timed out, since a path ends with its connection. All runs were back on UDP within 2 s of the outage's end. |
+| After a [switch to TCP](../bugs/lossy-udp-avoids-tcp.md), an outage of TCP alone never returns the frames to UDP | Four validators and a gateway, with 30% of UDP lost for 14 s and then all TCP for 30 s. One run with the loss of UDP continued, one with it ended, and one without any. | No transfer settled during the outage. Without the switch they settled for 8 s more, until the connections timed out, since a path ends with its connection. All runs were back on UDP within 2 s of the outage's end. [Since fixed](../bugs/tcp-outage-after-switch.md), up to the connections' timeout. |
 | A restore wrongly counts decided blocks that its host has not signed as discarded | By reading | The count is right. The other 2f+1 validators may have certified such a block, and nothing on the host shows whether they have. |
 | `handoff_sources` is stale while shard 0 is down, and stalls a move or an audit | By reading | Neither uses it. Only a gateway has it, to order its queue and to tell whether a route is stalled. |
 

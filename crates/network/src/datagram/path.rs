@@ -16,7 +16,7 @@ use super::selector::{STREAM_PROBE, Selector};
 use super::sender::Sender;
 use super::timers::{ProgressTimer, ReportTimer};
 use crate::error::ConnectionError;
-use crate::sockets::PacketCounts;
+use crate::sockets::{PacketCounts, StreamState};
 
 /// Two such packets fit one segmentation offload.
 const MAX_PACKET_BYTES: usize = 30_000;
@@ -138,23 +138,47 @@ impl Path {
         self.progress_timer = ProgressTimer::default();
     }
 
-    /// Moves the stream to TCP once the `selector` selects that.
-    pub fn compare_loss(&mut self, read_stream_counts: impl FnOnce() -> Option<PacketCounts>, now: Instant) {
+    /// Moves the stream to the protocol that the `selector` selects.
+    pub fn compare_loss(&mut self, read_stream_state: impl FnOnce() -> Option<StreamState>, now: Instant) {
         let Report { end_number, lost_count, .. } = self.peer_report;
         let was_stream_selected = self.selector.is_stream_selected();
         let datagram_counts = PacketCounts { sent_count: end_number as u32, lost_count };
-        self.selector.update_samples(datagram_counts, read_stream_counts, now);
-        if self.selector.is_stream_selected() && !was_stream_selected {
-            tracing::debug!("a datagram path loses more packets than its TCP connection");
-            self.abandon_blocks(now);
+        let read_and_trim = || {
+            let state = read_stream_state()?;
+            if self.stream_messages.is_empty() {
+                self.sender.trim_segments(state.unacknowledged_bytes);
+            }
+            Some(state)
+        };
+        self.selector.update_samples(datagram_counts, read_and_trim, now);
+        match (was_stream_selected, self.selector.is_stream_selected()) {
+            (false, true) => {
+                tracing::debug!("a datagram path loses more packets than its TCP connection");
+                self.abandon_blocks(now);
+            }
+            (true, false) if self.prober.is_open() => self.sender.requeue_segments(),
+            (true, false) => self.sender.trim_segments(0),
+            _ => {}
         }
+    }
+
+    /// Advances the stream past a `frame` that takes TCP. Returns false if the caller must send it whole.
+    pub fn try_queue_segments(&mut self, frame: &[u8]) -> bool {
+        let is_stream_selected = self.selector.is_stream_selected();
+        if is_stream_selected {
+            self.sender.queue_segments(frame, &mut self.stream_messages);
+        } else {
+            self.sender.skip_frame(frame.len());
+        }
+        is_stream_selected
     }
 
     /// Queues a probe for the `selector` if one is due, because the open path has a frame.
     pub fn request_loss_probe(&mut self, now: Instant) {
         if self.selector.poll_probe(now) {
             self.needs_loss_probe = self.selector.is_stream_selected();
-            self.stream_messages.extend((!self.needs_loss_probe).then_some(STREAM_PROBE));
+            // Control frames have another connection, so without this one's traffic its stall would not be detected.
+            self.stream_messages.push(STREAM_PROBE);
         }
     }
 
@@ -190,7 +214,8 @@ impl Path {
         let is_due = |time: Option<Instant>| time.is_some_and(|time| time <= now);
         let timeout = self.congestion.round_trip.get_timeout();
         let is_stalled = is_due(self.progress_timer.get_deadline(timeout));
-        if is_stalled && !self.progress_timer.try_repeat(now) {
+        // The peer learns only over TCP that blocks are abandoned, and would release no later one until then.
+        if is_stalled && !self.progress_timer.try_repeat(now) && !self.selector.is_stream_stalled {
             self.record_failure(now);
         }
         let needs_loss_probe = std::mem::take(&mut self.needs_loss_probe);

@@ -184,9 +184,17 @@ impl Routes {
         Some(has_room.then(|| route.path.sender.queue_frame(frame, is_urgent)).is_some())
     }
 
-    /// Counts a frame that the session has queued on its TCP connection.
-    pub fn skip_sent_frame(&mut self, token: Token, frame_bytes: usize) {
-        self.routes.entry(token).and_modify(|route| route.path.sender.skip_frame(frame_bytes));
+    /// Queues `frame` on the TCP connection of a session, and returns whether there was room.
+    pub fn queue_stream_frame(&mut self, token: Token, frame: &[u8], sessions: &mut Sessions) -> bool {
+        let Some(route) = self.routes.get_mut(&token) else { return sessions.queue_frame(token, frame) };
+        if !sessions.has_queue_room(token) {
+            return false;
+        }
+        if route.path.try_queue_segments(frame) {
+            forward_messages(route, token, sessions);
+            return true;
+        }
+        sessions.queue_frame(token, frame)
     }
 
     /// Counts a frame that has arrived on the session's TCP connection.
@@ -227,7 +235,12 @@ impl Routes {
         for token in self.dirty_tokens.drain(..) {
             let Some(route) = self.routes.get_mut(&token) else { continue };
             route.is_dirty = false;
-            route.path.compare_loss(|| sockets.read_packet_counts(token), now);
+            let read_stream_state = || {
+                let mut state = sockets.read_stream_state(token)?;
+                state.unacknowledged_bytes += sessions.get(token)?.connection.count_unsent_bytes();
+                Some(state)
+            };
+            route.path.compare_loss(read_stream_state, now);
             route.send_packets(&mut self.workspace, now, &mut |destination, packets, packet_bytes| {
                 self.sent_packet_count += (packets.len() / packet_bytes) as u64;
                 sockets.queue_packets(destination, packets, packet_bytes);
@@ -238,8 +251,9 @@ impl Routes {
                 std::mem::replace(&mut route.timer, deadline).map(|time| self.timers.remove(&(time, token)));
                 self.timers.extend(deadline.map(|time| (time, token)));
             }
-            let byte_count =
-                route.path.sender.count_buffered_bytes() + route.path.receiver.count_buffered_bytes();
+            let byte_count = route.path.sender.count_buffered_bytes()
+                + route.path.sender.count_segment_bytes()
+                + route.path.receiver.count_buffered_bytes();
             sessions.set_path_bytes(token, byte_count);
         }
         sockets.get_kernel().flush_packets();

@@ -1,11 +1,11 @@
-//! Selects TCP while UDP loses many packets and the path's TCP connection does not.
+//! Selects TCP while UDP loses many packets and the path's TCP connection is neither lossy nor stalled.
 //!
 //! At equal loss, UDP with parity is several times faster, so both are measured. The one that carries no frames gets probes.
 
 use std::time::{Duration, Instant};
 
 use super::format::StreamMessage;
-use crate::sockets::PacketCounts;
+use crate::sockets::{PacketCounts, StreamState};
 
 /// A sample ends after this many packets, or as soon as it has enough lost ones to be lossy at that size.
 const MIN_SAMPLE_PACKET_COUNT: u32 = 64;
@@ -50,6 +50,7 @@ pub(super) struct Selector {
     /// TCP is measured only while UDP is lossy.
     stream_sample: Option<LossSample>,
     is_stream_clean: bool,
+    pub is_stream_stalled: bool,
     next_probe_at: Instant,
 }
 
@@ -60,6 +61,7 @@ impl Selector {
             lossy_sample_count: 0,
             stream_sample: None,
             is_stream_clean: false,
+            is_stream_stalled: false,
             next_probe_at: now,
         }
     }
@@ -68,27 +70,34 @@ impl Selector {
         self.lossy_sample_count > 1 && self.is_stream_clean
     }
 
-    /// `read_stream_counts` is called only while UDP is lossy. If it returns `None`, UDP stays selected.
+    /// `read_stream_state` is called only while UDP is lossy. If it returns `None`, UDP stays selected.
     pub fn update_samples(
         &mut self,
         datagram_counts: PacketCounts,
-        read_stream_counts: impl FnOnce() -> Option<PacketCounts>,
+        read_stream_state: impl FnOnce() -> Option<StreamState>,
         now: Instant,
     ) {
         if let Some(is_lossy) = self.datagram_sample.poll_result(datagram_counts, DATAGRAM_LOSS_DIVISOR, now)
         {
             self.lossy_sample_count = if is_lossy { self.lossy_sample_count.saturating_add(1) } else { 0 };
         }
-        let Some(counts) = (self.lossy_sample_count > 0).then(read_stream_counts).flatten() else {
-            return (self.stream_sample, self.is_stream_clean) = (None, false);
+        let Some(StreamState { counts, is_stalled, .. }) =
+            (self.lossy_sample_count > 0).then(read_stream_state).flatten()
+        else {
+            return (self.stream_sample, self.is_stream_clean, self.is_stream_stalled) = (None, false, false);
         };
+        self.is_stream_stalled = is_stalled;
         let sample = self.stream_sample.get_or_insert(LossSample { initial_counts: counts, started_at: now });
-        if let Some(is_lossy) = sample.poll_result(counts, STREAM_LOSS_DIVISOR, now) {
+        if is_stalled {
+            // A stalled connection sends too few packets to complete a sample.
+            *sample = LossSample { initial_counts: counts, started_at: now };
+            self.is_stream_clean = false;
+        } else if let Some(is_lossy) = sample.poll_result(counts, STREAM_LOSS_DIVISOR, now) {
             self.is_stream_clean = !is_lossy;
         }
     }
 
-    /// Returns whether the protocol that is not selected needs a probe.
+    /// Returns whether TCP needs a probe, and UDP too if it is not selected.
     pub fn poll_probe(&mut self, now: Instant) -> bool {
         let is_due = self.stream_sample.is_some() && self.next_probe_at <= now;
         if is_due {

@@ -37,6 +37,8 @@ pub(super) struct Sender {
     /// The stream after the newest block, and its offset.
     unsent: ByteQueue,
     unsent_offset: u64,
+    /// The stream before `unsent_offset` that `queue_segments` has sent over TCP, and that the peer may lack.
+    unacknowledged_segments: ByteQueue,
     /// Whole frames that pass `unsent`.
     urgent_frames: Vec<u8>,
     /// With consecutive sequence numbers.
@@ -54,6 +56,10 @@ impl Sender {
 
     pub fn count_buffered_bytes(&self) -> usize {
         self.unsent.len() + self.unacknowledged_bytes
+    }
+
+    pub fn count_segment_bytes(&self) -> usize {
+        self.unacknowledged_segments.len()
     }
 
     pub fn has_urgent_frames(&self) -> bool {
@@ -79,6 +85,30 @@ impl Sender {
     /// Advances the stream past a frame that takes TCP while the path is closed.
     pub fn skip_frame(&mut self, frame_bytes: usize) {
         self.unsent_offset += (LENGTH_BYTES + frame_bytes) as u64;
+    }
+
+    /// Appends `frame` to `messages`, for TCP. Unlike a whole frame, a segment has an offset, so the peer drops what
+    /// `requeue_segments` repeats. The sender must have no blocks and no unsent bytes.
+    pub fn queue_segments(&mut self, frame: &[u8], messages: &mut Vec<StreamMessage>) {
+        let start = self.unacknowledged_segments.len();
+        self.unacknowledged_segments.append(&(frame.len() as u32).to_le_bytes());
+        self.unacknowledged_segments.append(frame);
+        for bytes in self.unacknowledged_segments[start..].chunks(MAX_SEGMENT_BYTES) {
+            let (offset, next_sequence) = (self.unsent_offset, self.end_sequence);
+            messages.push(StreamMessage::Segment { offset, next_sequence, bytes: bytes.to_vec() });
+            self.unsent_offset += bytes.len() as u64;
+        }
+    }
+
+    /// Keeps only the last `max_bytes` of the segments, because TCP has delivered the others.
+    pub fn trim_segments(&mut self, max_bytes: usize) {
+        self.unacknowledged_segments.consume(self.unacknowledged_segments.len().saturating_sub(max_bytes));
+    }
+
+    /// Starts the next block at the oldest byte that TCP may not deliver, since the peer releases none after a gap.
+    pub fn requeue_segments(&mut self) {
+        self.unsent = std::mem::take(&mut self.unacknowledged_segments);
+        self.unsent_offset -= self.unsent.len() as u64;
     }
 
     /// Returns a new block with the urgent frames and about `max_stream_bytes` of the stream at most.
@@ -171,8 +201,12 @@ impl Sender {
             messages.push(StreamMessage::Segment { offset, next_sequence, bytes: bytes.to_vec() });
             offset += bytes.len() as u64;
         }
-        let window_bytes = self.window_bytes;
-        *self =
-            Self { window_bytes, unsent_offset: end_offset, end_sequence: next_sequence, ..Self::default() };
+        *self = Self {
+            window_bytes: self.window_bytes,
+            unsent_offset: end_offset,
+            unacknowledged_segments: std::mem::take(&mut self.unacknowledged_segments),
+            end_sequence: next_sequence,
+            ..Self::default()
+        };
     }
 }

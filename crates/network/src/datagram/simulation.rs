@@ -14,9 +14,11 @@ use super::path::{Path, Workspace};
 use super::route::Route;
 use crate::event::Peer;
 use crate::framing::decode_frames;
-use crate::sockets::PacketCounts;
+use crate::sockets::{PacketCounts, StreamState};
 
 pub const PACKET_BYTES: usize = 1448;
+/// The kernel's first two retransmission timeouts.
+const STALL_DURATION: Duration = convert_ms(600);
 
 pub const fn convert_ms(count: u64) -> Duration {
     Duration::from_millis(count)
@@ -29,6 +31,8 @@ pub struct Conditions {
     pub loss: f64,
     /// It is only counted, and delays nothing.
     pub stream_loss: f64,
+    /// Whether TCP delivers nothing.
+    pub is_stream_down: bool,
     pub duplication: f64,
     pub max_packet_bytes: usize,
     /// The rate of each direction's bottleneck in bytes per second, and the delay above which its queue drops.
@@ -38,6 +42,15 @@ pub struct Conditions {
 enum StreamItem {
     Frame(Vec<u8>),
     Message(StreamMessage),
+}
+
+impl StreamItem {
+    fn count_bytes(&self) -> usize {
+        match self {
+            Self::Frame(bytes) | Self::Message(StreamMessage::Segment { bytes, .. }) => bytes.len(),
+            Self::Message(StreamMessage::Offer(_)) => 0,
+        }
+    }
 }
 
 pub struct End {
@@ -99,6 +112,7 @@ impl Simulation {
             max_jitter: Duration::ZERO,
             loss: 0.0,
             stream_loss: 0.0,
+            is_stream_down: false,
             duplication: 0.0,
             max_packet_bytes: PACKET_BYTES,
             bottleneck: (125e6, Duration::MAX),
@@ -125,7 +139,7 @@ impl Simulation {
                 + self.conditions.max_jitter.mul_f64(100.0 * self.rng.random::<f64>());
             self.ends[index].stream_item_count += 1;
             let counts = &mut self.ends[index].stream_counts;
-            counts.sent_count += 1;
+            counts.sent_count += u32::from(!self.conditions.is_stream_down);
             counts.lost_count += u32::from(
                 self.conditions.stream_loss > 0.0 && self.rng.random_bool(self.conditions.stream_loss),
             );
@@ -138,8 +152,8 @@ impl Simulation {
         if route.prepare_frame(self.now) {
             return route.path.sender.queue_frame(frame, is_urgent);
         }
-        route.path.sender.skip_frame(frame.len());
-        self.write_stream(index, Some(frame));
+        let is_whole = !route.path.try_queue_segments(frame);
+        self.write_stream(index, is_whole.then_some(frame));
     }
 
     /// Returns the packets that are due, with their destinations.
@@ -157,8 +171,13 @@ impl Simulation {
     }
 
     fn flush_end(&mut self, index: usize) {
-        let End { route, stream_counts, .. } = &mut self.ends[index];
-        route.path.compare_loss(|| Some(*stream_counts), self.now);
+        let in_flight = &self.ends[1 - index].incoming_stream;
+        let state = StreamState {
+            counts: self.ends[index].stream_counts,
+            unacknowledged_bytes: in_flight.iter().map(|(_, item)| item.count_bytes()).sum(),
+            is_stalled: in_flight.front().is_some_and(|(time, _)| *time + STALL_DURATION <= self.now),
+        };
+        self.ends[index].route.path.compare_loss(|| Some(state), self.now);
         for (destination, packet) in self.take_packets(index) {
             let Conditions { bottleneck: (rate, max_queue_delay), .. } = self.conditions;
             let is_misdirected = destination != self.ends[1 - index].address;
@@ -205,7 +224,9 @@ impl Simulation {
         }
         for End { route: Route { path, .. }, frames, incoming_stream, .. } in &mut self.ends {
             let mut deliver = |frame: &[u8]| frames.push((now, frame.to_vec()));
-            while let Some((_, item)) = incoming_stream.pop_front_if(|(time, _)| *time <= now) {
+            while let Some((_, item)) =
+                incoming_stream.pop_front_if(|(time, _)| *time <= now && !self.conditions.is_stream_down)
+            {
                 match item {
                     StreamItem::Message(message) => path.apply_message(message).unwrap(),
                     StreamItem::Frame(frame) => {
@@ -221,10 +242,14 @@ impl Simulation {
 
     pub fn run_for(&mut self, duration: Duration) {
         let end_time = self.now + duration;
+        // The end of an outage of TCP leaves input that is due.
+        self.receive_input();
         while self.now < end_time {
             (0..2).for_each(|index| self.flush_end(index));
-            let list_times =
-                |end: &End| [end.route.get_deadline(), end.incoming_stream.front().map(|(time, _)| *time)];
+            let list_times = |end: &End| {
+                let arrival_time = end.incoming_stream.front().map(|(time, _)| *time);
+                [end.route.get_deadline(), arrival_time.filter(|_| !self.conditions.is_stream_down)]
+            };
             let times =
                 self.ends.iter().flat_map(list_times).chain([self.packets.keys().next().map(|key| key.0)]);
             let next_time = times.flatten().fold(end_time, Instant::min);

@@ -225,6 +225,39 @@ fn frames_take_tcp_while_only_udp_is_lossy() {
     }
 }
 
+/// Sends `frame_count` numbered frames from end 0, and appends them to `sent`.
+fn send_numbered_frames(simulation: &mut Simulation, sent: &mut Vec<Vec<u8>>, frame_count: usize) {
+    for _ in 0..frame_count {
+        let repetition_count = if sent.len().is_multiple_of(100) { 5000 } else { 300 };
+        simulation.send_frame(0, sent.push_mut(sent.len().to_le_bytes().repeat(repetition_count)), false);
+        simulation.run_for(convert_ms(20));
+    }
+}
+
+#[test]
+fn frames_return_to_udp_once_and_in_order_when_the_selected_tcp_connection_stalls() {
+    for (seed, later_loss) in (0..16).zip([0.0, 0.3].into_iter().cycle()) {
+        let (mut simulation, mut sent) = (Simulation::open(seed, DELAY, false), Vec::new());
+        for _ in 0..2 {
+            simulation.conditions.loss = 0.3;
+            send_numbered_frames(&mut simulation, &mut sent, 500);
+            let path = &simulation.ends[0].route.path;
+            assert!(path.selector.is_stream_selected(), "seed {seed}");
+            assert!(path.sender.count_segment_bytes() < 50_000, "seed {seed}: delivered segments are kept");
+
+            (simulation.conditions.loss, simulation.conditions.is_stream_down) = (later_loss, true);
+            send_numbered_frames(&mut simulation, &mut sent, 50);
+            let expected_count = sent.len();
+            send_numbered_frames(&mut simulation, &mut sent, 200);
+            let delivered_count = simulation.ends[1].frames.len();
+            assert!(delivered_count >= expected_count, "seed {seed}: {delivered_count} of {expected_count}");
+            simulation.conditions.is_stream_down = false;
+        }
+        simulation.run_for(Duration::from_secs(60));
+        assert!(simulation.ends[1].frames.iter().map(|(_, frame)| frame).eq(&sent), "seed {seed}");
+    }
+}
+
 #[test]
 fn path_closes_when_the_mtu_shrinks_although_small_blocks_arrive() {
     let mut simulation = open_validator_paths(0.0);

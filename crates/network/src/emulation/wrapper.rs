@@ -15,7 +15,7 @@ use super::packets::{HeldPackets, STAMP_BYTES, append_stamped_packet};
 use super::site::{EmulatedSite, encode_stamp};
 use super::stream::{StreamReader, StreamWriter};
 use crate::clock::read_wall_clock;
-use crate::sockets::{KernelSockets, PacketCounts, PacketHandler, PacketQueue, Readiness, Sockets};
+use crate::sockets::{KernelSockets, PacketHandler, PacketQueue, Readiness, Sockets, StreamState};
 
 /// With a shorter emulated delay, sleeping through socket events saves nothing.
 const MIN_DEFERRED_READ_DELAY: Duration = Duration::from_millis(2);
@@ -168,8 +168,8 @@ impl Sockets for EmulatedSockets {
     }
 
     /// The kernel does not see the emulated loss, which is the same for streams and datagrams.
-    fn read_packet_counts(&self, token: Token) -> Option<PacketCounts> {
-        self.kernel.read_packet_counts(token).filter(|_| self.uplink.is_none())
+    fn read_stream_state(&self, token: Token) -> Option<StreamState> {
+        self.kernel.read_stream_state(token).filter(|_| self.uplink.is_none())
     }
 
     fn queue_packets(&mut self, destination: SocketAddr, packets: &[u8], packet_bytes: usize) {

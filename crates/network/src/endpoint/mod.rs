@@ -157,13 +157,10 @@ impl Endpoint {
 
     fn queue_stream_frame(&mut self, to: Peer, lane: Lane, frame: &[u8]) -> bool {
         match (self.find_sending_token(to, lane), to) {
-            (Some(token), _) => {
-                let is_queued = self.sessions.queue_frame(token, frame);
-                if let (true, Some(routes)) = (is_queued, &mut self.routes) {
-                    routes.skip_sent_frame(token, frame.len());
-                }
-                is_queued
-            }
+            (Some(token), _) => match &mut self.routes {
+                Some(routes) => routes.queue_stream_frame(token, frame, &mut self.sessions),
+                None => self.sessions.queue_frame(token, frame),
+            },
             (None, Peer::Validator(validator)) => {
                 self.links.queue_until_connected(self.make_link_key(validator, lane), frame)
             }

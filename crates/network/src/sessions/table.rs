@@ -232,6 +232,12 @@ impl Sessions {
         true
     }
 
+    /// Returns whether `queue_frame` would accept a frame.
+    pub fn has_queue_room(&self, token: Token) -> bool {
+        self.get(token)
+            .is_some_and(|session| session.connection.count_unsent_bytes() < self.limits.max_queue_bytes)
+    }
+
     /// Queues a frame for the peer's transport. It is never dropped, since the stream would have a gap.
     pub fn queue_escaped_frame(&mut self, token: Token, frame: &[u8]) {
         let Some(Session { connection, .. }) = self.sessions.get_mut(&token) else { return };

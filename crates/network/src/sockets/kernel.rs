@@ -9,7 +9,7 @@ use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Token};
 use socket2::SockRef;
 
-use super::options::{self, PacketCounts};
+use super::options::{self, StreamState};
 use super::poller::{Poller, Readiness, Waker};
 use super::udp::{DatagramInfo, DatagramSockets, PacketQueue};
 
@@ -46,7 +46,7 @@ pub(crate) trait Sockets: Send {
     fn get_segment_bytes(&self, token: Token) -> io::Result<usize>;
 
     /// Returns `None` if the loss of the stream is unknown.
-    fn read_packet_counts(&self, token: Token) -> Option<PacketCounts>;
+    fn read_stream_state(&self, token: Token) -> Option<StreamState>;
 
     /// Queues `packets`, each of `packet_bytes`, for `KernelSockets::flush_packets`. A failure is packet loss.
     fn queue_packets(&mut self, destination: SocketAddr, packets: &[u8], packet_bytes: usize);
@@ -235,8 +235,8 @@ impl Sockets for KernelSockets {
         Ok(SockRef::from(self.get_socket(token)?).tcp_mss()? as usize)
     }
 
-    fn read_packet_counts(&self, token: Token) -> Option<PacketCounts> {
-        options::read_packet_counts(&SockRef::from(self.get_socket(token).ok()?)).ok()
+    fn read_stream_state(&self, token: Token) -> Option<StreamState> {
+        options::read_stream_state(&SockRef::from(self.get_socket(token).ok()?)).ok()
     }
 
     fn queue_packets(&mut self, destination: SocketAddr, packets: &[u8], packet_bytes: usize) {

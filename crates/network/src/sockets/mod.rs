@@ -7,8 +7,8 @@ mod poller;
 mod udp;
 
 pub(crate) use self::kernel::{KernelSockets, PacketHandler, Sockets};
-pub(crate) use self::options::PacketCounts;
 pub use self::options::bind_all_interfaces;
+pub(crate) use self::options::{PacketCounts, StreamState};
 pub(crate) use self::poller::Readiness;
 pub use self::poller::Waker;
 pub(crate) use self::udp::{DatagramInfo, PacketQueue, compute_read_cost};

@@ -21,12 +21,24 @@ const MAX_BBR_ROUND_TRIP: Duration = Duration::from_secs(2);
 const TCP_RTO_MAX_MS: i32 = 44;
 const MIN_RETRANSMISSION_LIMIT: Duration = Duration::from_secs(1);
 const MAX_RETRANSMISSION_LIMIT: Duration = Duration::from_secs(120);
+/// They take at least 600 ms. One alone may be the loss of a last segment.
+const STALL_TIMEOUT_COUNT: u8 = 2;
 
 /// Totals since the start of a connection, modulo 2^32.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct PacketCounts {
     pub sent_count: u32,
     pub lost_count: u32,
+}
+
+/// The sending direction of a TCP connection.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct StreamState {
+    pub counts: PacketCounts,
+    /// An upper bound on the written bytes that the peer has not acknowledged.
+    pub unacknowledged_bytes: usize,
+    /// Whether `STALL_TIMEOUT_COUNT` consecutive timeouts have passed without an acknowledgement.
+    pub is_stalled: bool,
 }
 
 /// An IPv6 socket also carries IPv4, whatever `net.ipv6.bindv6only` says.
@@ -93,10 +105,17 @@ pub(super) fn read_round_trip(socket: &Socket) -> io::Result<Duration> {
 }
 
 /// Counts the segments with data. A retransmitted one counts as lost, unless the peer reports it as a duplicate.
-pub(super) fn read_packet_counts(socket: &Socket) -> io::Result<PacketCounts> {
+pub(super) fn read_stream_state(socket: &Socket) -> io::Result<StreamState> {
     let info = read_tcp_info(socket)?;
     let lost_count = info.tcpi_total_retrans.wrapping_sub(info.tcpi_dsack_dups);
-    Ok(PacketCounts { sent_count: info.tcpi_data_segs_out, lost_count })
+    // The segment size may have fallen since the segments in flight were sent.
+    let segment_bytes = info.tcpi_snd_mss.max(info.tcpi_advmss) as usize;
+    Ok(StreamState {
+        counts: PacketCounts { sent_count: info.tcpi_data_segs_out, lost_count },
+        unacknowledged_bytes: info.tcpi_notsent_bytes as usize + info.tcpi_unacked as usize * segment_bytes,
+        // The kernel probes instead of retransmitting if a local firewall drops the segments.
+        is_stalled: info.tcpi_retransmits.max(info.tcpi_probes) >= STALL_TIMEOUT_COUNT,
+    })
 }
 
 /// Returns the longest time between two retransmissions, so that traffic resumes that soon after an outage.
