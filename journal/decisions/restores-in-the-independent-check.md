@@ -22,6 +22,33 @@ Between two restores, the check waits until the archive has a block of the new g
 
 `test_restores.py` has 11, and the checks find each: three losses of durable blocks, two undeclared losses, an unlisted request in transit, an accepted lost proof, a lost outcome that stays, a resend that executes twice, and created money and tickets.
 
+## Findings
+
+| Symptom | Entry |
+|---|---|
+| The very first run could restore nothing, although the archivers had reported a recovery point | [First checkpoints](../bugs/first-checkpoints-formed-no-cut.md) |
+| In two runs, a shard ended below its reported recovery point after a restart of all validators, and the plan named no lost dependency | [Dependent checkpoints](../bugs/recovery-point-counted-dependent-checkpoint.md) |
+
+## Results
+
+These runs used a build of `46cb0700`, which has both fixes. The machine's 32 cores had a load average of about 100 to 280 from other work.
+
+```sh
+MOJAVE_PROMISES_SEED=3 scripts/test-promises EXECUTABLE --schedule all-restores
+```
+
+| Schedule | Seed | Restores | Requests, at least | Lost answers, all declared | Longest loss | Duration | Violations |
+|---|---|---|---|---|---|---|---|
+| `restores` | 1 | 3 | 15,000 | 669 | 2.5 s | 246 s | None |
+| `all-restores` | 3 | 7 | 37,000 | 4,566 | 8.9 s | 699 s | None |
+| `all-restores` | 5 | 7 | 38,000 | 6,456 | 19.1 s | 711 s | None |
+| `operations`, without its planted errors | 11 | 2 | 140,000 | 885 | 4.9 s | 1,314 s | None |
+
+Both long losses came right after validators were killed. The 19.1 s followed a restart of all, after which none serves its earlier commits, so the backup has a gap until every shard has a new checkpoint.
+Nothing was lost that the archivers had reported as restorable. The restores from f+1 disks lost nothing, and neither did those from one.
+
+Not checked: committees above 4, S3, two stores, a restore on separate hosts, and one that undoes a proposal or a handover.
+
 ## Wrong guesses
 
 - The check first required a plan to count every block of a second chain. With no disk left, no source has them, and the plan says only that it cannot rule out later blocks. That is what the manual promises, so the check now accepts it if every disk is lost.
