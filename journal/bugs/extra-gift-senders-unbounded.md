@@ -2,7 +2,7 @@
 
 **Found by** a tester of the rules of protocol 6, a model, before any release had [that row](spammer-used-up-gift-quota.md).
 
-**Symptom.** Payments of 10,000 that alternated with gifts made the row list 584 senders after 15 s, against a limit of 256. By reading, at 31,000 senders its delta in a move exceeds a batch, and blocks the channel for good.
+**Symptom.** Payments of 10,000 that alternated with gifts made the row list 584 senders after 15 s, against a limit of 256. In one run of 17 minutes on real processes, it reached 31,000 senders. Its delta in a move then exceeded a batch and blocked the channel, so unrelated payments failed, also after a restart of all validators.
 A row with over 256 senders also refused the shares of those that it listed.
 
 **Cause.** The gift that reaches the quota must be accepted, and its sender was stored whatever the row's size. That was meant to happen once a day, but each 10,000 of balance raises the quota by one.

@@ -103,8 +103,9 @@ impl Client {
     }
 
     /// Reads the ledger time of the shard of `sender`, or of all shards, so that even a first request has a usable id.
-    /// It blocks for at most `max_wait`. Ids for a shard that does not answer keep following the wall clock.
-    pub fn synchronize_id_clock(&self, sender: Option<AccountId>, max_wait: Duration) {
+    /// It blocks for at most `max_wait`. Ids for a shard that does not answer keep following the wall clock. Returns false if
+    /// `max_wait` has ended a read.
+    pub fn synchronize_id_clock(&self, sender: Option<AccountId>, max_wait: Duration) -> bool {
         let started_at = Instant::now();
         let list_shards = || -> Vec<ShardId> {
             sender.map_or_else(
@@ -112,7 +113,7 @@ impl Client {
                 |sender| vec![self.id_clock.get_owner(sender)],
             )
         };
-        let mut read_shards = Vec::new();
+        let (mut read_shards, mut is_complete) = (Vec::new(), true);
         // The first answers may show that the account has moved.
         while read_shards != list_shards() {
             read_shards = list_shards();
@@ -131,7 +132,9 @@ impl Client {
                     map_reads.extend(other_shards.map(|shard| self.read_shard(shard, Query::Ownership)));
                 }
             }
+            is_complete = reads.is_empty();
         }
+        is_complete
     }
 
     /// Signs `operation` under a new id, without an expiry. To retry, submit the result again; never sign again.

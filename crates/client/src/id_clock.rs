@@ -73,7 +73,8 @@ impl IdClock {
         self.lock().ownership = ownership;
     }
 
-    pub(crate) fn get_owner(&self, account: AccountId) -> ShardId {
+    /// Returns the shard of `account` in the newest known ownership.
+    pub fn get_owner(&self, account: AccountId) -> ShardId {
         self.lock().ownership.get_owner(account.bucket())
     }
 

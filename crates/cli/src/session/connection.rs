@@ -21,8 +21,8 @@ pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
 const DEFAULT_CONNECT_TIMEOUT: Duration = Duration::from_secs(600);
 /// The same for a command that may run on a machine without a route to validators.
 const OFFLINE_TIMEOUT_S: u64 = 10;
-const GOVERNANCE_RETRY_DELAY: Duration = Duration::from_millis(200);
-/// The wait for the ledger time, after which request ids follow the wall clock.
+const READ_RETRY_DELAY: Duration = Duration::from_millis(200);
+/// The first wait for the ledger time.
 pub const ID_CLOCK_TIMEOUT: Duration = Duration::from_secs(3);
 /// A second wait lasts this many round trips, if that is longer. A handshake and a read take 5, and a moved account needs both twice.
 const ID_CLOCK_ROUND_TRIP_COUNT: u32 = 15;
@@ -156,26 +156,39 @@ impl NetworkArguments {
     }
 }
 
-/// Makes `client` dial the addresses that validators have announced, and know the shards. Up to its timeout, it gives up only
-/// if no quorum of any shard answers.
-fn wait_for_governance(client: &Client) {
-    let round_trip = Duration::from_micros(client.get_max_round_trip());
-    let (started_at, mut max_wait) =
-        (Instant::now(), ID_CLOCK_TIMEOUT.max(round_trip * ID_CLOCK_ROUND_TRIP_COUNT));
-    while !client.wait_for_governance(max_wait) {
-        let quorum = client.network().committee_size.quorum();
-        let has_quorum = || {
-            CommitteeReports::fetch_all(client)
-                .iter()
-                .any(|reports| reports.list_statuses().count() >= quorum)
-        };
-        if started_at.elapsed() >= Duration::from_micros(client.get_timeout()) || !has_quorum() {
-            return print_notice(
-                "warning: no shard has reported the current shards; genesis.json may lack some",
-            );
+/// Returns the time that a read may take at the longest measured round trip.
+fn compute_read_timeout(client: &Client) -> Duration {
+    ID_CLOCK_TIMEOUT.max(Duration::from_micros(client.get_max_round_trip()) * ID_CLOCK_ROUND_TRIP_COUNT)
+}
+
+/// Calls `read` with a doubling wait until it returns true, and returns whether it has. Up to the client's timeout, it gives
+/// up only if the round trip does not explain the delay and `has_quorum` returns false.
+fn repeat_read(
+    client: &Client,
+    mut max_wait: Duration,
+    read: impl Fn(Duration) -> bool,
+    has_quorum: impl Fn() -> bool,
+) -> bool {
+    let started_at = Instant::now();
+    let get_remaining_time =
+        || Duration::from_micros(client.get_timeout()).saturating_sub(started_at.elapsed());
+    while !read(max_wait) {
+        if get_remaining_time().is_zero() || compute_read_timeout(client) <= max_wait && !has_quorum() {
+            return false;
         }
-        max_wait = max_wait.saturating_mul(2);
-        std::thread::sleep(GOVERNANCE_RETRY_DELAY);
+        std::thread::sleep(READ_RETRY_DELAY);
+        max_wait = compute_read_timeout(client).max(max_wait.saturating_mul(2)).min(get_remaining_time());
+    }
+    true
+}
+
+/// Makes `client` dial the addresses that validators have announced, and know the shards.
+fn wait_for_governance(client: &Client) {
+    let read = |max_wait| client.wait_for_governance(max_wait);
+    let has_quorum =
+        || CommitteeReports::fetch_all(client).iter().any(CommitteeReports::has_answering_quorum);
+    if !repeat_read(client, compute_read_timeout(client), read, has_quorum) {
+        print_notice("warning: no shard has reported the current shards; genesis.json may lack some");
     }
 }
 
@@ -192,13 +205,14 @@ pub struct Session {
 
 impl Session {
     /// Makes the new request ids of `sender` follow the ledger time of its shard, in case that is ahead.
+    /// It waits for a shard that is slow, but not for one that has stopped.
     pub fn synchronize_id_clock(&self, sender: AccountId) {
-        let started_at = Instant::now();
-        self.client.synchronize_id_clock(Some(sender), ID_CLOCK_TIMEOUT);
-        let max_wait = Duration::from_micros(self.client.get_max_round_trip()) * ID_CLOCK_ROUND_TRIP_COUNT;
-        let max_wait = max_wait.min(Duration::from_micros(self.client.get_timeout()));
-        if started_at.elapsed() >= ID_CLOCK_TIMEOUT && max_wait > ID_CLOCK_TIMEOUT {
-            self.client.synchronize_id_clock(Some(sender), max_wait);
-        }
+        let read = |max_wait| self.client.synchronize_id_clock(Some(sender), max_wait);
+        let has_quorum = || {
+            let committees = CommitteeReports::fetch_all_within(&self.client, ID_CLOCK_TIMEOUT);
+            let owner = self.client.id_clock().get_owner(sender);
+            committees.get(owner.index()).is_some_and(CommitteeReports::has_answering_quorum)
+        };
+        repeat_read(&self.client, ID_CLOCK_TIMEOUT, read, has_quorum);
     }
 }

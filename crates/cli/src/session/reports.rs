@@ -57,6 +57,11 @@ impl CommitteeReports {
         self.list_statuses().filter(|status| status.is_ready).count()
     }
 
+    /// Unlike [`Self::has_quorum`], it counts validators that are not ready.
+    pub fn has_answering_quorum(&self) -> bool {
+        !self.0.is_empty() && self.list_statuses().count() >= CommitteeSize(self.0.len()).quorum()
+    }
+
     pub fn has_quorum(&self) -> bool {
         !self.0.is_empty() && self.count_ready() >= CommitteeSize(self.0.len()).quorum()
     }
