@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use mojave_types::{
-    AccountId, Answer, Epoch, ProtocolVersion, Query, Reference, Refusal, Request, RequestId, RequestKey,
-    SegmentCounts, ShardId, Status, ValidatorId,
+    AccountId, Answer, CommitteeSize, Epoch, ProtocolVersion, Query, Reference, Refusal, Request, RequestId,
+    RequestKey, SegmentCounts, ShardId, Status, ValidatorId,
 };
 
 use crate::{Client, ClientError};
@@ -35,6 +35,17 @@ impl PollTimer for BlockingTimer {
         std::thread::sleep(duration);
         if Instant::now() < self.0 { Ok(()) } else { Err(ClientError::Timeout { last_refusal: None }) }
     }
+}
+
+/// Returns the protocol in which to query a shard, of the `reports` of what its validators support. A read needs f+1 equal
+/// answers, and an older query tells less. So the result is below a report only if f+1 validators have reported less.
+pub fn select_query_protocol(
+    reports: impl IntoIterator<Item = ProtocolVersion>,
+    size: CommitteeSize,
+) -> Option<ProtocolVersion> {
+    let mut versions = Vec::from_iter(reports);
+    versions.sort_unstable();
+    versions.get(size.weak_quorum() - 1).copied()
 }
 
 type CountsByShard = BTreeMap<ShardId, Vec<SegmentCounts>>;
@@ -173,7 +184,7 @@ impl Client {
     }
 
     /// Resolves to true once a request with the reference and the operation of `duplicate` has settled, and to false once
-    /// no such request claims the reference. A quorum of the sender's shard supports `version`, which need not be active.
+    /// no such request claims the reference. `version` is from [`select_query_protocol`], and need not be active.
     pub async fn confirm_claim(
         &self,
         duplicate: &Request,
@@ -204,8 +215,7 @@ impl Client {
         Ok(false)
     }
 
-    /// Returns a protocol that a quorum of the shard of `account` supports: the active one, or a higher one that the first
-    /// 2f+1 reports name.
+    /// Applies [`select_query_protocol`] to the first 2f+1 reports of the shard of `account`.
     fn fetch_supported_protocol(&self, account: AccountId) -> Result<ProtocolVersion, ClientError> {
         let active = self.fetch_protocol_version(account)?;
         if active == ProtocolVersion::LATEST {
@@ -223,13 +233,36 @@ impl Client {
                 false
             });
         }
-        versions.sort_unstable();
-        Ok(versions.into_iter().nth_back(size.quorum() - 1).unwrap_or(active).max(active))
+        Ok(select_query_protocol(versions, size).unwrap_or(ProtocolVersion::LATEST).max(active))
     }
 
     /// Blocks for [`Self::confirm_claim`], up to the client's timeout.
     pub fn wait_for_claim(&self, duplicate: &Request) -> Result<bool, ClientError> {
         let version = self.fetch_supported_protocol(duplicate.key.account)?;
         pollster::block_on(self.confirm_claim(duplicate, version, &self.create_blocking_timer()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn query_protocol_is_an_older_one_only_after_f_plus_one_reports_of_it() {
+        let (old, new) = (ProtocolVersion::V5, ProtocolVersion::V6);
+        let cases: [(&[ProtocolVersion], _); 5] = [
+            (&[old, new, new], Some(new)),
+            (&[new, new, old, new], Some(new)),
+            (&[old, new, old], Some(old)),
+            (&[new, old, new, old], Some(old)),
+            (&[old], None),
+        ];
+        for (reports, expected) in cases {
+            assert_eq!(
+                select_query_protocol(reports.iter().copied(), CommitteeSize(4)),
+                expected,
+                "{reports:?}"
+            );
+        }
     }
 }

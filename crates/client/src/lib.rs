@@ -27,7 +27,7 @@ pub use driver::{Driver, report_clock};
 pub use error::ClientError;
 pub use event::{CallId, ClientCounters, ClientEvent, ReadResult, RequestRecord};
 pub use id_clock::{IdClock, LedgerLead};
-pub use in_transit::{PollTimer, RELEASED_REFERENCE_MESSAGE};
+pub use in_transit::{PollTimer, RELEASED_REFERENCE_MESSAGE, select_query_protocol};
 pub use key_file::{KeyFile, create_secret_file};
 pub use mojave_network::LinkEmulation;
 pub use outcome::Outcome;

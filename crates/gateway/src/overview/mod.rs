@@ -181,7 +181,7 @@ impl Monitor {
     }
 
     /// See [`Topology::find_supported_protocol`]. It waits for the gateway's first sample.
-    pub async fn find_supported_protocol(&self, shard: ShardId) -> Option<ProtocolVersion> {
+    pub async fn find_supported_protocol(&self, shard: ShardId) -> ProtocolVersion {
         self.first_sample.wait().await;
         self.lock_history().topology.find_supported_protocol(shard)
     }

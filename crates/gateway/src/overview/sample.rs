@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use mojave_client::Client;
+use mojave_client::{Client, select_query_protocol};
 use mojave_types::{
     Answer, BlockHeader, CommitteeSize, ControlView, Height, ProtocolVersion, Query, Retirement, ShardId,
     ValidatorId, ValidatorIndex, ValidatorStatus,
@@ -66,11 +66,10 @@ impl ShardSample {
         versions.into_iter().nth_back(self.validators.len().saturating_sub(1) / 3)
     }
 
-    /// Returns the highest protocol that 2f+1 validators support, so that f+1 correct ones answer its queries.
+    /// See [`select_query_protocol`].
     pub fn find_supported_protocol(&self) -> Option<ProtocolVersion> {
-        let mut versions = Vec::from_iter(self.list_statuses().map(|status| status.supported_protocol));
-        versions.sort_unstable();
-        versions.into_iter().nth_back(self.validators.len().saturating_sub(1) / 3 * 2)
+        let size = CommitteeSize(self.validators.len().max(1));
+        select_query_protocol(self.list_statuses().map(|status| status.supported_protocol), size)
     }
 
     /// A validator that replays its log or catches up executes old entries, which are no load.

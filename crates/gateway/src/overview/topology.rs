@@ -22,7 +22,7 @@ const BASE_DRIFT_FACTOR: f64 = 1.02;
 pub struct Topology {
     /// It is `None` until a shard has answered.
     pub protocol_version: Option<ProtocolVersion>,
-    /// What a quorum of each shard supported when it last answered.
+    /// The protocol in which to query each shard, by its last reports.
     supported_protocols: Arc<BTreeMap<ShardId, ProtocolVersion>>,
     ownership: Option<Arc<Ownership>>,
     /// The source of each move that has switched, and whose bucket is not known to be active.
@@ -61,9 +61,10 @@ impl Topology {
         }
     }
 
-    /// Returns the highest protocol whose queries `shard` is known to answer.
-    pub fn find_supported_protocol(&self, shard: ShardId) -> Option<ProtocolVersion> {
-        self.supported_protocols.get(&shard).copied().max(self.protocol_version)
+    /// Returns the protocol in which to query `shard`. It is the newest one until the shard's validators report otherwise.
+    pub fn find_supported_protocol(&self, shard: ShardId) -> ProtocolVersion {
+        let reported = self.supported_protocols.get(&shard).copied().unwrap_or(ProtocolVersion::LATEST);
+        self.protocol_version.map_or(reported, |active| active.max(reported))
     }
 
     pub fn get_normal_latency_limit(&self) -> Duration {

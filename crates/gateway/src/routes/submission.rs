@@ -478,7 +478,7 @@ impl Batch {
         let genesis_version = client.network().genesis.protocol_version;
         let version = match genesis_version {
             ProtocolVersion::LATEST => genesis_version,
-            _ => self.monitor.find_supported_protocol(route.0.owner).await.unwrap_or(genesis_version),
+            _ => self.monitor.find_supported_protocol(route.0.owner).await,
         };
         Ok(Box::pin(confirm_duplicate(reader, resolution, &claim, version, (self.deadline, outage))).await)
     }
