@@ -130,8 +130,8 @@ def test_gateway_cannot_date_an_id_near_the_end_of_its_retention(gateway: Any, g
 
 @pytest.mark.parametrize(
     ("offset_ms", "step_ms", "expected_offset_ms"),
-    [(3_600_000, 3_600_000, 0), (3_600_000, 60_000, 3_600_000), (-3_600_000, -3_600_000, 0)],
-    ids=["slow clock is corrected", "slow device was suspended", "fast clock is corrected"],
+    [(3_600_000, 3_600_000, 0), (3_600_000, 3_580_000, 20_000), (-3_600_000, -3_600_000, 0)],
+    ids=["slow clock is corrected", "slow clock is corrected in part", "fast clock is corrected"],
 )
 def test_offset_ends_with_the_correction_of_the_device_clock(
     gateway: Any, monkeypatch: pytest.MonkeyPatch, offset_ms: int, step_ms: int, expected_offset_ms: int

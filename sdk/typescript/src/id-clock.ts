@@ -59,12 +59,14 @@ export class IdClock {
 
   constructor(private readonly network: Network) {}
 
-  /** Returns false if the device's clock may have been corrected since the offsets were measured. */
-  #hasValidOffsets(): boolean {
+  /** Returns what to add to the device's clock, less any step by which that may have been corrected since. */
+  #computeCorrectionMs(): number {
     const stepMs = getDeviceOriginMs() - this.#deviceOriginMs;
-    // A long suspension looks like the correction of a slow clock. Keeping its offset would extend a token's lifetime.
-    const isCorrected = this.#gatewayOffsetMs > 0 && stepMs >= this.#gatewayOffsetMs - MIN_CLOCK_OFFSET_MS / 2;
-    return !isCorrected && stepMs > -MIN_CLOCK_OFFSET_MS / 2;
+    if (stepMs <= -MIN_CLOCK_OFFSET_MS / 2) return 0;
+    const [low, high] = [Math.min(0, this.#gatewayOffsetMs), Math.max(0, this.#gatewayOffsetMs)];
+    const offsetMs = Math.min(high, Math.max(low, this.#certifiedOffsetMs));
+    // A suspension looks like the correction of a slow clock. Ignoring either would extend a token's lifetime.
+    return Math.max(Math.min(0, offsetMs), offsetMs - Math.max(0, Math.trunc(stepMs)));
   }
 
   #observeCertifiedTime(timeMs: number): void {
@@ -127,9 +129,7 @@ export class IdClock {
   }
 
   getTimeMs(sender: AccountId): number {
-    const offsetMs = this.#gatewayOffsetMs !== 0 && this.#hasValidOffsets() ? this.#gatewayOffsetMs : 0;
-    const [low, high] = [Math.min(0, offsetMs), Math.max(0, offsetMs)];
-    const wallTimeMs = Date.now() + Math.min(high, Math.max(low, this.#certifiedOffsetMs));
+    const wallTimeMs = Date.now() + (this.#gatewayOffsetMs === 0 ? 0 : this.#computeCorrectionMs());
     if (this.#timesByBucketMs.size === 0) return wallTimeMs;
     return Math.max(wallTimeMs, this.#timesByBucketMs.get(computeBucket(sender)) ?? 0);
   }

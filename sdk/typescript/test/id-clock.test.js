@@ -111,13 +111,14 @@ test("gateway cannot date an id near the end of its retention", async (context) 
   }
 });
 
-test("offset ends with the correction of the device's clock, and outlasts a short suspension", async (context) => {
+test("offset shrinks by each correction of the device's clock", async (context) => {
   const gateway = await startGateway(context, []);
   const [deviceClock, startedAt] = [context.mock.method(Date, "now"), performance.now()];
   context.mock.method(performance, "now", () => startedAt);
   for (const [offsetMs, stepMs, expectedOffsetMs] of [
     [3_600_000, 3_600_000, 0],
-    [3_600_000, 60_000, 3_600_000],
+    [3_600_000, 3_580_000, 20_000],
+    [3_600_000, 60_000, 3_540_000],
     [-3_600_000, -3_600_000, 0],
   ]) {
     deviceClock.mock.mockImplementation(() => WALL_TIME_MS);

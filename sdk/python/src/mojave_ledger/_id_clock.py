@@ -56,12 +56,14 @@ class IdClock:
         self._gateway_offset_ms, self._certified_offset_ms = 0, -math.inf
         self._device_origin_ms = _get_device_origin_ms()
 
-    def _has_valid_offsets(self) -> bool:
-        """Returns false if the device's clock may have been corrected since the offsets were measured."""
+    def _compute_correction_ms(self) -> int:
+        """Returns what to add to the device's clock, less any step by which that may have been corrected since."""
         step_ms = _get_device_origin_ms() - self._device_origin_ms
-        # A long suspension looks like the correction of a slow clock. Keeping its offset would prolong tokens.
-        max_step_ms = self._gateway_offset_ms - _MIN_CLOCK_OFFSET_MS / 2 if self._gateway_offset_ms > 0 else math.inf
-        return -_MIN_CLOCK_OFFSET_MS / 2 < step_ms < max_step_ms
+        if step_ms <= -_MIN_CLOCK_OFFSET_MS / 2:
+            return 0
+        offset_ms = int(sorted([0, self._gateway_offset_ms, self._certified_offset_ms])[1])
+        # A suspension looks like the correction of a slow clock. Ignoring either would prolong tokens.
+        return max(min(0, offset_ms), offset_ms - max(0, int(step_ms)))
 
     def _observe_certified_time(self, time_ms: int) -> None:
         self._certified_offset_ms = max(self._certified_offset_ms, time_ms - _get_device_time_ms())
@@ -125,8 +127,8 @@ class IdClock:
 
     def get_time_ms(self, sender: AccountId) -> int:
         wall_time_ms = _get_device_time_ms()
-        if self._gateway_offset_ms and self._has_valid_offsets():
-            wall_time_ms += int(sorted([0, self._gateway_offset_ms, self._certified_offset_ms])[1])
+        if self._gateway_offset_ms:
+            wall_time_ms += self._compute_correction_ms()
         if not self._times_by_bucket_ms:
             return wall_time_ms
         return max(wall_time_ms, self._times_by_bucket_ms.get(_compute_bucket(sender), 0))
