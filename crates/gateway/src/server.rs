@@ -69,8 +69,8 @@ impl Default for GatewayConfig {
 /// A running server. Dropping it stops the server.
 pub struct Gateway {
     url: String,
-    /// A successor accepts from it too.
-    listener: TcpListener,
+    /// A successor accepts from it too. It closes before the drain, so that new connections are refused.
+    listener: Option<TcpListener>,
     /// Dropping it ends the accept loop.
     stop_sender: Option<oneshot::Sender<()>>,
     thread: Option<JoinHandle<()>>,
@@ -100,7 +100,8 @@ impl Gateway {
         connect_client: impl Fn() -> anyhow::Result<Client>,
         config: GatewayConfig,
     ) -> anyhow::Result<Self> {
-        Self::serve_listener(self.listener.try_clone()?, connect_client, config)
+        let listener = self.listener.as_ref().context("the gateway has stopped")?;
+        Self::serve_listener(listener.try_clone()?, connect_client, config)
     }
 
     fn serve_listener(
@@ -165,7 +166,7 @@ impl Gateway {
             runtime.shutdown_background();
         });
         let url = format!("{}://{address}", if has_tls { "https" } else { "http" });
-        Ok(Self { url, listener, stop_sender: Some(stop_sender), thread: Some(thread) })
+        Ok(Self { url, listener: Some(listener), stop_sender: Some(stop_sender), thread: Some(thread) })
     }
 
     pub fn get_url(&self) -> String {
@@ -175,7 +176,7 @@ impl Gateway {
 
 impl Drop for Gateway {
     fn drop(&mut self) {
-        self.stop_sender = None;
+        (self.listener, self.stop_sender) = (None, None);
         drop(self.thread.take().map(JoinHandle::join));
     }
 }
