@@ -130,7 +130,7 @@ impl Progress {
             connection.execute_statement(sql, &[Parameter::Bytes(&encode(&initial))])?;
             let (mut revision, mut progress) = Self::load(connection, network)?;
             if progress.format_version < INDEX_VERSION {
-                Self::lock_revision(connection, revision)?;
+                Self::lock_revision(connection, revision, revision)?;
                 revision += 1;
                 progress.format_version = INDEX_VERSION;
                 progress.save(connection)?;
@@ -185,8 +185,14 @@ impl Progress {
                 "{table_count} of the index's tables lack a primary key, so a pg_restore is running or has failed"
             ))),
         })?;
-        let (revision, mut progress) =
-            rows.into_iter().next().ok_or_else(|| IndexError::Damaged("table progress is empty".into()))?;
+        let Some((revision, mut progress)) = rows.into_iter().next() else {
+            return Err(match connection.is_postgres() {
+                true => IndexError::Database(
+                    "table progress is empty, so a pg_restore is running or has failed".into(),
+                ),
+                false => IndexError::Damaged("table progress is empty".into()),
+            });
+        };
         if progress.network_id != network.id {
             return Err(IndexError::WrongNetwork { expected: network.id, actual: progress.network_id });
         }
@@ -259,12 +265,22 @@ impl Progress {
         }
     }
 
-    /// Increments the revision and locks the row. Fails unless the revision was `expected_revision`.
-    pub fn lock_revision(connection: &mut Connection, expected_revision: u64) -> Result<(), IndexError> {
-        let sql = "UPDATE progress SET revision = revision + 1 WHERE id = 0 AND revision = $1 RETURNING id";
-        match connection.execute_statement(sql, &[Parameter::from_unsigned(expected_revision)])? {
-            0 => Err(IndexError::ConcurrentWriter),
-            _ => Ok(()),
+    /// Increments the revision and locks the row. Fails unless the revision was `expected_revision`, and no `pg_restore`
+    /// is running. Only a revision above `max_revision`, the highest that the caller has had, is another indexer's.
+    pub fn lock_revision(
+        connection: &mut Connection,
+        expected_revision: u64,
+        max_revision: u64,
+    ) -> Result<(), IndexError> {
+        const SQL: &str = "UPDATE progress SET revision = revision + 1 WHERE id = 0 RETURNING revision - 1";
+        static POSTGRES_SQL: LazyLock<String> =
+            LazyLock::new(|| format!("{SQL}, {}", build_incomplete_table_count()));
+        static SQLITE_SQL: LazyLock<String> = LazyLock::new(|| format!("{SQL}, 0"));
+        let sql = connection.select_dialect(&SQLITE_SQL, &POSTGRES_SQL);
+        match connection.query_rows(sql, &[], |row| Ok((row.get_unsigned(0)?, row.get_unsigned(1)?)))?[..] {
+            [(revision, 0)] if revision == expected_revision => Ok(()),
+            [(revision, 0)] if revision > max_revision => Err(IndexError::ConcurrentWriter),
+            _ => Err(IndexError::Database("a restore has replaced the index, or is replacing it".into())),
         }
     }
 

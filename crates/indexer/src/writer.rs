@@ -37,6 +37,8 @@ pub struct IndexWriter {
     /// Whether the connection has committed blocks.
     has_committed: bool,
     revision: u64,
+    /// The highest revision so far. A restore of the database can bring back any up to it.
+    max_revision: u64,
     progress: Progress,
     books: Books,
     maintenance: Maintenance,
@@ -60,6 +62,7 @@ impl IndexWriter {
             timeout,
             has_committed: false,
             revision,
+            max_revision: revision,
             progress,
             books,
             maintenance,
@@ -89,13 +92,14 @@ impl IndexWriter {
             connection.execute_statement("UPDATE progress SET revision = revision WHERE id = 0", &[])?;
             Progress::load(connection, network)
         })?;
-        if revision > self.revision + 1 {
+        if revision > self.max_revision.max(self.revision + 1) {
             return Err(IndexError::ConcurrentWriter);
         }
         self.books = connection.read_snapshot(|connection| Books::load(connection, network))?;
         let retention = self.maintenance.retention;
         self.maintenance = connection.read_snapshot(|connection| Maintenance::load(connection, &progress))?;
         (self.revision, self.progress, self.maintenance.retention) = (revision, progress, retention);
+        self.max_revision = self.max_revision.max(revision);
         Ok(())
     }
 
@@ -177,11 +181,12 @@ impl IndexWriter {
         ) -> Result<(), IndexError>,
     ) -> Result<(), IndexError> {
         self.connection.write_atomically(|connection| {
-            Progress::lock_revision(connection, self.revision)?;
+            Progress::lock_revision(connection, self.revision, self.max_revision)?;
             change(connection, &mut self.progress, &mut self.books, &mut self.maintenance)?;
             self.progress.save(connection)
         })?;
         self.revision += 1;
+        self.max_revision = self.max_revision.max(self.revision);
         self.connection.limit_log_size()
     }
 
