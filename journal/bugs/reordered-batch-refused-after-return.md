@@ -15,9 +15,13 @@ Neither matched if payments of different runs had returned, or if the file was s
 so it shows as the cycles between two manifests. A run now undoes those cycles along sequences of the saved manifests, shortest first. That gives each index the payment under which it was paid, whichever have returned.
 Trying every assignment of returns to manifests would take exponential time. Recording each run's paid indexes would not help existing batches, and runs that lost a race or were discarded by a restore would need a search all the same.
 
-**Cost.** A run of a changed file reads the previous manifest. A refusal reads the saved ones three times, and then tries up to 1,024 candidates, or fewer above 16,384 rows, from the 16 most similar manifests.
+A tester of the fixes, a model, then had 12 of 24 batches refused after eight shuffling runs: the candidates ran out among short sequences in the wrong order.
+But a run that adds a row saves a longer manifest, so the lengths give the order. A run now tries that sequence first, also without its least similar manifests and without each single one, which may be of other batches.
+
+**Cost.** A run of a changed file reads the previous manifest. A refusal reads the saved ones three times, and follows up to 128 sequences of the 64 most similar ones, within about 16 million rows.
+It then tries up to 1,024 candidates in any order, or fewer above 16,384 rows, from the 16 most similar manifests.
 A batch that is beyond those limits is refused, and nothing is paid.
 
 **Tests.** `returned_row_is_paid_after_its_file_was_reordered_and_extended`, `returned_row_is_paid_after_a_machine_without_the_manifest_reordered_its_file`,
-`returned_row_is_paid_after_two_machines_without_the_manifests_reordered_its_file`, `returned_rows_of_two_manifests_are_paid_after_their_file_was_reordered_twice`
+`returned_row_is_paid_after_two_machines_without_the_manifests_reordered_its_file`, `returned_rows_of_two_manifests_are_paid_after_their_file_was_reordered_twice`, `any_returns_are_paid_after_up_to_forty_runs_have_shuffled_the_paid_rows`
 and `any_returns_are_paid_from_a_sorted_file_after_each_run_has_shuffled_the_paid_rows`

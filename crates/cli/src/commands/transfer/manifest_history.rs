@@ -9,7 +9,9 @@ use std::path::Path;
 use super::manifest::{Manifest, list_saved_hashes};
 use super::payout_file::Payment;
 
-const MAX_MANIFEST_COUNT: usize = 16;
+const MAX_MANIFEST_COUNT: usize = 64;
+/// The search through all orders takes only the most similar manifests.
+const MAX_UNORDERED_MANIFEST_COUNT: usize = 16;
 /// Bounds the time and the memory of a search, which tries at least `MIN_CANDIDATE_COUNT` candidates all the same.
 const MAX_SEARCHED_ROW_COUNT: usize = 1 << 24;
 const MIN_CANDIDATE_COUNT: usize = 8;
@@ -50,8 +52,9 @@ fn undo_permutation(earlier: &Manifest, later: &Manifest) -> Option<Manifest> {
     (payments != later.payments).then(|| Manifest::new(payments))
 }
 
-/// Returns the saved manifests with the fewest payments that `file` lacks. `directory` has those of all batches of a payer.
-fn list_similar_hashes(file: &Manifest, directory: &Path) -> Vec<u64> {
+/// Returns the lengths and hashes of the saved manifests with the fewest payments that `file` lacks, the most similar first.
+/// `directory` has those of all batches of a payer.
+fn list_similar_manifests(file: &Manifest, directory: &Path) -> Vec<(usize, u64)> {
     let payments = BTreeSet::from_iter(&file.payments);
     let rank_manifest = |hash| {
         let saved = Manifest::load(directory, hash)?.payments;
@@ -59,19 +62,57 @@ fn list_similar_hashes(file: &Manifest, directory: &Path) -> Vec<u64> {
         (foreign_count < saved.len()).then_some((foreign_count, saved.len(), hash))
     };
     let ranks = BTreeSet::from_iter(list_saved_hashes(directory).into_iter().filter_map(rank_manifest));
-    ranks.into_iter().take(MAX_MANIFEST_COUNT).map(|(.., hash)| hash).collect()
+    ranks.into_iter().take(MAX_MANIFEST_COUNT).map(|(_, length, hash)| (length, hash)).collect()
 }
 
 /// Returns the first result for which `is_matching` holds, of undoing the permutations along a sequence of `file` and the
-/// manifests in `directory`. Their order is unknown, so it tries the shorter sequences first.
+/// manifests in `directory`. The order of their runs is unknown.
 pub fn search_history(
     file: &Manifest,
     directory: &Path,
     is_matching: impl Fn(&Manifest) -> bool,
 ) -> Option<Manifest> {
-    let max_count =
-        (MAX_SEARCHED_ROW_COUNT / file.payments.len().max(1)).clamp(MIN_CANDIDATE_COUNT, MAX_CANDIDATE_COUNT);
-    let hashes = list_similar_hashes(file, directory);
+    let max_step_count = MAX_SEARCHED_ROW_COUNT / file.payments.len().max(1);
+    let similar = list_similar_manifests(file, directory);
+    let hashes = Vec::from_iter(similar.iter().take(MAX_UNORDERED_MANIFEST_COUNT).map(|(_, hash)| *hash));
+    let max_count = max_step_count.clamp(MIN_CANDIDATE_COUNT, MAX_CANDIDATE_COUNT);
+    search_growing_histories(file, directory, &similar, max_step_count, &is_matching)
+        .or_else(|| search_all_orders(file, directory, &hashes, max_count, &is_matching))
+}
+
+/// Takes the manifests by ascending length, which is the order of runs that each add a row. Since some may be of other
+/// batches, it then omits the least similar ones, and then each single one.
+fn search_growing_histories(
+    file: &Manifest,
+    directory: &Path,
+    similar: &[(usize, u64)],
+    max_step_count: usize,
+    is_matching: impl Fn(&Manifest) -> bool,
+) -> Option<Manifest> {
+    let count = similar.len();
+    let omissions = (1..=count).rev().map(|start| start..count).chain((0..count).map(|rank| rank..rank + 1));
+    omissions.take((max_step_count / count.max(1)).max(1)).find_map(|omitted| {
+        let history = BTreeSet::from_iter(similar[..omitted.start].iter().chain(&similar[omitted.end..]));
+        let mut manifests = history.into_iter().filter_map(|(_, hash)| Manifest::load(directory, *hash));
+        let mut candidate = manifests.next()?;
+        for later in manifests.chain([Manifest { payments: file.payments.clone(), hash: file.hash }]) {
+            candidate = undo_permutation(&candidate, &later).unwrap_or(later);
+            if is_matching(&candidate) {
+                return Some(candidate);
+            }
+        }
+        None
+    })
+}
+
+/// Tries up to `max_count` candidates, those of shorter sequences first.
+fn search_all_orders(
+    file: &Manifest,
+    directory: &Path,
+    hashes: &[u64],
+    max_count: usize,
+    is_matching: impl Fn(&Manifest) -> bool,
+) -> Option<Manifest> {
     let load_manifests = || {
         let saved = hashes.iter().filter_map(|hash| Manifest::load(directory, *hash));
         saved.chain([Manifest { payments: file.payments.clone(), hash: file.hash }])

@@ -302,12 +302,12 @@ fn returned_rows_of_two_manifests_are_paid_after_their_file_was_reordered_twice(
     repeat_last_file_after_returns(&[&[1, 2, 3], &[2, 3, 1, 4, 5], &[3, 4, 2, 5, 1, 6]], &[3, 0]);
 }
 
-#[test]
-fn any_returns_are_paid_from_a_sorted_file_after_each_run_has_shuffled_the_paid_rows() {
+fn pay_sorted_files_after_shuffling_runs(batch_count: usize, run_counts: std::ops::RangeInclusive<usize>) {
     let mut rng = StdRng::seed_from_u64(3);
-    for _ in 0..300 {
+    for _ in 0..batch_count {
         let (mut model, directory) = (BatchModel::default(), tempfile::tempdir().unwrap());
-        let (mut amounts, run_count, mut next_amount) = (Vec::new(), rng.random_range(2..=4), 1..);
+        let (mut amounts, run_count, mut next_amount) =
+            (Vec::new(), rng.random_range(run_counts.clone()), 1..);
         let mut rejected_amount = None;
         for run_index in 0..run_count {
             amounts.shuffle(&mut rng);
@@ -328,6 +328,16 @@ fn any_returns_are_paid_from_a_sorted_file_after_each_run_has_shuffled_the_paid_
         (0..amounts.len()).for_each(|row_index| model.send_row(run_count, row_index, true));
         assert_eq!(model.list_paid_amounts(), amounts);
     }
+}
+
+#[test]
+fn any_returns_are_paid_from_a_sorted_file_after_each_run_has_shuffled_the_paid_rows() {
+    pay_sorted_files_after_shuffling_runs(300, 2..=4);
+}
+
+#[test]
+fn any_returns_are_paid_after_up_to_forty_runs_have_shuffled_the_paid_rows() {
+    pay_sorted_files_after_shuffling_runs(40, 7..=40);
 }
 
 #[test]
