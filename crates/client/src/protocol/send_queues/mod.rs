@@ -18,6 +18,8 @@ use crate::CallId;
 /// From 4,096 recent requests on. The new calls of a bulk sender must stay in the queue of its backlog, which bounds how
 /// far they overtake it.
 const MAX_RANK_GROUP: u8 = 7;
+/// Each queue probes by itself, so the sets of a cart's further shards share this many. It separates any three neighbors.
+const LEG_GROUP_COUNT: u64 = 7;
 /// A backlog yields for this long after a new submission.
 const MAX_NEW_AGE: Micros = 1_000_000;
 /// Validators ignore age. So an answer to a queue whose wait is below the first part of the longest earns the queue with
@@ -33,8 +35,8 @@ pub struct SendClass {
     rank_group: u8,
     /// The shard of the counterparty. Validators push back per channel.
     pub destination: Option<ShardId>,
-    /// One bit, modulo 64, for each further shard of a cart's legs. Any of their channels can be the one that pushes back.
-    further_destinations: u64,
+    /// A hash of the further shards of a cart's legs, if it has any. Any of their channels can be the one that pushes back.
+    leg_group: Option<u8>,
     pub is_round_trip: bool,
     is_counterparty_hot: bool,
 }
@@ -42,13 +44,14 @@ pub struct SendClass {
 impl SendClass {
     pub fn new(rank: SenderRank, is_round_trip: bool, is_counterparty_hot: bool) -> Self {
         let rank_group = rank.0.div_ceil(2).min(MAX_RANK_GROUP);
-        Self { rank_group, destination: None, further_destinations: 0, is_round_trip, is_counterparty_hot }
+        Self { rank_group, destination: None, leg_group: None, is_round_trip, is_counterparty_hot }
     }
 
     pub fn with_destinations(self, destination: ShardId, leg_shards: impl Iterator<Item = ShardId>) -> Self {
         let further_shards = leg_shards.filter(|shard| *shard != destination);
-        let further_destinations = further_shards.fold(0, |bits, shard| bits | 1 << (shard.index() % 64));
-        Self { destination: Some(destination), further_destinations, ..self }
+        let bits = further_shards.fold(0, |bits, shard| bits | 1 << (shard.index() % 63));
+        let leg_group = (bits != 0).then_some((bits % LEG_GROUP_COUNT) as u8);
+        Self { destination: Some(destination), leg_group, ..self }
     }
 }
 
@@ -213,6 +216,17 @@ impl SendQueues {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn refused_carts_are_paced_although_each_has_another_set_of_shards() {
+        let mut queues = SendQueues::new(Micros::MAX);
+        for bits in 1..4096 {
+            let shards = (1..=12).filter(|index| bits >> (index - 1) & 1 == 1).map(ShardId);
+            queues.push(SendClass::default().with_destinations(ShardId(0), shards), CallId(bits), 0, 0);
+        }
+        let probe_count = queues.release_calls(60_000_000, 2_000_000).len();
+        assert!((1..=4096 / 32).contains(&probe_count), "{probe_count} of 4,095 calls were released");
+    }
 
     #[test]
     fn new_calls_go_first_only_while_the_backlog_yields() {
