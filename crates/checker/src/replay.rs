@@ -209,11 +209,16 @@ impl Replay<'_, '_> {
             self.report(ViolationKind::InactiveBucket, position, message);
         }
         let previous_total = self.bucket.get_total();
-        let effect = match &entry.step {
+        let mut effect = match &entry.step {
             Step::Replay => return self.check_replay(position, entry),
             Step::Request { .. } => self.execute_request(position, entry),
             Step::Receipt(body) => self.apply_receipt(position, entry, body),
         };
+        if effect.status == Status::Rejected(RejectCode::DuplicateReference)
+            && self.context.system.get_protocol(header.epoch).names_claimants
+        {
+            effect.seats = self.describe_claimant(position.block, entry).unwrap_or_default();
+        }
         if let (Step::Receipt(_), Status::Rejected(_)) = (&entry.step, effect.status) {
             self.bucket.claims.remove_claim(entry.key, entry.reference);
         }
@@ -242,6 +247,16 @@ impl Replay<'_, '_> {
             self.hop_ends.push(hash_receipt(entry, account, body), &HopEnd { role, position });
         }
         self.records.write(self.context, position.block, entry, neighbors);
+    }
+
+    /// Returns the `seats` of the duplicate `entry`. Between the bounds of the watermark, either flag is valid.
+    fn describe_claimant(&self, block: BlockIndex, entry: &Entry) -> Option<Vec<u32>> {
+        let reference = entry.reference?;
+        let id = self.bucket.claims.find_claim(entry.account, reference.id, reference.code)?.request_id;
+        let (low_ms, high_ms) = self.get_watermarks(block);
+        let is_expired = id.timestamp_ms() < if entry.seats.get(1) == Some(&1) { high_ms } else { low_ms };
+        let words = id.0.as_chunks().0.iter().copied().map(u32::from_be_bytes);
+        Some([0, is_expired.into()].into_iter().chain(words).collect())
     }
 
     fn execute_request(&mut self, position: Position, entry: &Entry) -> Effect {

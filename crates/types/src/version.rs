@@ -210,6 +210,8 @@ pub struct ProtocolConfig {
     pub chains_received_segments: bool,
     /// Whether the record of a settled debit has the amount taken.
     pub records_debited_amounts: bool,
+    /// Whether a rejection as `DuplicateReference` names the request that claims the reference.
+    pub names_claimants: bool,
     /// Whether a handoff takes the timeouts of its bucket's carts along. Otherwise the former owner sends them.
     pub moves_cart_timeouts: bool,
     /// Whether a returned leg stops counting toward `max_holds_per_account`. Otherwise it counts for ever.
@@ -299,6 +301,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     reports_inflows: false,
     chains_received_segments: false,
     records_debited_amounts: false,
+    names_claimants: false,
     moves_cart_timeouts: false,
     frees_holds_of_failed_carts: false,
     adapts_automatic_rates: false,
@@ -376,6 +379,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     reports_inflows: false,
     chains_received_segments: false,
     records_debited_amounts: false,
+    names_claimants: false,
     moves_cart_timeouts: false,
     frees_holds_of_failed_carts: false,
     adapts_automatic_rates: false,
@@ -457,6 +461,7 @@ const PROTOCOL_6: ProtocolConfig = ProtocolConfig {
     reports_inflows: true,
     chains_received_segments: true,
     records_debited_amounts: true,
+    names_claimants: true,
     moves_cart_timeouts: true,
     frees_holds_of_failed_carts: true,
     adapts_automatic_rates: true,

@@ -33,6 +33,31 @@ def test_request_from_any_buffer_equals_that_from_bytes() -> None:
         mojave.SignedRequest(TRANSFER.data.hex())
 
 
+def test_result_of_a_duplicate_follows_the_proof_of_the_claimant_that_it_names(gateway, ledger):
+    entries = VECTORS["entries"]
+    settled, duplicate, expired_duplicate, saved = entries[-4:]
+    rejected = next(entry for entry in entries if entry["request_id"] == saved["request_id"] and entry["rejection"])
+    unproven = (mojave.UnresolvedError, "invalid_proof")
+    for entry, claimant, reported_code, expected in [
+        (duplicate, settled, "reference_released", (mojave.RejectedError, "duplicate_reference")),
+        (duplicate, rejected, "duplicate_reference", (mojave.RejectedError, "reference_released")),
+        (duplicate, saved, "duplicate_reference", unproven),
+        (duplicate, entries[1], "duplicate_reference", unproven),
+        (duplicate, None, "duplicate_reference", (mojave.RejectedError, "insufficient_funds")),
+        (expired_duplicate, None, "duplicate_reference", (mojave.RejectedError, "duplicate_reference")),
+        (expired_duplicate, None, "reference_released", (mojave.RejectedError, "reference_released")),
+    ]:
+        proofs = {
+            name: {"certificate_index": 0, "proven_entry": vector["proven_entry"]}
+            for name, vector in (("outcome", entry), ("claimant_outcome", claimant))
+            if vector
+        }
+        # A result without a proof causes a resend, which gets `insufficient_funds`.
+        gateway.script = [[{**proofs, **build_error(reported_code)}], [REJECTED]]
+        [result] = ledger.submit_batch([TRANSFER])
+        assert (type(result), result.code) == expected
+
+
 def test_only_unresolved_requests_are_resent(gateway, ledger):
     gateway.script = [[build_error("unknown_key"), build_error("timeout")], [REJECTED]]
     results = ledger.submit_batch([OTHER_REQUEST, TRANSFER])

@@ -214,7 +214,8 @@ export class Network {
       const cartHop = step.type === "receipt" && step.value.type === "cart" ? step.value.value : null;
       // The replay of a cart's rejection has the index of the leg in `seats`.
       const isRejected = status.type === "rejected";
-      const legIndex = cartHop?.type === "rejection" ? cartHop.leg_index : isRejected ? seats[0] : undefined;
+      const replayedIndex = isRejected && seats.length === 1 ? seats[0] : undefined;
+      const legIndex = cartHop?.type === "rejection" ? cartHop.leg_index : replayedIndex;
       // That of a debit has a marker and the two halves of its amount there.
       const [marker, low = 0, high = 0] = seats;
       const replayedAmount = marker === 0xffff_ffff ? (BigInt(high) << 32n) | BigInt(low) : undefined;

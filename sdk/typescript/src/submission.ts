@@ -1,6 +1,7 @@
 /** One request, from its first attempt to its result. Only a verified proof resolves a request. */
 
 import { Reader, viewBytes } from "./codec.js";
+import { interpretDuplicate } from "./duplicates.js";
 import { LedgerError, RejectedError, UnresolvedError } from "./errors.js";
 import type { Network } from "./network.js";
 import { RetryTimer, TRANSIENT_CODES } from "./retry.js";
@@ -17,6 +18,7 @@ export type SubmitResult = Outcome | RejectedError | UnresolvedError;
 export interface ResultJson {
   outcome?: { certificate_index: number; proven_entry: string };
   duplicate_outcome?: ResultJson["outcome"];
+  claimant_outcome?: ResultJson["outcome"];
   error?: ErrorJson;
 }
 
@@ -59,8 +61,8 @@ export class Submission {
     if (outcome.digest !== request.digest) {
       return new RejectedError("id_conflict", "another body was executed under this id", request, outcome);
     }
-    if (outcome.rejection === "duplicate_reference" && error?.code === "reference_released") {
-      return new RejectedError(error.code, error.detail, request, outcome);
+    if (outcome.rejection === "duplicate_reference") {
+      return interpretDuplicate(network, request, outcome, result, certificates);
     }
     if (outcome.rejection) {
       const detail = error?.code === outcome.rejection ? error.detail : "the ledger rejected the request";

@@ -74,6 +74,26 @@ test("duplicate whose reference is released has its own code", async (context) =
   await assert.rejects(ledger.submit(transfer), { name: "RejectedError", code: "reference_released" });
 });
 
+test("result of a duplicate follows the proof of the claimant that it names", async (context) => {
+  const [claimantSettled, duplicate, expiredDuplicate, claimantSaved] = vectors.entries.slice(-4);
+  const isClaimantRejected = (entry) => entry.request_id === claimantSaved.request_id && entry.status === "rejected";
+  const prove = (entry) => entry && { certificate_index: 0, proven_entry: entry.proven_entry };
+  for (const [entry, claimant, reportedCode, name, code] of [
+    [duplicate, claimantSettled, "reference_released", "RejectedError", "duplicate_reference"],
+    [duplicate, vectors.entries.find(isClaimantRejected), "duplicate_reference", "RejectedError", "reference_released"],
+    [duplicate, claimantSaved, "duplicate_reference", "UnresolvedError", "invalid_proof"],
+    [duplicate, vectors.entries[1], "duplicate_reference", "UnresolvedError", "invalid_proof"],
+    [duplicate, undefined, "duplicate_reference", "RejectedError", "insufficient_funds"],
+    [expiredDuplicate, undefined, "duplicate_reference", "RejectedError", "duplicate_reference"],
+    [expiredDuplicate, undefined, "reference_released", "RejectedError", "reference_released"],
+  ]) {
+    const result = { outcome: prove(entry), claimant_outcome: prove(claimant), ...buildError(reportedCode) };
+    // A result without a proof causes a resend, which gets `insufficient_funds`.
+    const { ledger } = await startGateway(context, [[result], [rejected]]);
+    await assert.rejects(ledger.submit(transfer), { name, code });
+  }
+});
+
 test("gateway of another network is refused", async (context) => {
   const { url } = await startGateway(context, []);
   await assert.rejects(Ledger.connect(url, "00".repeat(32)), { code: "wrong_network" });

@@ -38,3 +38,13 @@ def start_proxy(upstream_url: str, edit_response: Callable[[str, Any], None]) ->
     server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler)
     threading.Thread(target=server.serve_forever, daemon=True).start()
     return f"http://127.0.0.1:{server.server_port}"
+
+
+def swap_duplicate_codes(_path: str, document: Any) -> None:
+    """An `edit_response` that swaps `duplicate_reference` and `reference_released`."""
+    for result in document.get("results", []):
+        error = result.get("error", {})
+        if error.get("code") == "duplicate_reference":
+            error["code"], result["duplicate_outcome"] = "reference_released", result.pop("outcome")
+        elif error.get("code") == "reference_released":
+            error["code"], result["outcome"] = "duplicate_reference", result.pop("duplicate_outcome")

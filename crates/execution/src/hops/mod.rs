@@ -12,9 +12,9 @@ use mojave_crypto::Digest;
 use mojave_ledger::{AddressedReceipt, Environment, ReceiptEffects, RequestEffects};
 use mojave_state::{AccountSlot, BucketStatus, State};
 use mojave_types::{
-    AccountId, Amount, BucketId, CONTROL_SHARD, CartReceipt, Entry, EventId, MoveId, Operation, RECEIPT_COST,
-    REQUEST_COST, Receipt, ReceiptBody, Record, Refusal, Request, RequestKey, SeatRange, SignedRequest,
-    Status, Step,
+    AccountId, Amount, BucketId, CONTROL_SHARD, CartReceipt, Claimant, Entry, EventId, MoveId, Operation,
+    RECEIPT_COST, REQUEST_COST, Receipt, ReceiptBody, Record, Refusal, RejectCode, Request, RequestKey,
+    SeatRange, SignedRequest, Status, Step,
 };
 
 pub use self::ledger_state::{RowReader, ShardLedger, get_account_time_ms};
@@ -99,17 +99,11 @@ impl HopExecutor<'_> {
         let balance = self.change_balance(sender.handle, balance_change);
         let step =
             Step::Request { expires_at_ms: request.expires_at_ms, operation: request.operation.clone() };
-        let entry = Entry {
-            key,
-            digest,
-            account,
-            reference,
-            step,
-            status,
-            balance_change,
-            balance,
-            seats: Vec::new(),
-        };
+        let has_claimant = status == Status::Rejected(RejectCode::DuplicateReference)
+            && self.environment.protocol.names_claimants;
+        let claimant = if has_claimant { self.find_claimant(bucket, request) } else { None };
+        let seats = claimant.map(Claimant::encode_seats).unwrap_or_default();
+        let entry = Entry { key, digest, account, reference, step, status, balance_change, balance, seats };
         self.ledger.block.entries.push(&entry);
 
         if let (Operation::IssueTickets { range, .. }, Status::Settled) = (&request.operation, status) {
@@ -135,7 +129,7 @@ impl HopExecutor<'_> {
         {
             self.extend_issuer_rate(EventId { issuer: account, number: event_number });
         }
-        self.records.start_request(status);
+        self.records.start_request(status, entry.seats);
         let compact_request = self.environment.protocol.omits_implied_digests.then_some(request);
         let mut counterparty = receipt.as_ref().map(|receipt| receipt.account);
         if let (Operation::Cart { legs }, Status::Saved) = (&request.operation, status) {
@@ -159,6 +153,17 @@ impl HopExecutor<'_> {
         }
         self.records.finish_request(self.ledger.state, bucket, key, (digest, compact_request), counterparty);
         Ok(())
+    }
+
+    /// Returns the request that claims the reference of `duplicate`, whose sender is in `bucket`.
+    #[cold]
+    fn find_claimant(&mut self, bucket: BucketId, duplicate: &Request) -> Option<Claimant> {
+        let (account, reference) = (duplicate.key.account, duplicate.reference?);
+        let id =
+            mojave_ledger::read_reference_claim(&mut self.ledger, account, reference.id, reference.code)?
+                .request_id;
+        let is_expired = self.records.is_pruned(self.ledger.state, bucket, RequestKey { account, id });
+        Some(Claimant { request_id: id, is_expired })
     }
 
     /// The announcement is only a hint for the planner, so it never adds to a backlog.

@@ -146,10 +146,10 @@ impl RecordKeeper {
             .map_or(Ok(()), |frozen| frozen.count_late_request(state, self.retention_ms))
     }
 
-    /// Starts a request whose own hop gave `status`. Until `finish_request`, hops only update its outcome.
+    /// Starts a request whose own hop gave `status` and `seats`. Until `finish_request`, hops only update its outcome.
     #[inline]
-    pub fn start_request(&mut self, status: Status) {
-        self.request_outcome = Some(Outcome { status, seats: Vec::new() });
+    pub fn start_request(&mut self, status: Status, seats: Vec<u32>) {
+        self.request_outcome = Some(Outcome { status, seats });
     }
 
     /// Writes the record of the started request in `bucket`, its sender's.

@@ -65,13 +65,22 @@ fn top_up_is_paid_once_after_a_lack_of_funds_a_move_and_three_days() {
     assert_eq!(test.run(funder, Operation::Transfer { to: payer, amount: INITIAL_BALANCE }), Settled);
     let first = sign_with_reference(&mut test, payer, CHARGE, top_up());
     test.submit(&first).unwrap();
-    assert_eq!(run_request(&mut test, payer, CHARGE, top_up()), Rejected(DuplicateReference));
+    let assert_duplicate = |test: &mut TestNetwork, is_expired: bool| {
+        let duplicate = sign_with_reference(test, payer, CHARGE, top_up());
+        let claimant = Some(mojave_types::Claimant { request_id: first.request.key.id, is_expired });
+        // The second entry is a replay.
+        for entry in [test.settle(&duplicate), test.settle(&duplicate)] {
+            assert_eq!((entry.status, entry.get_claimant()), (Rejected(DuplicateReference), claimant));
+            assert_eq!((entry.get_seats(), entry.get_rejected_leg_index()), (&[][..], None));
+        }
+    };
+    assert_duplicate(&mut test, false);
 
     test.move_bucket(payer.bucket(), 1);
     test.now_ms += 3 * 24 * 3_600_000;
     test.wait_for_snapshots();
     test.restart_secondary(1);
-    assert_eq!(run_request(&mut test, payer, CHARGE, top_up()), Rejected(DuplicateReference));
+    assert_duplicate(&mut test, true);
     assert_eq!(read_claim(&mut test, payer), Answer::ReferenceClaim(Some(first.request.key.id)));
     assert_eq!(test.get_balance(to), 2 * INITIAL_BALANCE + 1);
 

@@ -1,9 +1,11 @@
 //! Callers take `duplicate_reference` as the success of an earlier request, so it is sent only once that has settled.
+//!
+//! From protocol 6, the duplicate's entry names that request, so its proof shows a caller which result is true.
 
 use std::time::Duration;
 
 use mojave_client::{Client, ClientError, PollTimer, RELEASED_REFERENCE_MESSAGE};
-use mojave_types::{ProtocolVersion, RejectCode, Request};
+use mojave_types::{Claimant, ProtocolVersion, Refusal, RejectCode, Request, RequestKey, Status};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -49,20 +51,28 @@ pub async fn confirm_duplicate(
         "timeout_ms passed while the first request with this reference was in transit; resend this one";
     let confirm_claim = async {
         let _slot = slots.0[request.key.account.bucket().index() % SENDER_GROUP_COUNT].acquire().await;
-        client.confirm_claim(request, version, &RuntimeTimer).await
+        let claimant = duplicate.outcome.as_ref().and_then(|outcome| outcome.entry().get_claimant());
+        if let Some(Claimant { request_id: id, is_expired: false }) = claimant {
+            match client.prove(RequestKey { id, ..request.key }).await {
+                Ok(outcome) => return Ok((outcome.status() == Status::Settled, Some(Box::new(outcome)))),
+                Err(ClientError::Refused(Refusal::OutcomeUnknown)) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok((client.confirm_claim(request, version, &RuntimeTimer).await?, None))
     };
     let error = tokio::select! {
         biased;
         result = timeout_at(deadline, confirm_claim) => match result {
-            Ok(Ok(true)) => return duplicate,
-            Ok(Ok(false)) => {
+            Ok(Ok((true, claimant_outcome))) => return Resolution { claimant_outcome, ..duplicate },
+            Ok(Ok((false, claimant_outcome))) => {
                 let error = ApiError::new(Code::ReferenceReleased, RELEASED_REFERENCE_MESSAGE);
-                return Resolution { error: Some(error), ..duplicate };
+                return Resolution { error: Some(error), claimant_outcome, ..duplicate };
             }
             Ok(Err(error)) => error.into(),
             Err(_) => ApiError::new(Code::Timeout, message),
         },
         error = outage => error,
     };
-    Resolution { outcome: None, error: Some(error) }
+    Resolution { error: Some(error), ..Resolution::default() }
 }

@@ -112,6 +112,10 @@ struct RequestResult {
     /// Only with the error `reference_released`: the rejection of this request as `duplicate_reference`.
     #[serde(skip_serializing_if = "Option::is_none")]
     duplicate_outcome: Option<Outcome>,
+    /// The final outcome of the request that a duplicate's entry names: `settled` with `duplicate_reference`, and
+    /// `rejected` with `reference_released`. It is absent before protocol 6, and once that request's record has expired.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    claimant_outcome: Option<Outcome>,
     #[serde(skip_serializing_if = "Option::is_none")]
     error: Option<ApiError>,
 }
@@ -164,13 +168,14 @@ impl BatchResult {
     fn new(resolutions: Vec<(usize, Resolution)>, is_line: bool) -> Self {
         let indexes = is_line.then(|| resolutions.iter().map(|(index, _)| *index).collect());
         let mut table = CertificateTable::default();
-        let results = resolutions.into_iter().map(|(_, Resolution { outcome, error })| {
+        let results = resolutions.into_iter().map(|(_, Resolution { outcome, claimant_outcome, error })| {
             let mut outcome = outcome.map(|outcome| table.convert_outcome(&outcome));
             // A released SDK would report the code in `outcome`, which its caller takes as a success.
             let released_code = ErrorCode::Gateway(Code::ReferenceReleased);
             let duplicate_outcome =
                 outcome.take_if(|_| error.as_ref().map(ApiError::get_code) == Some(released_code));
-            RequestResult { outcome, duplicate_outcome, error }
+            let claimant_outcome = claimant_outcome.map(|outcome| table.convert_outcome(&outcome));
+            RequestResult { outcome, duplicate_outcome, claimant_outcome, error }
         });
         Self { results: results.collect(), indexes, certificates: table.certificates }
     }

@@ -72,9 +72,12 @@ impl<S: Sync> FromRequestParts<S> for CallConnection {
     }
 }
 
-/// At least one field is present.
+/// It has `outcome`, `error` or both.
+#[derive(Default)]
 pub struct Resolution {
     pub outcome: Option<Outcome>,
+    /// The final outcome of the claimant that the `outcome` of a duplicate names.
+    pub claimant_outcome: Option<Box<Outcome>>,
     pub error: Option<ApiError>,
 }
 
@@ -275,11 +278,11 @@ impl SentRequest {
                     Status::Rejected(code) => Some(ApiError::from_rejection(code)),
                     _ => None,
                 };
-                return Resolution { outcome: Some(outcome), error };
+                return Resolution { outcome: Some(outcome), error, ..Resolution::default() };
             }
             Ok(Ok(Err(ClientError::IdConflict(outcome)))) => {
                 let error = ClientError::IdConflict(outcome.clone()).into();
-                return Resolution { outcome: Some(*outcome), error: Some(error) };
+                return Resolution { outcome: Some(*outcome), error: Some(error), ..Resolution::default() };
             }
             Ok(Ok(Err(error))) if is_queue_timeout(&error) => create_queue_timeout_error(),
             Ok(Ok(Err(error))) => error.into(),
@@ -290,7 +293,7 @@ impl SentRequest {
         };
         let saved =
             self.get_first_result().and_then(Result::ok).filter(|_| self.batch.wait_for != WaitFor::Saved);
-        Resolution { outcome: saved, error: Some(error) }
+        Resolution { outcome: saved, error: Some(error), ..Resolution::default() }
     }
 }
 
@@ -416,7 +419,11 @@ impl Batch {
             Ok((request, route, permit)) => self.resolve_request(request, route, permit).await,
             Err(error) => Err(error),
         };
-        let resolution = result.unwrap_or_else(|error| Resolution { outcome: None, error: Some(error) });
+        let resolution = result.unwrap_or_else(|error| Resolution {
+            outcome: None,
+            error: Some(error),
+            ..Resolution::default()
+        });
         resolution.outcome.iter().for_each(|outcome| self.monitor.record_progress(outcome.header().shard));
         let latency = self.started_at.elapsed();
         let slow_key = key.filter(|_| latency > self.topology.get_normal_latency_limit());

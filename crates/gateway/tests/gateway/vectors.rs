@@ -258,6 +258,12 @@ fn list_entries(requests: &[Request]) -> Vec<Entry> {
     }));
     let seats = mojave_types::encode_debited_amount(AMOUNT);
     entries.push(Entry { seats, ..build_entry(purchase, Step::Replay, Status::Settled) });
+    for is_expired in [false, true] {
+        let seats = mojave_types::Claimant { request_id: purchase.key.id, is_expired }.encode_seats();
+        let status = Status::Rejected(RejectCode::DuplicateReference);
+        entries.push(Entry { seats, ..build_entry(transfer, Step::Replay, status) });
+    }
+    entries.push(build_entry(purchase, Step::Replay, Status::Saved));
     entries
 }
 

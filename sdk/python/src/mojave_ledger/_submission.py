@@ -4,6 +4,7 @@ from typing import Any, Literal, Protocol
 
 from . import _wire
 from ._codec import Reader, read_value
+from ._duplicates import interpret_duplicate
 from ._retry import TRANSIENT_CODES, RetryTimer
 from ._transport import convert_error
 from ._validity import interpret_refusal
@@ -66,8 +67,8 @@ class Submission:
             return UnresolvedError(LedgerError("invalid_proof", "the proof is about another request"), request)
         if outcome.digest != request.digest:
             return RejectedError("id_conflict", "another body was executed under this id", request, outcome)
-        if outcome.rejection == "duplicate_reference" and error and error.code == "reference_released":
-            return RejectedError(error.code, error.message, request, outcome)
+        if outcome.rejection == "duplicate_reference":
+            return interpret_duplicate(network, request, outcome, result, certificates)
         if outcome.rejection:
             message = error.message if error and error.code == outcome.rejection else "the ledger rejected the request"
             return RejectedError(outcome.rejection, message, request, outcome)

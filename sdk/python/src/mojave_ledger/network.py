@@ -53,7 +53,7 @@ def _find_rejected_leg_index(entry: _wire.Entry) -> int | None:
     match entry.step:
         case _wire.ReceiptStep(_wire.CartReceiptBody(_wire.RejectionCartReceipt(leg_index))):
             return leg_index
-    return entry.seats[0] if entry.seats else None
+    return entry.seats[0] if len(entry.seats) == 1 else None
 
 
 def _split_debited_amount(entry: _wire.Entry) -> tuple[list[int], int | None]:
