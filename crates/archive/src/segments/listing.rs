@@ -35,6 +35,18 @@ impl Segments<'_> {
         (listed_at.elapsed() < MAX_LISTING_AGE).then_some(listing)
     }
 
+    /// Adds a certified segment that this process has written to the cached listing of its group, which keeps its age.
+    pub(super) fn cache_name(&self, name: SegmentName) {
+        let key = (self.shard, Format::V2, Format::V2.get_group(name.first_height));
+        if let Some((_, listing)) = self.lock_cache().get_mut(&key)
+            && !listing.contains(&name)
+        {
+            let mut names = [listing, &[name][..]].concat();
+            names.sort_by_key(|name| (name.first_height, name.last_height));
+            *listing = names.into();
+        }
+    }
+
     /// Returns all names in `group`, also those that readers must not see.
     pub(super) fn list_names(&self, format: Format, group: u64) -> Result<Vec<SegmentName>> {
         let signature_bytes = self.objects.network.committee_size.quorum() * size_of::<Signature>();

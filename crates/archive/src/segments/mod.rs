@@ -189,7 +189,9 @@ impl Segments<'_> {
         first_height: Height,
         blocks: &[Vec<u8>],
     ) -> Result<SegmentId> {
-        self.write_segment(credential, first_height, blocks, None)
+        let id = self.write_segment(credential, first_height, blocks, None)?;
+        self.cache_name(self.get_name(id));
+        Ok(id)
     }
 
     fn write_segment(

@@ -152,6 +152,19 @@ fn one_call_reads_many_segments_with_one_request_each() {
     assert_eq!((counts.list_count, counts.get_count), (1, 64));
 }
 
+/// The archiver reads its newest segments for each header tree.
+#[test]
+fn writer_reads_its_new_segments_without_a_listing_and_notices_their_loss() {
+    let (fixture, store) = Fixture::start_store();
+    for (height, pair) in (1..).step_by(2).zip(fixture.build_blocks(1..9).chunks(2)) {
+        fixture.store_blocks(height, pair);
+        assert_eq!(fixture.count_blocks(height), Some(2));
+    }
+    assert_eq!(store.lock().counts.list_count, 1);
+    store.lock().objects.retain(|name, _| !name.contains("/segments/"));
+    assert!(fixture.archive.get_segments(SHARD).read_blocks(Height(7), &|_| true).unwrap().is_none());
+}
+
 #[test]
 fn entry_whose_metadata_is_unreadable_fails_the_listing() {
     let fixture = Fixture::new();
