@@ -20,4 +20,4 @@ the peak of the median level for 3 s, and pays off no backlog.
 its wallets' requests, the bound stays below 1.5 and nothing moves. Refusals per shard in the view would be exact, but change a query's reply. A shard that executes less than 1.5 times the level cannot be told from a slow one.
 
 **Tests.** In `slow_shards.rs`, `small_sale_on_every_bucket_of_a_shard_is_spread_during_an_overload` and `small_sale_that_saturates_every_bucket_of_a_shard_is_spread` fail without the fix.
-`shard_that_catches_up_after_resends_during_an_overload_is_left_alone` guards the other direction. It was not run on real processes.
+`shard_that_catches_up_after_resends_during_an_overload_is_left_alone` guards the other direction, and `small_sale_is_spread_while_another_shard_refuses_most_of_its_wallets` is expected to fail. The fix was not run on real processes.

@@ -173,3 +173,17 @@ fn shard_that_catches_up_after_resends_during_an_overload_is_left_alone() {
         assert_eq!(model.started.len(), 0, "resend_factor {resend_factor}");
     }
 }
+
+/// The bug is open: `journal/bugs/small-sale-hidden-by-overload.md`.
+#[test]
+#[should_panic(expected = "the sale was not spread")]
+fn small_sale_is_spread_while_another_shard_refuses_most_of_its_wallets() {
+    let mut model = Model::new(32, 400_000.0);
+    let mut capacities = vec![25_000.0; 32];
+    capacities[2] = 4000.0;
+    model.uneven_shards = Some(UnevenShards::new(capacities, &model.costs));
+    model.run(10_000);
+    model.add_promoter_cost(128, 17_000.0);
+    model.run(30_000);
+    assert!(model.compute_peak_ratio() < 1.5, "the sale was not spread");
+}
