@@ -36,6 +36,8 @@ export async function startGateway(context, script, options) {
     }
     sendJson(200, { results: step, certificates: [vectors.certificate] });
   });
+  // A test that signs for over 5 s would otherwise lose its idle connection, and count the resent calls.
+  server.keepAliveTimeout = 0;
   await once(server.listen(0, "127.0.0.1"), "listening");
   context.after(() => server.close().closeAllConnections());
   gateway.url = `http://127.0.0.1:${server.address().port}`;
