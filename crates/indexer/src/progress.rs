@@ -197,7 +197,9 @@ impl Progress {
             return Err(IndexError::WrongNetwork { expected: network.id, actual: progress.network_id });
         }
         // No shard passes the block that adds an unknown one, which starts at or above the time of such a block.
-        let ledger_time_ms = progress.cut.shards.iter().map(|tip| tip.ledger_time_ms).min().unwrap_or(0);
+        let tips = network.shards().zip(&progress.cut.shards);
+        let live_tips = tips.filter(|(shard, tip)| !tip.is_complete(*shard, network));
+        let ledger_time_ms = live_tips.map(|(_, tip)| tip.ledger_time_ms).min().unwrap_or(0);
         while progress.cut.shards.len() < network.shard_count() {
             progress.cut.shards.push(ShardProgress { ledger_time_ms, ..ShardProgress::default() });
             progress.chain.header_hashes.push(Some(network.id));

@@ -179,6 +179,19 @@ fn indexer_that_does_not_know_of_a_retirement_continues_the_chain() {
 }
 
 #[test]
+fn added_shard_does_not_take_the_watermark_back_to_a_retirement() {
+    let mut harness = Harness::new(2);
+    harness.append_ticks(100);
+    harness.ledger_time_ms.set(500);
+    harness.append_freezes(0, 1..2);
+    harness.index_until(&[2, 1]);
+    let mut grown_network = Harness::new(3).network;
+    grown_network.id = harness.network.id;
+    harness.network = retire_shard(&grown_network, 1);
+    assert_eq!(compute_watermark_ms(&harness.open_reader().get_status().unwrap().shards), 500);
+}
+
+#[test]
 fn stored_loss_of_a_retired_shards_tip_is_ignored_without_a_restore() {
     let mut harness = Harness::new(2);
     harness.append_freezes(1, 1..3);
