@@ -27,3 +27,17 @@ Only a coin key that survives a handover would remove this, which needs a protoc
 Carrying the first seed in the plan was considered and not built. Its block may be in no source, and a signer who prefers the second order would leave it out.
 
 **Test.** `seed_after_a_discarded_handover_is_replaced_and_no_longer_verifies` runs both continuations of one history. `draw_keeps_its_seed_after_a_discarded_handover` is expected to fail.
+
+## Why a restore cannot keep both promises
+
+A draw promises one seed, and that nobody knows it before the close. A restore that has lost every trace of a close leaves the state of a network in which that close never happened, and must behave like it.
+
+| Lost with the close | That network must | So |
+|---|---|---|
+| The schedule | Accept a schedule with a future close | The seed is either the public one, and accounts can be opened for their ranks, or a second one. Putting the close or the generation in the coin's name only chooses the second. |
+| A handover | Draw with its earlier committee, which knows nothing of the later key | The seed is equal only if every committee shares one secret. Then 2f+1 retired keys of any former committee predict all draws. Today a handover ends that. |
+
+The first seed stays in both, since an issuer who wants another can already hold several draws. Releasing the shares only once the archive has the close would avoid an accidental loss. But every draw would then stop with the archiver,
+and a signer can delete from the archive. None of these was built.
+
+`seed_is_secret_until_a_later_close_after_a_discarded_schedule` is expected to fail.

@@ -510,3 +510,24 @@ fn fast_bots_win_only_in_proportion_to_their_accounts() {
     let bot_count = count_winning_bots(sale, Some(draw));
     assert!(bot_count <= 75, "{bot_count} of 250 winners are bots, expected at most 1.5 times 50");
 }
+
+/// An open bug: the second network is what a restore leaves if it discards the schedule. Accounts can be opened for their ranks
+/// until the later close.
+#[test]
+#[should_panic(expected = "the seed was public before the close")]
+fn seed_is_secret_until_a_later_close_after_a_discarded_schedule() {
+    let discarded_seed = DrawnSale::with_seed().read_seed().unwrap();
+    let mut restored = DrawnSale::new();
+    restored.advance_time(SCHEDULE.closes_at_ms);
+    assert_eq!(
+        restored.schedule_draw(DrawSchedule { closes_at_ms: SCHEDULE.starts_at_ms, ..SCHEDULE }),
+        Settled
+    );
+    restored.advance_time(SCHEDULE.starts_at_ms);
+    restored.commit_shares(0, &[0, 1, 2]);
+    assert_ne!(
+        restored.read_seed().unwrap().value,
+        discarded_seed.value,
+        "the seed was public before the close"
+    );
+}
