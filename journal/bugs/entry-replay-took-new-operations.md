@@ -27,4 +27,18 @@ The cost is that the new operations wait for the archiver after such an activati
 The first gate let proposals pass, and was open after a restart within the window. It now drops proposals, which their senders repeat, and a file in the data directory keeps it closed until it has opened once.
 The test is `restarted_validators_admit_no_proposal_before_the_archive_has_every_checkpoint`. A start without `--archive` still opens it.
 
-A faulty validator can still order such an operation, and then the first rule applies. Execution cannot refuse it, since the archive is no replicated state and protocol 5 is released.
+## A faulty validator
+
+The gate bound only correct validators, so a faulty one could order such an operation, and then the first rule applied. Under protocol 6 (`awaits_restorable_archive`), execution refuses it too.
+Each validator orders `Attestation::ArchiveRestorable` once its gate has opened, and f+1 of those end the refusal on that shard. A replay of entries starts it again.
+The test is `new_operations_wait_until_f_plus_1_validators_attest_a_restorable_archive`.
+
+| Other option | Why not |
+|---|---|
+| Correct validators withhold their signatures of such a block | The proof of the first checkpoint may follow that block, so the gate would never open. |
+| They hold back the vertex that has it | One that has opened its gate, or has none, refers to that vertex, and the others then stall. |
+| Execution waits for a fixed time, or for its own checkpoint | The archiver may be down. |
+
+The cost is that the new operations also need f+1 validators of their shard that can read the archive, and one more commit.
+
+Protocol 5 is released, so its execution must accept what a faulty validator orders. `new_operations_of_protocol_5_wait_for_a_restorable_archive` is expected to fail. An older network can activate protocol 6 directly.

@@ -357,6 +357,10 @@ impl RowKey {
         Self::for_system_state().append(b"governance")
     }
 
+    pub fn for_archive_attesters() -> Self {
+        Self::for_system_state().append(b"archive")
+    }
+
     pub fn for_order_rates() -> Self {
         Self::for_table(Partition::SHARD, ORDER_RATES_TABLE)
     }

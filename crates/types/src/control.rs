@@ -329,4 +329,6 @@ pub enum Attestation {
     CheckpointNeeded {
         above: Height,
     },
+    /// The validator's archive has had a consistent cut of checkpoints and commits, or it has no archive.
+    ArchiveRestorable,
 }

@@ -81,6 +81,7 @@ impl Item {
                 | Attestation::StagedWithRoot { .. }
                 | Attestation::CheckpointNeeded { .. },
             ) => ProtocolVersion::V5,
+            Self::Attestation(Attestation::ArchiveRestorable) => ProtocolVersion::V6,
             Self::Request(signed) => signed.request.get_min_version(),
             Self::Prove { .. }
             | Self::Bundle(_)

@@ -228,6 +228,8 @@ pub struct ProtocolConfig {
     pub refunds_closed_issuers: bool,
     /// Whether other senders can still give an account some tickets once its daily quota is used up.
     pub shares_gift_quotas: bool,
+    /// Whether the operations that only execution reproduces wait until f+1 validators attest that the archive has checkpoints.
+    pub awaits_restorable_archive: bool,
 }
 
 /// Indexed by version, from 1. The entry of a released version never changes.
@@ -310,6 +312,7 @@ const PROTOCOL_1: ProtocolConfig = ProtocolConfig {
     splits_introductions: false,
     refunds_closed_issuers: false,
     shares_gift_quotas: false,
+    awaits_restorable_archive: false,
 };
 
 const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
@@ -388,6 +391,7 @@ const PROTOCOL_2: ProtocolConfig = ProtocolConfig {
     splits_introductions: false,
     refunds_closed_issuers: false,
     shares_gift_quotas: false,
+    awaits_restorable_archive: false,
 };
 
 const PROTOCOL_3: ProtocolConfig = ProtocolConfig {
@@ -470,6 +474,7 @@ const PROTOCOL_6: ProtocolConfig = ProtocolConfig {
     splits_introductions: true,
     refunds_closed_issuers: true,
     shares_gift_quotas: true,
+    awaits_restorable_archive: true,
     ..PROTOCOL_5
 };
 

@@ -10,7 +10,7 @@ import shutil
 import time
 
 from support.host_network import HttpClient, Network, describe_command, settle_transfers
-from support.script import IS_CONTROL, require, run_script, wait_or_raise, wait_until
+from support.script import IS_CONTROL, SETUP_TIMEOUT_S, require, run_script, wait_or_raise, wait_until
 
 METRICS_PORT = 25000
 # Longer than the interval between a validator's reads of the archive.
@@ -37,6 +37,10 @@ def main() -> tuple[bool, str]:
         def count_closed_gates() -> int:
             return len(glob.glob(f"{network.root}/h*/validators/*/data/awaits-checkpoints.json"))
 
+        def settle_unique_reference() -> None:
+            arguments = ("--from", "treasury", "--to", sender.id.hex(), "--amount", 1, "--timeout", SETUP_TIMEOUT_S)
+            network.require_client_command("transfer", *arguments, "--reference", "order-1", "--unique-reference")
+
         wait_or_raise(lambda: count_closed_gates() == 8, "the activation on every validator")
         if IS_CONTROL:
             wait_or_raise(lambda: network.list_objects("restorable-*"), "the record of a consistent cut")
@@ -45,6 +49,7 @@ def main() -> tuple[bool, str]:
         shutil.copytree(complete_archive, own_archive, ignore=shutil.ignore_patterns(*omitted_names))
         network.archive = own_archive
         if IS_CONTROL:
+            settle_unique_reference()
             return wait_until(lambda: count_closed_gates() == 0), f"{count_closed_gates()} gates are closed"
         time.sleep(GATE_TIMEOUT_S)
         closed_count = count_closed_gates()
@@ -67,6 +72,7 @@ def main() -> tuple[bool, str]:
             network.start_archiver()
             require(network.start_hosts(), "the restored validators did not become ready")
             balance = network.start_server().client.get_balance(recipient)
+            settle_unique_reference()
         return (closed_count, max(heights), balance) == (8, 0, 1005), (
             f"{closed_count} of 8 gates are closed, the recovery heights are {heights}, and the balance is {balance} "
             f"after a restore with {describe_command(results[0])[:300]}"

@@ -67,6 +67,7 @@ impl Executor {
 
     /// Completes a restore that has replayed entries, and so has no channels.
     fn apply_restore_row(&mut self, row: RestoreRow) {
+        self.close_archive_gate();
         let header = &mut self.block.header;
         let issued_tickets = header.totals.issued_tickets;
         header.totals = Totals { parked: row.receipt_value, issued_tickets, ..Totals::default() };

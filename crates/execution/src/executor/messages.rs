@@ -312,7 +312,11 @@ impl Executor {
             Some(GovernanceStep::Retirement(retirement)) => self.apply_retirement(retirement),
             None => {}
         }
+        let had_checkpoints = self.protocol.has_checkpoints;
         self.select_protocol()?;
+        if !had_checkpoints {
+            self.close_archive_gate();
+        }
         self.advance_order_rates();
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! The executor: turns each commit into blocks.
 
 mod added_shards;
+mod archive_gate;
 mod checkpoints;
 mod committees;
 mod draws;
@@ -26,7 +27,8 @@ use mojave_state::{BucketTable, CacheConfig, PREFETCH_BATCH_SIZE, Seals, State, 
 use mojave_types::storage::SharedReader;
 use mojave_types::{
     AccountId, Attestation, Certificate, Item, MoveId, Network, Ownership, ProtocolConfig, ProtocolVersion,
-    Refusal, RequestKey, SeedShare, ShardId, SignedRequest, SystemConfig, ValidatorIndex, VerifiedItem,
+    Refusal, RequestKey, SeedShare, ShardId, SignedRequest, SystemConfig, ValidatorIndex, ValidatorSet,
+    VerifiedItem,
 };
 
 pub(crate) use self::added_shards::Introduction;
@@ -88,6 +90,8 @@ pub struct Executor {
     demand_reports: DemandReports,
     version_reports: VersionReports,
     cancellations: CancellationQueue,
+    /// Those that have attested a restorable archive, while too few have.
+    archive_attesters: Option<ValidatorSet>,
     order_rates: OrderRates,
     slow_sales: SlowSales,
     pending_draws: PendingDraws,
@@ -154,6 +158,7 @@ impl Executor {
             demand_reports: load_optional_row(&*store, RowKey::for_demand_reports()),
             version_reports: system.version_reports,
             cancellations: system.cancellations,
+            archive_attesters: load_optional_row(&*store, RowKey::for_archive_attesters()),
             order_rates: load_optional_row(&*store, RowKey::for_order_rates()),
             slow_sales: load_optional_row(&*store, RowKey::for_slow_sales()),
             pending_draws: load_optional_row(&*store, RowKey::for_pending_draws()),
@@ -239,6 +244,9 @@ impl Executor {
             self.finish_full_block();
             self.prefetch_rows(items);
             for &(author, item) in items {
+                if self.archive_attesters.is_some() && self.defer_item(item.item()) {
+                    continue;
+                }
                 if self.is_limited_order(item) {
                     limited_orders.push((author, item));
                 } else {
@@ -399,6 +407,7 @@ impl Executor {
                     network.committee_size,
                 ));
             }
+            Attestation::ArchiveRestorable => self.count_archive_attestation(author),
             Attestation::CheckpointNeeded { above } => self.request_checkpoint(above),
             Attestation::Sealed { height, root } => {
                 if state.seals.count_attestation(author, height, root) >= network.committee_size.quorum() {

@@ -64,6 +64,7 @@ impl Executor {
             RowKey::for_first_expiring_backlog(),
             &self.source.first_expiring_id,
         );
+        write_optional_row(&mut self.state, RowKey::for_archive_attesters(), &self.archive_attesters);
         write_optional_row(&mut self.state, RowKey::for_order_rates(), &self.order_rates);
         write_optional_row(&mut self.state, RowKey::for_slow_sales(), &self.slow_sales);
         write_optional_row(&mut self.state, RowKey::for_pending_draws(), &self.pending_draws);

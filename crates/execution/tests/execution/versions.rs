@@ -226,3 +226,48 @@ fn plans_of_a_revoked_planner_key_are_ignored_from_protocol_4_on() {
         assert_eq!(test.get_control_view().moves.len(), expected_move_count);
     }
 }
+
+/// Returns a network that has activated `version` from protocol 4, and a payment with a unique reference on shard 1.
+fn activate_checkpoints(version: ProtocolVersion) -> (TestNetwork, SignedRequest) {
+    let mut test = TestNetwork::with_protocol(2, ProtocolVersion::V4);
+    (0..2).for_each(|shard| test.report_version(shard, 0..4, version));
+    test.drain();
+    assert_eq!(test.decide_plan(build_activation(version, &[])), None);
+    test.drain();
+    let [to, sender] = test.get_wallets();
+    let mut request = test.build_request(sender, Operation::Transfer { to, amount: 1 });
+    request.reference = Some(Reference { id: ReferenceId([1; 16]), code: 0, is_unique: true });
+    let signed = test.sign_with(request, &test.get_genesis_key(sender));
+    (test, signed)
+}
+
+fn attest_archive(test: &mut TestNetwork, shard: u16, index: u8) {
+    test.commit_from(shard, vec![(ValidatorIndex(index), Item::Attestation(Attestation::ArchiveRestorable))]);
+}
+
+#[test]
+fn new_operations_wait_until_f_plus_1_validators_attest_a_restorable_archive() {
+    let (mut test, payment) = activate_checkpoints(ProtocolVersion::V6);
+    let [to, sender] = test.get_wallets();
+    assert_eq!(test.run(sender, Operation::Transfer { to, amount: 1 }), Status::Settled);
+    // A faulty validator attests at once, and repeatedly.
+    for _ in 0..2 {
+        attest_archive(&mut test, 1, 3);
+        assert_eq!(test.submit(&payment), Err(OverloadCause::NotReady.into()));
+        test.wait_for_snapshots();
+        test.restart_secondary(1);
+    }
+    assert!(test.get_executor(1).lacks_archive_attestation(ValidatorIndex(0)));
+    attest_archive(&mut test, 1, 0);
+    assert!(!test.get_executor(1).lacks_archive_attestation(ValidatorIndex(1)));
+    assert_eq!(test.settle(&payment).status, Status::Settled);
+    test.verify_history();
+}
+
+/// An open bug of a released protocol: a replay of entries ends before that payment.
+#[test]
+#[should_panic(expected = "has executed a new operation")]
+fn new_operations_of_protocol_5_wait_for_a_restorable_archive() {
+    let (mut test, payment) = activate_checkpoints(ProtocolVersion::V5);
+    assert!(test.submit(&payment).is_err(), "the shard has executed a new operation");
+}

@@ -2,7 +2,7 @@
 //! checkpoints and commits.
 //!
 //! Between the activation of checkpoints and that moment, the archive can only be restored by a replay of entries, which ends
-//! before the first such operation.
+//! before the first such operation. From protocol 6, execution also refuses them until f+1 gates have opened.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -53,19 +53,25 @@ fn wait_for_checkpoints(archive: &Archive) {
 impl CheckpointGate {
     /// It is open without an archive, and for a validator that starts after it has opened once, so that no later failure of the
     /// archive refuses a request.
-    pub fn new(validator: &Validator, archive: Option<Arc<Archive>>, data_directory: &Path) -> Self {
+    pub fn new(validator: &mut Validator, archive: Option<Arc<Archive>>, data_directory: &Path) -> Self {
         let last_restore = validator.get_config().network.genesis.restores.last();
         let follows_entry_replay =
             validator.awaits_first_block() && !last_restore.is_some_and(Restore::is_executed);
         let marker_path = data_directory.join(MARKER_NAME);
-        let archive =
-            archive.filter(|_| !has_checkpoints(validator) || follows_entry_replay || marker_path.exists());
+        let archive = archive.filter(|_| {
+            !has_checkpoints(validator)
+                || follows_entry_replay
+                || marker_path.exists()
+                || validator.lacks_archive_attestation()
+        });
+        validator.set_archive_restorable(archive.is_none());
         let is_closed = archive.is_some() && has_checkpoints(validator);
         Self { archive, is_closed: Arc::new(is_closed.into()), marker_path }
     }
 
     /// Must run after each turn of `validator`.
-    pub fn poll(&mut self, validator: &Validator) -> Result<()> {
+    pub fn poll(&mut self, validator: &mut Validator) -> Result<()> {
+        validator.set_archive_restorable(self.archive.is_none() && !self.is_closed());
         let Some(archive) = self.archive.take_if(|_| has_checkpoints(validator)) else { return Ok(()) };
         self.is_closed.store(true, Ordering::Relaxed);
         write_json(&self.marker_path, &(), Access::Public)?;

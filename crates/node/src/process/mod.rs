@@ -230,7 +230,7 @@ pub fn run_validator(options: ProcessOptions) -> Result<StopReason> {
         is_first_start, ?min_turn_interval, paces_turns,
         account_cache_mib = config.tuning.cache.account_bytes >> 20, "started");
 
-    let checkpoint_gate = CheckpointGate::new(&validator, archive.clone(), data_directory);
+    let checkpoint_gate = CheckpointGate::new(&mut validator, archive.clone(), data_directory);
     let start_gate = StartGate::start(&config.network, validator.awaits_first_block(), archive)?;
     let protocol: Box<dyn Protocol> = if has_faults {
         Box::new(FaultyValidator::new(validator, config, options.behavior, lines))

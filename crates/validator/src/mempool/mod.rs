@@ -16,7 +16,7 @@ use std::sync::Arc;
 use mojave_consensus::Consensus;
 use mojave_crypto::coin::CoinSecret;
 use mojave_execution::Executor;
-use mojave_types::{Height, Item, Micros, ProtocolVersion};
+use mojave_types::{Attestation, Height, Item, Micros, ProtocolVersion};
 use rand_chacha::ChaCha20Rng;
 
 use self::admission::Admission;
@@ -48,6 +48,9 @@ pub(crate) struct Mempool {
     pub needs_periodic_blocks: bool,
     /// The supported version of this validator, while the executed state has recorded another.
     unreported_version: Option<ProtocolVersion>,
+    /// Whether the executed state waits for this validator's [`Attestation::ArchiveRestorable`].
+    pub lacks_archive_attestation: bool,
+    pub is_archive_restorable: bool,
     /// The earliest time for another tick or report.
     next_tick_at: Micros,
 }
@@ -59,6 +62,8 @@ impl Mempool {
             admission: Admission::new(config.clone(), rng),
             config,
             unreported_version: None,
+            lacks_archive_attestation: false,
+            is_archive_restorable: true,
             protocol_queue: ProtocolQueue::default(),
             draw_shares: DrawShares::default(),
             height: (Height::MAX, 0),
@@ -73,6 +78,7 @@ impl Mempool {
         self.admission.throttle.follow_execution(executor, now);
         self.admission.windows.follow_execution(executor, now);
         self.draw_shares.set_tasks(executor.list_share_tasks(self.config.id.index));
+        self.lacks_archive_attestation = executor.lacks_archive_attestation(self.config.id.index);
         let reported = executor.get_reported_version(self.config.id.index);
         self.unreported_version =
             Some(self.config.tuning.supported_protocol).filter(|version| *version != reported);
@@ -91,10 +97,15 @@ impl Mempool {
         self.hold_end = executor.get_hold_end_ms().map(|end_ms| (end_ms, backoff));
     }
 
+    fn is_archive_attestation_due(&self) -> bool {
+        self.lacks_archive_attestation && self.is_archive_restorable
+    }
+
     fn get_tick_time(&self, consensus: &Consensus, now: Micros) -> Option<Micros> {
         let interval_ms = self.config.network.genesis.parameters.snapshot_interval_ms;
         let delays_ms =
             self.tick_delay_ms.into_iter().chain(self.needs_periodic_blocks.then_some(interval_ms));
+        let delays_ms = delays_ms.chain(self.is_archive_attestation_due().then_some(0));
         let work_time =
             delays_ms.min().map(|delay_ms| self.height.1.saturating_add(delay_ms.saturating_mul(1000)));
         let hold_time = self
@@ -108,6 +119,9 @@ impl Mempool {
         if self.get_tick_time(consensus, now).is_some_and(|tick_at| tick_at <= now) {
             match self.unreported_version {
                 Some(version) => self.protocol_queue.push_unique(Item::SupportedVersion(version)),
+                None if self.is_archive_attestation_due() => {
+                    self.protocol_queue.push_unique(Item::Attestation(Attestation::ArchiveRestorable))
+                }
                 None => self.protocol_queue.push_tick(),
             }
             // If this clock is ahead of the others, this tick does not end the hold, and nor would another at once.

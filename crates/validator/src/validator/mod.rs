@@ -334,6 +334,16 @@ impl Validator {
         self.pipeline.executor().awaits_first_block()
     }
 
+    /// Returns whether execution defers some operations until this validator attests that the archive is restorable.
+    pub fn lacks_archive_attestation(&self) -> bool {
+        self.mempool.lacks_archive_attestation
+    }
+
+    /// It attests that only while `is_restorable`, which is true at first.
+    pub fn set_archive_restorable(&mut self, is_restorable: bool) {
+        self.mempool.is_archive_restorable = is_restorable;
+    }
+
     pub fn get_system_config(&self) -> (Epoch, &SystemConfig) {
         (self.system_config.0, &self.system_config.1)
     }
