@@ -22,6 +22,8 @@ const CHECKPOINT_POLL_INTERVAL: Duration = Duration::from_secs(2);
 const INTERVAL_BYTES: (usize, usize) = (16 << 20, 1 << 30);
 /// A checkpoint whose volumes are not archived by then is stored anyway, but counts only once they are.
 const VOLUME_TIMEOUT: Duration = Duration::from_secs(60);
+/// A checkpoint whose blocks are not stored by then is stored anyway, since it may be the only copy of the state.
+const SEGMENT_TIMEOUT: Duration = Duration::from_secs(60);
 /// The first sources of a download. Each that is asked for a checkpoint hashes it.
 const SOURCE_COUNT: usize = 2;
 /// The time that sources have for that. It doubles after each checkpoint that none has sent.
@@ -86,6 +88,15 @@ impl RowCopies {
         }
     }
 
+    /// A restore from a checkpoint beyond the stored blocks would leave a permanent gap before it.
+    fn wait_for_segments(&self, height: Height) {
+        let deadline = Instant::now() + SEGMENT_TIMEOUT;
+        while self.context.repair_end_height.load(Ordering::Relaxed) <= height.0 && Instant::now() < deadline
+        {
+            std::thread::sleep(WAIT_STEP);
+        }
+    }
+
     /// Makes the newest checkpoint the base of the recovery point, once it has its volumes and no gap follows it.
     fn complete_checkpoint(&mut self) {
         if let Some((height, round_count)) = self.checkpoint_height.zip(self.volume_round_count)
@@ -145,6 +156,9 @@ impl RowCopies {
         let size_bytes = size_bytes
             .with_context(|| format!("no validator has sent the checkpoint at height {}", root.height))?;
         self.wait_for_volumes(round_count);
+        if link == ChainLink::OnChain {
+            self.wait_for_segments(root.height);
+        }
         if self.context.has_contradiction() {
             return Ok(());
         }

@@ -485,10 +485,13 @@ fn run_plan(
             absences.insert(id, "the restore undoes the addition of its shard".to_owned());
         } else if key != restored_key {
             failures.remove(&id);
-            absences.insert(
-                id,
-                "the restore undoes its handover, so the former member takes its place".to_owned(),
-            );
+            let cause = match report.shards[id.shard.index()].undone_handovers.is_empty() {
+                true => {
+                    "the restore keeps its handover, so give its successor the new genesis.json, like a missing host"
+                }
+                false => "the restore undoes its handover, so the former member takes its place",
+            };
+            absences.insert(id, cause.to_owned());
         } else if !hosts.summaries.contains_key(&id) {
             absences.insert(id, "its host is missing".to_owned());
         }
