@@ -133,6 +133,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [sdk-codegen](decisions/sdk-codegen.md): One declaration of each layout
 - [sdk-batching](decisions/sdk-batching.md): Concurrent submissions share HTTP calls
 - [signers](decisions/signers.md): Keys in a key management service or a browser
+- [proof-of-duplicate](decisions/proof-of-duplicate.md): A duplicate's entry names its claimant
 
 ### Gateway and index
 
@@ -227,6 +228,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A validator that got no batch kept an idle shard ordering](bugs/lagging-validator-kept-idle-shard-busy.md)
 - [A replayed bundle chose the relayers](bugs/replayed-bundle-chose-relayers.md)
 - [2f+1 retired keys forge an offline proof](bugs/retired-keys-forge-offline-proofs.md)
+- [Resident memory rose for minutes while validators withheld](bugs/resident-memory-rose-for-minutes.md)
 
 ### Storage and state sync
 
@@ -303,6 +305,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [One validator could order an item against a hold that had ended during a long stop](bugs/voters-ignored-ended-holds.md)
 - [A request id in the far future confirmed any clock jump](bugs/future-id-confirmed-clock-jump.md)
 - [No record was sealed after fast clocks were corrected](bugs/records-unsealed-after-clock-correction.md)
+- [The status blamed the clock of a withholding validator](bugs/withholder-reported-wrong-clock.md)
 
 ### Moves and the planner
 
@@ -327,6 +330,8 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [The planner moved buckets off slow shards, and too few off a hot one](bugs/planner-moves-off-slow-shards.md)
 - [A saturated source needed 3 to 11 s to serve a few MiB](bugs/saturated-source-exported-slowly.md)
 - [The planner moved a sale's buckets to a stopped shard](bugs/inflow-hid-stopped-shard.md)
+- [The planner evened out a sale with the buckets of bots](bugs/planner-moved-buckets-of-bots.md)
+- [The plan for a step gave the fee account's shard a full share](bugs/step-plan-ignored-its-fees.md)
 
 ### Restore
 
@@ -412,6 +417,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A rehearsal failed while a segment preceded its commits](bugs/rehearsal-failed-before-late-commits.md)
 - [A repeated plan needed a consent that the first had not](bugs/repeated-plan-lost-verified-cause.md)
 - [Does a restore's duration grow with age?](bugs/restore-time-grew-with-volumes.md)
+- [`pg_restore` ended a running indexer](bugs/pg-restore-ended-running-indexer.md)
 
 ### Archive
 
@@ -460,6 +466,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [The recovery point counted a checkpoint that no restore could use](bugs/recovery-point-counted-dependent-checkpoint.md)
 - [A gap that was repaired late voided all earlier proofs](bugs/repaired-gap-voided-earlier-proofs.md)
 - [A restarted archiver reported no recovery point](bugs/restarted-archiver-reported-no-recovery-point.md)
+- [The manual understated the cost of S3 requests](bugs/archive-cost-understated.md)
 
 ### Ledger operations
 
@@ -479,6 +486,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [The automatic order rate never started on a slow shard](bugs/slow-shard-got-no-order-rate.md)
 - [One account could use up another's quota of gifted tickets](bugs/spammer-used-up-gift-quota.md)
 - [Timed-out carts used up `max_holds_per_account` for good](bugs/timed-out-carts-used-up-holds.md)
+- [The row of an account's extra gifts had no bound](bugs/extra-gift-senders-unbounded.md)
 
 ### Refunds
 
@@ -529,6 +537,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [Commands with the first genesis.json failed after reconfigurations](bugs/commands-with-first-genesis.md)
 - [A payout read `CN¥.50` as 50](bugs/currency-point-multiplied-amount.md)
 - [Two spellings of a site hid a warning](bugs/site-spelling-hid-warning.md)
+- [A command gave up on the ledger time of a slow shard](bugs/command-gave-up-on-ledger-time.md)
 
 ### Audit
 
@@ -603,10 +612,12 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [The dashboard showed wrong states](bugs/dashboard-showed-wrong-states.md)
 - [A claim whose record had expired was confirmed while it was in transit](bugs/expired-claim-confirmed-in-transit.md)
 - [A gateway refused connections or exited when a shard was added](bugs/gateway-restarted-for-added-shard.md)
-- [A dishonest gateway can swap the two results of a duplicate](bugs/gateway-swaps-results-of-duplicate.md)
+- [A dishonest gateway could swap the two results of a duplicate](bugs/gateway-swaps-results-of-duplicate.md)
 - [HTTP/2 connections kept the memory of their largest burst](bugs/http2-stream-tables-unbounded.md)
 - [A gateway replaced its valid certificate with an expired one](bugs/renewal-adopted-expired-certificate.md)
 - [Seat streams took all of a browser's connections](bugs/seat-streams-took-browser-connections.md)
+- [A test of the TypeScript SDK counted a resent call](bugs/mock-gateway-closed-idle-connection.md)
+- [A stopping gateway left new connections waiting, and reset them](bugs/stopping-gateway-accepted-connections.md)
 
 ### Index
 
@@ -699,6 +710,12 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [Only 55 shards could be added](bugs/added-shards-limited-by-segment.md)
 - [An SDK could not verify a retired shard's proof after a restore](bugs/retired-shard-had-no-header-paths.md)
 - [Services exited for conditions that pass](bugs/services-exited-for-passing-conditions.md)
+- [An added shard took the index's watermark back to a retirement](bugs/added-shard-took-retired-shards-time.md)
+- [A checkpoint preceded its blocks, and a restore kept the gap](bugs/checkpoint-preceded-its-blocks.md)
+- [One validator of an older release made a command confirm an unapplied duplicate](bugs/duplicate-confirmed-with-one-old-validator.md)
+- [An overload anywhere hid a small sale on all buckets of a shard](bugs/small-sale-hidden-by-overload.md)
+- [The planner inferred a stopped shard from its load](bugs/stopped-shard-inferred-from-load.md)
+- [After a switch to TCP, an outage of TCP alone stopped all transfers](bugs/tcp-outage-after-switch.md)
 
 ### Tests
 
