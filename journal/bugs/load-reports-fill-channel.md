@@ -8,6 +8,6 @@
 
 **Fix.** From protocol 4 a report is dropped while the channel is over half of its limit. The next one replaces it.
 
-**Cost.** While that many receipts wait for a running shard 0, the planner gets no load of their source.
+**Cost.** While that many receipts wait for a running shard 0, the planner gets no load of their source. Protocol 6 [removes that cost](backlog-dropped-load-reports.md).
 
 **Test.** `load_reports_do_not_fill_the_channel_to_a_stopped_control_shard`

@@ -37,16 +37,17 @@ impl LoadMeter {
         }
     }
 
-    /// Returns a report if one is due, and resets the costs. It runs after the last receipt of each commit.
+    /// Returns a report once it covers `interval_count` report intervals, and resets the costs. It runs after the last receipt of each commit.
     pub fn take_report(
         &mut self,
         buckets: &mut BucketTable,
         parameters: &Parameters,
         protocol: &ProtocolConfig,
+        interval_count: u64,
         ledger_time_ms: u64,
     ) -> Option<LoadReport> {
         let elapsed_ms = ledger_time_ms - self.interval_start_ms?;
-        if elapsed_ms < parameters.load_report_interval_ms.max(1) {
+        if elapsed_ms < parameters.load_report_interval_ms.max(1).saturating_mul(interval_count) {
             return None;
         }
         self.interval_start_ms = None;

@@ -10,7 +10,8 @@ use std::ops::Index;
 use mojave_crypto::Digest;
 use mojave_state::State;
 use mojave_types::{
-    Bundle, ChannelState, Epoch, Receipt, SegmentCounts, SegmentRun, ShardId, extend_chain, hash_segment,
+    Bundle, CONTROL_SHARD, ChannelState, Epoch, Receipt, SegmentCounts, SegmentRun, ShardId, extend_chain,
+    hash_segment,
 };
 
 pub use self::channel::{Channel, ChannelProgress, MAX_SEGMENTS_IN_FLIGHT, sum_segment_values};
@@ -41,6 +42,8 @@ pub struct Channels {
     /// The size of the segments that this commit took from the early windows.
     early_segment_bytes: usize,
     pub sent_receipts: SentReceipts,
+    /// Whether this commit has applied a new acknowledgement of the control shard.
+    pub has_control_acknowledgement: bool,
 }
 
 impl Index<ShardId> for Channels {
@@ -65,6 +68,7 @@ impl Channels {
             local_messages: VecDeque::new(),
             early_segment_bytes: 0,
             sent_receipts: SentReceipts::default(),
+            has_control_acknowledgement: false,
             closed_peers: Default::default(),
         }
     }
@@ -120,6 +124,7 @@ impl Channels {
     pub fn start_commit(&mut self) {
         self.early_segment_bytes = 0;
         self.sent_receipts.clear();
+        self.has_control_acknowledgement = false;
     }
 
     /// Sends `marker` as the first message of `epoch` on every channel. The block must have no messages yet.
@@ -191,7 +196,10 @@ impl Channels {
             && source.index() < self.peers.len()
             && bundle.state.peer == self.shard;
         if is_valid {
+            let previous_count = self[source].get_acknowledged_count();
             self.peers[source.index()].acknowledge_segments(state, source, bundle.state.received_count);
+            self.has_control_acknowledgement |=
+                source == CONTROL_SHARD && self[source].get_acknowledged_count() > previous_count;
         }
         is_valid
     }

@@ -7,14 +7,27 @@ use super::Executor;
 use crate::channels::Message;
 use crate::inflows::amplify_costs;
 
+/// While the channel to the control shard is half full, a load report covers at least this many intervals.
+const BACKLOGGED_INTERVAL_COUNT: u64 = 2;
+/// It is dropped if no acknowledgement has arrived after this many.
+const MAX_UNACKNOWLEDGED_INTERVAL_COUNT: u64 = 8;
+
 impl Executor {
     /// `elapsed_ms` is the time since the previous commit.
     pub(super) fn send_reports(&mut self, elapsed_ms: u64) {
         let (parameters, ledger_time_ms) =
             (&self.network.settings.parameters, self.block.header.ledger_time_ms);
+        // Reports must not fill the channel to a stopped control shard, but an overloaded shard needs them most.
+        let (interval_count, is_sent) = match self.has_room_for_reports() {
+            true => (1, true),
+            false if !self.protocol.reports_inflows => (1, false),
+            false if self.channels.has_control_acknowledgement => (BACKLOGGED_INTERVAL_COUNT, true),
+            false => (MAX_UNACKNOWLEDGED_INTERVAL_COUNT, false),
+        };
+        let buckets = &mut self.state.buckets;
         let report =
-            self.load.take_report(&mut self.state.buckets, parameters, self.protocol, ledger_time_ms);
-        if let Some(report) = report.filter(|_| self.has_room_for_reports()) {
+            self.load.take_report(buckets, parameters, self.protocol, interval_count, ledger_time_ms);
+        if let Some(report) = report.filter(|_| is_sent) {
             self.channels.send_message(&mut self.state, CONTROL_SHARD, Message::Load(report));
             if let Some(demand) = self.demand_reports.combine_reports(&self.network, self.get_timer_ms()) {
                 self.channels.send_message(&mut self.state, CONTROL_SHARD, Message::Demand(demand));

@@ -151,7 +151,9 @@ fn purchases_are_returned_while_the_shard_of_the_fee_account_is_down() {
 
 #[test]
 fn load_reports_do_not_fill_the_channel_to_a_stopped_control_shard() {
-    for (protocol_version, is_saved) in [(ProtocolVersion::V3, false), (ProtocolVersion::V4, true)] {
+    for (protocol_version, is_saved) in
+        [(ProtocolVersion::V3, false), (ProtocolVersion::V4, true), (ProtocolVersion::V6, true)]
+    {
         let parameters = Parameters { max_channel_backlog_bytes: 3000, ..Parameters::default() };
         let mut test =
             TestNetwork::from_genesis(Genesis { parameters, protocol_version, ..build_test_genesis(2, 24) });
@@ -163,6 +165,34 @@ fn load_reports_do_not_fill_the_channel_to_a_stopped_control_shard() {
         }
         let signed = test.sign(sender, Operation::Transfer { to, amount: 1 });
         assert_eq!(test.submit(&signed).is_ok(), is_saved, "protocol {protocol_version}");
+        test.verify_history();
+    }
+}
+
+#[test]
+fn load_is_reported_while_receipts_keep_the_channel_to_the_control_shard_half_full() {
+    const LAG_SEGMENT_COUNT: u64 = 12;
+    for (protocol_version, is_reported) in [(ProtocolVersion::V5, false), (ProtocolVersion::V6, true)] {
+        let parameters = Parameters { max_channel_backlog_bytes: 12_000, ..Parameters::default() };
+        let mut test =
+            TestNetwork::from_genesis(Genesis { parameters, protocol_version, ..build_test_genesis(2, 2) });
+        let [to, sender] = test.get_wallets();
+        for sequence in 0..80_u64 {
+            test.now_ms += 250;
+            let sign_transfer = |_| Item::Request(test.sign(sender, Operation::Transfer { to, amount: 1 }));
+            let mut items = Vec::from_iter((0..10).map(sign_transfer));
+            if let Some(delivered_sequence) = sequence.checked_sub(LAG_SEGMENT_COUNT) {
+                let bundle = test.build_bundle(1, 0, delivered_sequence, 0);
+                test.commit(0, vec![bundle]);
+                items.insert(0, test.build_bundle(0, 1, 0, 0));
+            }
+            assert_eq!(test.commit(1, items)[0].refusals, []);
+            test.restart_secondary(1);
+        }
+        // Each commit advances the clock a little, so the rate is just below 40 requests/s.
+        let expected_costs = if is_reported { 38 * REQUEST_COST..=40 * REQUEST_COST } else { 0..=0 };
+        let cost = test.get_control_view().loads[sender.bucket().index()].cost_per_s;
+        assert!(expected_costs.contains(&cost), "protocol {protocol_version}: cost {cost}");
         test.verify_history();
     }
 }
