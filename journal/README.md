@@ -229,6 +229,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A replayed bundle chose the relayers](bugs/replayed-bundle-chose-relayers.md)
 - [2f+1 retired keys forge an offline proof](bugs/retired-keys-forge-offline-proofs.md)
 - [Resident memory rose for minutes while validators withheld](bugs/resident-memory-rose-for-minutes.md)
+- [After a switch to TCP, an outage of TCP alone stopped all transfers](bugs/tcp-outage-after-switch.md)
 
 ### Storage and state sync
 
@@ -332,6 +333,8 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [The planner moved a sale's buckets to a stopped shard](bugs/inflow-hid-stopped-shard.md)
 - [The planner evened out a sale with the buckets of bots](bugs/planner-moved-buckets-of-bots.md)
 - [The plan for a step gave the fee account's shard a full share](bugs/step-plan-ignored-its-fees.md)
+- [An overload anywhere hid a small sale on all buckets of a shard](bugs/small-sale-hidden-by-overload.md)
+- [The planner inferred a stopped shard from its load](bugs/stopped-shard-inferred-from-load.md)
 
 ### Restore
 
@@ -417,7 +420,6 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A rehearsal failed while a segment preceded its commits](bugs/rehearsal-failed-before-late-commits.md)
 - [A repeated plan needed a consent that the first had not](bugs/repeated-plan-lost-verified-cause.md)
 - [Does a restore's duration grow with age?](bugs/restore-time-grew-with-volumes.md)
-- [`pg_restore` ended a running indexer](bugs/pg-restore-ended-running-indexer.md)
 
 ### Archive
 
@@ -467,6 +469,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A gap that was repaired late voided all earlier proofs](bugs/repaired-gap-voided-earlier-proofs.md)
 - [A restarted archiver reported no recovery point](bugs/restarted-archiver-reported-no-recovery-point.md)
 - [The manual understated the cost of S3 requests](bugs/archive-cost-understated.md)
+- [A checkpoint preceded its blocks, and a restore kept the gap](bugs/checkpoint-preceded-its-blocks.md)
 
 ### Ledger operations
 
@@ -576,6 +579,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A write of a moved account waited for its silent first shard](bugs/write-waited-for-silent-first-shard.md)
 - [A client's backlog drained at a capacity from before a move](bugs/backlog-drained-at-stale-capacity.md)
 - [Checkouts lost their holds in an unannounced sale](bugs/releases-waited-behind-holds.md)
+- [One validator of an older release made a command confirm an unapplied duplicate](bugs/duplicate-confirmed-with-one-old-validator.md)
 
 ### Gateway and dashboard
 
@@ -616,7 +620,6 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [HTTP/2 connections kept the memory of their largest burst](bugs/http2-stream-tables-unbounded.md)
 - [A gateway replaced its valid certificate with an expired one](bugs/renewal-adopted-expired-certificate.md)
 - [Seat streams took all of a browser's connections](bugs/seat-streams-took-browser-connections.md)
-- [A test of the TypeScript SDK counted a resent call](bugs/mock-gateway-closed-idle-connection.md)
 - [A stopping gateway left new connections waiting, and reset them](bugs/stopping-gateway-accepted-connections.md)
 
 ### Index
@@ -666,6 +669,8 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A due partition stopped the indexer, or escaped a publication](bugs/partition-stopped-indexer.md)
 - [A snapshot of the balances stopped the indexer on a slow link](bugs/snapshot-read-exceeded-timeout.md)
 - [SQLite's log grew under reads, and a moved index broke its restore](bugs/sqlite-log-and-orphaned-files.md)
+- [An added shard took the index's watermark back to a retirement](bugs/added-shard-took-retired-shards-time.md)
+- [`pg_restore` ended a running indexer](bugs/pg-restore-ended-running-indexer.md)
 
 ### SDKs
 
@@ -693,6 +698,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A gateway alone could backdate an SDK's request ids](bugs/gateway-backdated-request-ids.md)
 - [A request in a `memoryview` never got a final error](bugs/memoryview-request-never-final.md)
 - [The SDKs accepted a shard whose addition was abandoned](bugs/sdk-accepted-abandoned-addition.md)
+- [An SDK could not verify a retired shard's proof after a restore](bugs/retired-shard-had-no-header-paths.md)
 
 ### Deployment and upgrades
 
@@ -708,14 +714,8 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A retired shard kept three rights](bugs/retired-shard-kept-rights.md)
 - [A waiting new member kept the coin share of an abandoned plan](bugs/waiting-member-kept-old-coin-share.md)
 - [Only 55 shards could be added](bugs/added-shards-limited-by-segment.md)
-- [An SDK could not verify a retired shard's proof after a restore](bugs/retired-shard-had-no-header-paths.md)
 - [Services exited for conditions that pass](bugs/services-exited-for-passing-conditions.md)
-- [An added shard took the index's watermark back to a retirement](bugs/added-shard-took-retired-shards-time.md)
-- [A checkpoint preceded its blocks, and a restore kept the gap](bugs/checkpoint-preceded-its-blocks.md)
-- [One validator of an older release made a command confirm an unapplied duplicate](bugs/duplicate-confirmed-with-one-old-validator.md)
-- [An overload anywhere hid a small sale on all buckets of a shard](bugs/small-sale-hidden-by-overload.md)
-- [The planner inferred a stopped shard from its load](bugs/stopped-shard-inferred-from-load.md)
-- [After a switch to TCP, an outage of TCP alone stopped all transfers](bugs/tcp-outage-after-switch.md)
+- [An overloaded shard sent no load reports](bugs/backlog-dropped-load-reports.md)
 
 ### Tests
 
@@ -733,3 +733,4 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [The observers of a benchmark stopped before its generators](bugs/observers-stopped-before-generators.md)
 - [The benchmark's generator refused the proofs of an added shard](bugs/generator-missed-added-shard.md)
 - [The simulator's restore failed during the addition of a shard](bugs/simulated-restore-lacked-added-shard.md)
+- [A test of the TypeScript SDK counted a resent call](bugs/mock-gateway-closed-idle-connection.md)

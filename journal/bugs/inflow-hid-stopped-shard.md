@@ -12,4 +12,4 @@ The first version dropped the inflow of every shard with an outdated report. Tha
 
 **Test.** `whole_steps::stopped_shard_gets_no_bucket_although_others_send_to_it` in the planner's model failed without the fix.
 
-**Replaced.** This fix covered one case only. The planner now [asks the validators](stopped-shard-inferred-from-load.md), and inflows count for every shard again.
+This fix covered one case only. The planner now also [asks the validators](stopped-shard-inferred-from-load.md).

@@ -83,6 +83,17 @@ We kept the limit as it is. Without it, a step beyond the capacity [took 4.8 s i
 With bots, the extra moves do not cause the latency: a run with 6 moves had 1,446 ms. A trace of the plans shows their cause. The 2,000 bots raise about a third of every shard's buckets to a cost of 150 to 500, against an ordinary limit of 40, so
 these count as hot. The seller's 8 buckets cost 7,000 to 50,000 and are still rising, and plans level them with 40 to 120 of the bots' buckets each.
 
+## After the planner's fixes
+
+`c14a14a9` leaves [the bots' buckets](../bugs/planner-moved-buckets-of-bots.md) alone. Only the bots' runs alternated with `8094d70`. Every check passed, and no hold was lost.
+
+| Workload | `8094d70` | `c14a14a9` | Moves |
+|---|---|---|---|
+| Bots | 2,544, 1,131, 1,147 | 1,371, 1,411, 1,311 | 6, 6 and 7 buckets |
+| Sudden sale | | 1,883, 2,183, 1,820 | 103 buckets |
+| Unannounced sale at 0.65 of the rate, on 8 CPUs | | 687, 696, 746 | At most 1.7 s |
+| The same through a gateway | | 1,585, 2,031, 2,189 | At most 4.2 s |
+
 ## The manual's figures for 0.2.0
 
 [protocol-5-cost.md](protocol-5-cost.md) has the runs of `ec28f18a` that these replace. Their on-sale had 1,009 to 1,647 ms, against 673 to 788 for `8094d70` here, so only figures of one series are comparable.

@@ -54,8 +54,14 @@ impl Inflows {
         self.0.values_mut().map(|sender| &mut sender.received_at_ms)
     }
 
-    /// Raises each of `loads`, which are indexed by bucket, to its inflow of the last `interval_ms`.
-    pub(crate) fn raise_costs(&self, loads: &mut [BucketLoad], interval_ms: u64, ledger_time_ms: u64) {
+    /// Raises each of `loads`, which are indexed by bucket, to its inflow of the last `interval_ms`, if it `is_included`.
+    pub(crate) fn raise_costs(
+        &self,
+        loads: &mut [BucketLoad],
+        is_included: impl Fn(BucketId) -> bool,
+        interval_ms: u64,
+        ledger_time_ms: u64,
+    ) {
         if self.0.is_empty() {
             return;
         }
@@ -70,7 +76,8 @@ impl Inflows {
                 costs.get_mut(bucket.index()).into_iter().for_each(|total| *total += u64::from(*cost));
             }
         }
-        for (load, cost) in loads.iter_mut().zip(costs) {
+        let buckets = loads.iter_mut().zip(costs).zip((0..).map(BucketId));
+        for ((load, cost), _) in buckets.filter(|(_, bucket)| is_included(*bucket)) {
             let cost_per_s =
                 u32::try_from(cost.saturating_mul(1000) / interval_ms.max(1)).unwrap_or(u32::MAX);
             load.cost_per_s = load.cost_per_s.max(cost_per_s);

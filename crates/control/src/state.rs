@@ -362,7 +362,13 @@ impl ControlState {
         });
         let mut loads: Vec<_> = loads.collect();
         self.list_current_demands(ledger_time_ms).add_costs(&mut loads);
-        self.inflows.raise_costs(&mut loads, self.report_interval_ms, ledger_time_ms);
+        // A shard that is silent while most others report may be cut off from them, which must show as no load.
+        let is_reporting = |shard: ShardId| !self.is_report_outdated(shard, ledger_time_ms);
+        let shard_count = self.reported_at_ms.len();
+        let reporting_count = (0..shard_count as u16).filter(|shard| is_reporting(ShardId(*shard))).count();
+        let has_inflow =
+            |bucket| 2 * reporting_count <= shard_count || is_reporting(self.ownership.get_owner(bucket));
+        self.inflows.raise_costs(&mut loads, has_inflow, self.report_interval_ms, ledger_time_ms);
         if !self.reports_demand() {
             let protocol = self.system.config.protocol_version.find_config();
             let min_base_cost = protocol.map_or(0, |protocol| protocol.min_forecast_base_cost);

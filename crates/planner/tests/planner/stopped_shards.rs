@@ -77,3 +77,12 @@ fn stopped_shard_is_not_drained() {
     model.run(5000);
     assert_eq!(model.started, []);
 }
+
+/// Its validators answer the planner, but its reports do not reach shard 0.
+#[test]
+fn isolated_shard_gets_no_bucket_although_others_send_to_it() {
+    let mut model = Model::with_zipf_wallets(4, 16_000.0);
+    model.run(10_000);
+    model.silent_shard = Some(ShardId(3));
+    assert_eq!(run_sale(&mut model, &[BucketId(3)]), [0, 2].into());
+}
