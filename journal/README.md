@@ -335,6 +335,7 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [The plan for a step gave the fee account's shard a full share](bugs/step-plan-ignored-its-fees.md)
 - [An overload anywhere hid a small sale on all buckets of a shard](bugs/small-sale-hidden-by-overload.md)
 - [The planner inferred a stopped shard from its load](bugs/stopped-shard-inferred-from-load.md)
+- [An overloaded shard sent no load reports](bugs/backlog-dropped-load-reports.md)
 
 ### Restore
 
@@ -715,7 +716,6 @@ The [README](../README.md#known-issues) lists the bugs that are still open.
 - [A waiting new member kept the coin share of an abandoned plan](bugs/waiting-member-kept-old-coin-share.md)
 - [Only 55 shards could be added](bugs/added-shards-limited-by-segment.md)
 - [Services exited for conditions that pass](bugs/services-exited-for-passing-conditions.md)
-- [An overloaded shard sent no load reports](bugs/backlog-dropped-load-reports.md)
 
 ### Tests
 

@@ -12,3 +12,5 @@ The last check is now part of each commit, since a dump of an idle index has the
 **Cost.** Each commit reads PostgreSQL's catalog, as each query already does. After a restore, a second indexer of a release without the lock is noticed only above the former revision; until then each of its commits makes this one reload.
 
 **Test.** `pg_restore_ends_running_indexer` in `tests/bugs`
+
+**Open.** An indexer that restarted on an empty database has never had the dump's revision, so it still takes the restore for a second indexer. A tester of this fix, a model, found that. `pg_restore_of_higher_revision_ends_indexer` is expected to fail.
